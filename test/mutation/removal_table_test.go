@@ -75,6 +75,7 @@ var removalGroups = []mutationGroup{
 		{"report-needs-redundancy", "domain/repair/moves.go", "health > Misplaced", "false"},
 		{"move-synchronizes-records", "domain/repair/moves.go", "if !state.isSynchronized {", "if false {"},
 		{"report-needs-holders", "domain/repair/holders.go", "return !hasAnswered[device]", "return false"},
+		{"report-needs-replacement-holders", "domain/repair/holders.go", "page.SurplusRemovalCount != recorded", "page.SurplusRemovalCount < recorded"},
 		{"drain-reads-contents", "domain/repair/drains.go", "owners, depth", "owners, ReadIndexes"},
 		{"drain-reads-own-fragment", "domain/repair/drains.go", "&^= 1 << info.Header.Fragment", "&^= 2 << info.Header.Fragment"},
 		{"second-outage-is-repaired", "service/daemon/repair_faults.go", "f.countDownPrimaries(placement) > 1 || ", ""},

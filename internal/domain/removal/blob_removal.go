@@ -226,6 +226,9 @@ func (i *inspection) buildRemoval(batch *storage.Batch, candidates []*candidate)
 			entries = append(entries, i.makeEntry(c, ActionRemoved))
 		default:
 			i.setTrashedAt(batch, c, now)
+			if c.reason == ReasonSurplus {
+				i.device.Disk.Blobs.RecordSurplusRemoval(i.placement.Partition)
+			}
 			queue := i.selectTrashQueue(c)
 			trashed[queue], entries = append(trashed[queue], c.Name), append(entries, i.makeEntry(c, ActionTrashed))
 		}

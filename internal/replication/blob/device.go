@@ -42,9 +42,10 @@ type Device struct {
 	announced  announcedBytes
 
 	// stateMutex guards the fields below. It is taken after orderMutex, and by commit callbacks.
-	stateMutex          sync.Mutex
-	pendingPutCounts    map[CopyID]int
-	pendingRemovalCount int
+	stateMutex           sync.Mutex
+	pendingPutCounts     map[CopyID]int
+	pendingRemovalCount  int
+	surplusRemovalCounts map[ring.PartitionID]uint64
 }
 
 // NewDevice returns the blob space of store.
@@ -57,6 +58,7 @@ func NewDevice(id ring.DeviceID, incarnation catalog.Incarnation, store storage.
 		OnRebuiltCopy:    func(Address) {},
 		OnPut:            func(ring.PartitionID, uint8) {},
 		pendingPutCounts: map[CopyID]int{}, quarantine: quarantine{unsaved: map[string]*quarantineChange{}},
+		surplusRemovalCounts: map[ring.PartitionID]uint64{},
 	}
 }
 
@@ -111,6 +113,19 @@ func (d *Device) addPendingRemovals(delta int) int {
 	defer d.stateMutex.Unlock()
 	d.pendingRemovalCount += delta
 	return d.pendingRemovalCount
+}
+
+// RecordSurplusRemoval increments InventoryPage.SurplusRemovalCount. The build function of CommitRemoval calls it.
+func (d *Device) RecordSurplusRemoval(partition ring.PartitionID) {
+	d.stateMutex.Lock()
+	defer d.stateMutex.Unlock()
+	d.surplusRemovalCounts[partition]++
+}
+
+func (d *Device) getSurplusRemovalCount(partition ring.PartitionID) uint64 {
+	d.stateMutex.Lock()
+	defer d.stateMutex.Unlock()
+	return d.surplusRemovalCounts[partition]
 }
 
 // HasPendingPut reports whether Server has begun to commit the copy and it is not durable yet.

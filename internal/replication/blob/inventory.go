@@ -68,10 +68,13 @@ func (s *Server) handleInventory(caller rpc.Peer, request *inventoryRequest) (*I
 			return nil, err
 		}
 	}
+	// The count is read first, so that the page reflects every removal that it includes.
+	surplusRemovalCount := device.getSurplusRemovalCount(request.Route.Partition)
 	if err := device.waitForRemovals(s.environment.Runtime); err != nil {
 		return nil, err
 	}
 	page, err := device.ListPage(request.Route.Partition, request.Query, request.Cursor)
+	page.SurplusRemovalCount = surplusRemovalCount
 	if err == nil && request.Query.Verify {
 		err = s.verifyPage(device, request, page)
 	}

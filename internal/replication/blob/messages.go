@@ -110,6 +110,9 @@ type InventoryPage struct {
 	Copies      []CopyInfo
 	// NextCursor is empty after the last page.
 	NextCursor []byte
+	// SurplusRemovalCount is the number of surplus blobs of the partition that this incarnation had trashed before it read Copies.
+	// Earlier releases neither send nor read it.
+	SurplusRemovalCount uint64
 }
 
 // CopyInfo describes a stored copy.

@@ -155,8 +155,8 @@ func (z *CorruptOwner) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *InventoryPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Incarnation.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Incarnation")
@@ -171,6 +171,7 @@ func (z *InventoryPage) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBytes(o, z.NextCursor)
+	o = msgp.AppendUint64(o, z.SurplusRemovalCount)
 	return
 }
 
@@ -240,6 +241,14 @@ func (z *InventoryPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SurplusRemovalCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SurplusRemovalCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -258,7 +267,7 @@ func (z *InventoryPage) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += z.Copies[za0001].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.NextCursor)
+	s += msgp.BytesPrefixSize + len(z.NextCursor) + msgp.Uint64Size
 	return
 }
 

@@ -13,6 +13,8 @@ type Status struct {
 	Extents   []ExtentStatus
 	// SilentDevices holds the devices that were down or did not answer.
 	SilentDevices ring.List
+	// SurplusRemovalCounts holds the SurplusRemovalCount of each device's first InventoryPage, unless that is 0.
+	SurplusRemovalCounts map[ring.DeviceID]uint64
 }
 
 // ExtentStatus holds the copies of one extent.

@@ -163,6 +163,13 @@ func (c *Client) surveyDevices(placement ring.Placement, devices ring.List, name
 			for _, name := range names {
 				byName[name].SilentDevices = append(byName[name].SilentDevices, device)
 			}
+		} else if count := pages[index][0].SurplusRemovalCount; count > 0 {
+			for _, name := range names {
+				if byName[name].SurplusRemovalCounts == nil {
+					byName[name].SurplusRemovalCounts = map[ring.DeviceID]uint64{}
+				}
+				byName[name].SurplusRemovalCounts[device] = count
+			}
 		}
 		for _, page := range pages[index] {
 			for copyIndex := range page.Copies {

@@ -10,6 +10,8 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/repair"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/storage"
+	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -119,4 +121,58 @@ func TestDrainKeepsItsProgressAfterHarmlessFaults(t *testing.T) {
 	if firstProbeAt.IsZero() || repeatedReadCount != 0 {
 		t.Errorf("first_probe_at=%v repeated_read_count=%d, expected a probe and no read after it", firstProbeAt, repeatedReadCount)
 	}
+}
+
+// removeHandoffCopies stands in for the removal of surplus copies, which testCluster does not run.
+func (c *testCluster) removeHandoffCopies() {
+	c.t.Helper()
+	removedCount := 0
+	for _, device := range c.getPlacement().Current[c.policy.CopyCount():] {
+		node, batch := c.Node(ring.NodeID(device)), &storage.Batch{}
+		testutil.RequireNoError(c.t, node.Disk.Blobs.ScanCopies(c.partition, "", "", func(info blob.CopyInfo) bool {
+			batch.DeleteBlob(blob.Address{Partition: c.partition, Owner: info.Owner, CopyID: info.Header.CopyID()}.StorageKey())
+			node.Disk.Blobs.RecordSurplusRemoval(c.partition)
+			removedCount++
+			return true
+		}))
+		testutil.RequireNoError(c.t, c.runTask(node.Process, func() error { return storage.CommitAndWait(node.Process, node.Store, batch) }))
+	}
+	if removedCount == 0 {
+		c.t.Fatal("no handoff holds a copy")
+	}
+}
+
+func TestDrainDoesNotCountRemovedHandoffCopies(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		c.putObjects(4)
+		drained := c.getNodeID(1)
+		c.removeDevice(1)
+		c.waitUntil("move", c.isMoveReported)
+		c.commitMove()
+
+		// The drain counts handoff copies while the third primary is down, and its probes fail until that primary has them.
+		isSurveyed, isProbed := false, false
+		c.Network.Intercept = func(from, to rpc.Peer, method *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
+			if from != rpc.NodePeer(drained) || method.Name != "blob.inventory" {
+				return 0, false
+			}
+			isProbe := len(getInventoryQuery(request).Blobs) == 0
+			isSurveyed, isProbed = true, isProbed || isProbe
+			return 0, isProbe || to == rpc.NodePeer(c.getNodeID(2))
+		}
+		c.waitUntil("the first survey", func() bool { return isSurveyed })
+		c.SetDown(c.getNodeID(2), true)
+		c.waitUntil("the first probe", func() bool { return isProbed })
+		c.Node(drained).Process.Pause()
+		c.SetDown(c.getNodeID(2), false)
+		c.waitForHealth(repair.Complete)
+		c.removeHandoffCopies()
+		if c.isDrainReported() {
+			t.Fatal("the drain was reported without a probe")
+		}
+		c.requireRedundancyAtReport(func(c *testCluster, id ring.NodeID) {
+			c.stopNode(id)
+			c.Node(drained).Process.Resume()
+		}, c.isDrainReported)
+	})
 }
