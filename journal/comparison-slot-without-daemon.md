@@ -10,6 +10,9 @@
 
 **Limit.** A restore of the controllers discards the surveys, so a slot that passed before it is not made up.
 
+**Open.** If a survey has ended after the slot, only one node stores that the comparison is due. If that node is lost first, the comparison waits for the next
+week (`TestOverdueComparisonSurvivesLossOfItsNode`, expected to fail). No fix was tried: the controllers would have to store comparisons too.
+
 **Failed attempt.** Running the job every second instead of every minute shifts the simulation's random numbers, and failed eight unrelated tests.
 Their `waitForCheckpoint` waits 60 s for a checkpoint that may be deferred for 100 s, so they depend on the seed. With a longer wait they passed,
 but `TestRequestCountsOfSmallMove` counted one more survey. The job keeps its interval.

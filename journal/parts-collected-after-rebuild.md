@@ -11,7 +11,8 @@ is charged with the bytes of all parts in the batch that it excludes.
 
 **Rejected.** If all parts from before a rebuild were orphans, clients' deletes would trip the breakers for years.
 
-**Limits.** A later write to the key cannot be told from one that closed the upload, so it makes the parts garbage.
+**Limits.** A later write to the key cannot be told from one that closed the upload, so it makes the parts garbage. This is open
+(`TestPartsOfLostUploadStayAfterLaterWrite`, expected to fail): a record would have to keep the IDs of its closed uploads. No fix was tried.
 
 **Cost.** The parts of a deleted object from before a rebuild count as orphans if they outlast its tombstone.
 

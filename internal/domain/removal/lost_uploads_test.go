@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/domain/removal"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/testing/testutil"
 )
 
 func (c *testCluster) rebuildPartition() {
@@ -68,4 +69,21 @@ func TestPartsThatAClientAbortsAfterARebuildAreGarbage(t *testing.T) {
 	c.changeSettings("trash-retention=1s")
 	c.waitForInventory(inventory{})
 	requireEqual(c, "orphan_count", len(c.queryLog("", removal.ReasonOrphan)), 0)
+}
+
+func TestPartsOfLostUploadStayAfterLaterWrite(t *testing.T) {
+	const partCount = 3
+	c := newTestCluster(t, 1, ring.Hot)
+	c.uploadUnrecordedParts(makeName(0), partCount, 1000)
+	c.rebuildPartition()
+	c.World.RunFor(30 * time.Second)
+	c.requireNoRemoval(c.getNodeID(0), removal.JobSweep)
+	c.putObjects(1)
+	for position := range c.policy.CopyCount() {
+		id := c.getNodeID(position)
+		c.requireNoError(c.sendRequest(id, id, c.makeRequest(id, removal.JobSweep)))
+	}
+	c.checkContents(1)
+	testutil.ExpectFailure(t, "a later write makes the parts of a lost upload garbage before orphan-age",
+		c.readInventory() == c.makeInventory(1, partCount, 1) && len(c.queryLog("", removal.ReasonOrphan)) == 0)
 }

@@ -106,3 +106,25 @@ func TestComparisonFollowsSlotWithoutDaemon(t *testing.T) {
 		c.requireComparisonWithin(2*time.Minute, isRestored)
 	}
 }
+
+func TestOverdueComparisonSurvivesLossOfItsNode(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot)
+	c.missComparisonSlot()
+	// After a survey with another cause, only the first primary's node knows that the comparison is due.
+	c.surveys[c.policy][0].SurveyedAt = c.World.Now().UnixMilli()
+	c.daemons[c.getNodeID(0)].Kill()
+	c.stopNode(c.getNodeID(0))
+	c.SetDown(c.getNodeID(2), false)
+	c.removeDevice(0)
+	c.waitUntil("move", c.isMoveReported)
+	c.commitMove()
+	c.waitForCheckpoint()
+	isRestored := c.deleteLastRecord()
+	c.World.RunFor(15 * time.Minute)
+	testutil.ExpectFailure(t, "an overdue comparison is lost with its node", !isRestored())
+	c.beginComparisonSlot()
+	c.World.RunFor(2 * time.Minute)
+	if !isRestored() {
+		t.Error("the comparison of the next slot has not restored the record")
+	}
+}
