@@ -74,6 +74,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 		return disks.loadServices(Dependencies{
 			Environment: connection.Environment, Controller: connection.Client, Blobs: c.Blobs, Records: c.Records, Objects: c.Objects,
 			GetUsage: c.Listings.GetUsage, PlainCopyBytes: cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes) / 2,
+			ConfiguredDiskCount: len(settings.Devices),
 		}, &object.Machine{ProjectClusterTime: connection.Follower.ProjectedClusterTime}, mux)
 	})
 	if err != nil {

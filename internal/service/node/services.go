@@ -51,6 +51,8 @@ type Dependencies struct {
 	Disks []register.Disk
 	// PlainCopyBytes is the memory of all Disks for the contents of small cold blobs.
 	PlainCopyBytes int
+	// ConfiguredDiskCount includes the disks that open after the start, which share PlainCopyBytes too.
+	ConfiguredDiskCount int
 
 	// GetUsage is listing.Client.GetUsage.
 	GetUsage func(bucket catalog.BucketID) (listing.Usage, error)
@@ -60,7 +62,8 @@ type Dependencies struct {
 func NewServices(
 	d Dependencies, machine register.Machine, shardOptions listing.ServerOptions, mux *rpc.Mux,
 ) (_ *Services, err error) {
-	s := &Services{Feeder: listing.NewFeeder(d.Environment, d.Records, d.Records), plainCopyBytes: d.PlainCopyBytes / len(d.Disks)}
+	s := &Services{Feeder: listing.NewFeeder(d.Environment, d.Records, d.Records)}
+	s.plainCopyBytes = d.PlainCopyBytes / max(len(d.Disks), d.ConfiguredDiskCount)
 	if s.Records, err = register.NewServer(d.Records, d.Disks, machine, s.Feeder); err != nil {
 		return nil, err
 	}
