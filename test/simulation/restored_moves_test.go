@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/admin"
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/testing/testutil"
 )
@@ -163,4 +165,21 @@ func TestDeviceConfirmsNoRestoredMoveForAnotherDeviceOfItsNode(t *testing.T) {
 	s.cluster.controllers.stopLeader()
 	s.startRestoredLeader(backup, clusterTime)
 	s.requireAbortWaits(joint)
+}
+
+func TestStatusAdvisesHowToStartTheRevokedVotersOfARestoredMove(t *testing.T) {
+	s := newScenario(t, ring.Hot)
+	backup, joint, _ := s.backUpDuringMove()
+	s.restoreWithoutNodeCatalogs(backup)
+	for _, device := range joint.Next[:ring.Hot.QuorumSize()] {
+		s.hosts[device-1].cutPower()
+	}
+	s.changeMembership(controlapi.MembershipChange{Revoke: []string{s.hosts[joint.Next[1]-1].getName()}})
+	observer := startObserver(s.cluster)
+	s.world.RunFor(30 * time.Second)
+	if !slices.ContainsFunc(observer.report.Findings, func(finding admin.Finding) bool {
+		return finding.Code == "no_quorum" && strings.Contains(finding.Action, "node reweight")
+	}) {
+		t.Errorf("findings=%+v, expected no_quorum to name `node reweight`", observer.report.Findings)
+	}
 }

@@ -136,6 +136,6 @@ func (r *Report) addLostQuorums(partitions []Partition) {
 	r.addNames(HealthCritical, "quorum_lost", "partitions that answer 503 because too many voters have lost their data", names,
 		"bring back any missing node or original disk; only if there is none, run `ringstore partition rebuild --all --dry-run`")
 	r.addNames(HealthCritical, "placement_lost", "partitions that answer 503 because a restore has discarded their moves", discarded,
-		"start every node of the restored catalog, and then run `ringstore partition rebuild --all --dry-run`")
+		"start every node of the restored catalog, and then run `ringstore partition rebuild --all --dry-run`"+r.describeRevokedNodeStep())
 	r.sortFindings()
 }

@@ -67,7 +67,8 @@ func (r *Report) assessPlacements(m *catalog.Map) {
 	r.addNames(HealthCritical, "too_many_failures", "partitions with so many failed primaries that objects may be unreadable", withoutCopies,
 		"bring their nodes back with their disks; do not erase any of them")
 	r.addNames(HealthCritical, "no_quorum", "partitions without a quorum, which answer 503", withoutQuorum,
-		"restart their nodes; only if the disks are lost permanently, start them with empty ones and run `ringstore status` again")
+		"restart their nodes; only if the disks are lost permanently, start them with empty ones and run `ringstore status` again"+
+			r.describeRevokedNodeStep())
 }
 
 func (r *Report) assessSurveys() {
