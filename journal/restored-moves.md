@@ -11,7 +11,7 @@ such a voter counts in no quorum, and no restored list is dropped before a quoru
 
 | After the restore | Why the invariant holds |
 |---|---|
-| Election or recovery | Those voters refuse Prepare. An emptied disk has no vote before a recovery. |
+| Election or recovery | Those voters refuse Prepare. An emptied disk has no vote before a recovery, [also if the restore omits its loss](discarded-disk-losses.md). |
 | Read | It needs no ballot, so voters that had adopted the restored catalog without a restart served it. **Now they refuse reads too.** |
 | Start of a move, and its abort | The restored list stays. |
 | Commit of that move | Its report follows an election by both lists in the new epoch. |
@@ -28,7 +28,8 @@ the scheduler **renews** the move: a new epoch with the same lists, which record
 A model tester got 64 old bodies in 64 GETs after such an abort. A confirmation now counts only for its device, and only from its latest incarnation.
 
 **Cost.** One more election and verification for each move that is in progress at a restore. If its next list has no running quorum, it cannot be aborted
-until those nodes return, with empty disks and a rebuild if necessary.
+until those nodes return, with empty disks and a rebuild if necessary. A revoked node first needs `node reweight`, which `status` advises, and which
+makes its earlier certificate valid again. With five revoked nodes, those steps ended in `ok` with all 32 objects.
 
 **Rejected.** Refusing the abort only while heartbeats list the partition as discarded: those voters may be silent. Requiring a rebuild for every such abort:
 one dead target would block a healthy partition's moves.

@@ -13,6 +13,8 @@ func (s *Status) MakeIntactTest(m *catalog.Map) func(ring.DeviceID) bool {
 	}
 	return func(id ring.DeviceID) bool {
 		device := m.FindDevice(id)
-		return !m.IsDeviceDown(id) && (device.LostIncarnation == 0 || !isRecovering[device.Node])
+		// A restore may have omitted a loss from the catalog.
+		hasNoLoss := device.LostIncarnation == 0 && len(m.SkippedEpochs) == 0
+		return !m.IsDeviceDown(id) && (hasNoLoss || !isRecovering[device.Node])
 	}
 }

@@ -89,7 +89,7 @@ func openDevice(runtime sched.Runtime, disk Disk, m *catalog.Map) (*device, erro
 			}
 		}
 	}
-	if err := d.loadLoss(deviceLoss{Incarnation: d.lostIncarnation, Partitions: partitions}); err != nil {
+	if err := d.loadLoss(deviceLoss{Incarnation: d.lostIncarnation, Partitions: partitions}, m.GetRestoreEpoch()); err != nil {
 		return nil, fmt.Errorf("load the last data loss: device=%d: %w", disk.ID, err)
 	}
 	return d, nil
@@ -97,13 +97,18 @@ func openDevice(runtime sched.Runtime, disk Disk, m *catalog.Map) (*device, erro
 
 // loadLoss marks the replicas that the device's latest loss affected. If the disk does not describe
 // that loss yet, it is current, whose batch precedes every vote of this incarnation.
-func (d *device) loadLoss(current deviceLoss) error {
+func (d *device) loadLoss(current deviceLoss, restoreEpoch ring.Epoch) error {
 	var loss deviceLoss
 	encoded, err := d.Store.Get(lossKey)
 	if encoded != nil {
 		err = decodeState("device loss", encoded, &loss)
 	}
-	if err == nil && loss.Incarnation < current.Incarnation {
+	isOutdated := loss.Incarnation < current.Incarnation
+	if loss.Incarnation > current.Incarnation {
+		current = d.extendDiscardedLoss(loss, current.Partitions, restoreEpoch)
+		isOutdated = len(loss.Partitions) < len(current.Partitions)
+	}
+	if err == nil && isOutdated {
 		batch := &storage.Batch{UsesReserve: true, RestoresReads: true}
 		batch.Set(lossKey, encodeState(&current))
 		loss, err = current, d.Store.Commit(batch, func(error) {})
