@@ -13,7 +13,11 @@ absent. The version stayed 2, and 20 of 32 GETs returned overwritten values. Onl
 has a catalog as new as its disks. That fix also ignored the next list of a joint placement, as a model found by reading.
 
 **Cost.** In the second case the restore refuses while a server of an earlier release is connected, and absent ones must be upgraded before they return.
-A restore by controllers of b0d198e records nothing.
+
+**Open.** A restore by a leader of b0d198e records nothing, also in the middle of an upgrade, and a later activation cannot add the range. The catalog
+keeps neither of its ends, and a range guessed from the gaps between placement epochs would contain valid promises. Upgraded nodes report such a partition, and the
+scheduler then starts no move of it. A move that starts before those reports, or that the backup holds, still lets the former voters serve.
+`TestActivationRecordsEpochsThatAnEarlierReleaseSkipped` is expected to fail.
 
 **Rejected.** Storing the range under version 2: earlier controllers compute another digest, and earlier nodes vote regardless. Holding the moves
 that the nodes report: a move can start before their first heartbeats.
