@@ -31,6 +31,10 @@ A model tester got 64 old bodies in 64 GETs after such an abort. A confirmation 
 until those nodes return, with empty disks and a rebuild if necessary. A revoked node first needs `node reweight`, which `status` advises, and which
 makes its earlier certificate valid again. With five revoked nodes, those steps ended in `ok` with all 32 objects.
 
+**Open.** A model tester showed that cost after a restore with the catalogs of all nodes: with three dead new disks, 10 of 64 GETs got 503 after the abort.
+Such a restore could renew the moves itself. But a node with a reverted state directory that has followed rolled-back controllers offers a catalog that predates
+its disks, so an abort could then serve old objects again. `TestMoveIsAbortedAfterARestoreWithAllNodeCatalogs` is expected to fail.
+
 **Rejected.** Refusing the abort only while heartbeats list the partition as discarded: those voters may be silent. Requiring a rebuild for every such abort:
 one dead target would block a healthy partition's moves.
 

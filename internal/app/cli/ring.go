@@ -41,5 +41,6 @@ func abortMoves(in *invocation) error {
 		abort.Partitions = append(abort.Partitions, partition)
 	}
 	return in.applyChange(controlapi.AdminChange{AbortMoves: &abort},
-		"Aborted. The moves wait for `ringstore ring resume` or the next membership change.")
+		"Aborted. The moves wait for `ringstore ring resume` or the next membership change.\n"+
+			"A move from before a restore of the controllers ends only once a quorum of its new voters is active.")
 }

@@ -9,7 +9,9 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/service/controller/scheduler"
 	"ringstore/internal/service/controller/state"
+	"ringstore/internal/service/controller/state/statetest"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
@@ -48,4 +50,38 @@ func TestRestoredMoveIsRenewedOnceItsVotersConfirmIt(t *testing.T) {
 	if !slices.Equal(placement.Current, move.Current) || !slices.Equal(placement.Next, move.Next) {
 		t.Errorf("placement=%+v, expected the lists of %+v", placement, move)
 	}
+}
+
+func TestMoveIsAbortedAfterARestoreWithAllNodeCatalogs(t *testing.T) {
+	t.Parallel()
+	d := statetest.NewDriver(t, 8, 1)
+	move := ring.Change{Current: d.Map().Rings[ring.Hot].Placement(0).Current}
+	move.Next = slices.Clone(move.Current[:2])
+	for device := range d.Map().AllDevices() {
+		if !slices.Contains(move.Current, device.ID) {
+			move.Next = append(move.Next, device.ID)
+		}
+	}
+	d.Execute(state.Command{Epoch: &state.EpochChange{
+		Epoch: d.Map().Epoch + 1, RingChanges: []catalog.RingChanges{{Policy: ring.Hot, Changes: []ring.Change{move}}},
+	}}, 0)
+	m := d.Map()
+	r := &restoration{offers: map[ring.NodeID]controlapi.PollRequest{}, nodeCatalog: m}
+	for node := range m.AllNodes() {
+		r.offers[node.ID] = controlapi.PollRequest{Revision: m.Revision, Hash: m.Hash(), Fingerprint: m.Fingerprint(), ClusterTime: 1}
+	}
+	testutil.RequireNoError(t, r.adoptBackupLocked(d.Snapshot().Encode(), "test"))
+	d.State = state.New()
+	d.Execute(state.Command{Restore: testutil.MustSucceed(encodeRestore(r, 1, false))}, 0)
+	d.Administer(controlapi.AdminChange{AbortMoves: &controlapi.MoveAbort{IsAll: true}}, 0)
+
+	// The three added devices have failed, so only the current voters confirm the move.
+	input := scheduler.Input{Map: d.Map(), PartitionCount: 1, Holds: d.Holds(), ConfirmedMoves: map[ring.DeviceID][]ring.PartitionID{}}
+	for _, device := range move.Current {
+		input.ConfirmedMoves[device] = []ring.PartitionID{ring.MakePartitionID(ring.Hot, 0)}
+	}
+	var planner scheduler.Scheduler
+	testutil.MustSucceed(planner.UpdatePlan(input))
+	testutil.ExpectFailure(t, "a restored move needs a quorum of its next list, although every node has offered the restored catalog",
+		testutil.MustSucceed(planner.SelectChanges(input)) == nil)
 }
