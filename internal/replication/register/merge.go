@@ -250,10 +250,16 @@ func (c *coordinator) mergePage(changes []heldChange, known progress, uncertain 
 		for index := range pending {
 			pending[index].Version = uncertain[pending[index].Key]
 		}
+		// A key that may wait for a silent voter stays uncertain, so that it does not block the merge.
+		pending = slices.DeleteFunc(pending, func(changed change) bool {
+			return isObsolete(c.obsoleteRanges, changed.Version) || c.mayAwaitSilentVoter(changed.Key)
+		})
 		if err := forEachBatch(c, pending, func(batch []change) error { _, err := c.resolve(batch); return err }); err != nil {
 			return err
 		}
-		clear(uncertain)
+		for _, resolved := range pending {
+			delete(uncertain, resolved.Key)
+		}
 	}
 	slices.Sort(unfed)
 	c.server.feed.PublishKeys(c.placement.Partition, slices.Compact(unfed))
