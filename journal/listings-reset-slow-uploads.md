@@ -6,11 +6,12 @@
 
 **Cause.** Each listing reserves 14 MiB, so some queued for milliseconds. Any wait closed transfers below 200 KB/s.
 
-**Failed attempt.** The first fix still closed a connection at once if a single call took 5 s. A second model tester showed that this truncated
-19 of 56 downloads, which write 1 MiB in each call.
+**Failed attempts.** The first fix still closed a connection at once if a single call took 5 s. A second model tester showed that this truncated
+19 of 56 downloads, which write 1 MiB in each call. The second fix closed one at once if 256 requests waited, and a third model tester
+reached that with 512 checkers.
 
-**Fix.** A transfer is closed only for a request that has waited 5 s, or if so many wait that the pool would soon refuse them.
+**Fix.** A transfer is closed only for a request that has waited 5 s.
 
-**Cost.** A request can wait 5 s for the memory of stalled transfers.
+**Cost.** A request can wait 5 s for the memory of stalled transfers. If 512 wait meanwhile, further ones get `SlowDown`.
 
-**Test.** `TestBriefWaitAbortsTransferOnlyBeforeOverload`. The testers' scripts now keep all uploads and downloads.
+**Test.** `TestOnlyLongWaitAbortsTransfer`. The testers' scripts now keep all uploads and downloads.

@@ -153,11 +153,11 @@ func (c *Controller) applyMemoryTimeoutsLocked(now time.Time) {
 
 // findVictimLocked returns a stalled transfer of the tenant that uses most, or nil. Without that
 // transfer, its tenant must still use as much as some tenant that waits. Listings cause brief waits in
-// ordinary use, so a wait counts only once it is as long as a stall, or the pool is about to be overloaded.
+// ordinary use, so a wait counts only once it is as long as a stall.
 func (c *Controller) findVictimLocked(now time.Time) (victim *claim) {
 	var neediest *account
 	for _, a := range c.memory.backlogged {
-		isDelayed := a.getQueueDelay(now) >= c.maxWait/stallDivisor || c.memory.waiterCount >= overloadWaiterCount/2
+		isDelayed := a.getQueueDelay(now) >= c.maxWait/stallDivisor
 		if isDelayed && (neediest == nil || a.getTenantUsage() < neediest.getTenantUsage()) {
 			neediest = a
 		}

@@ -25,22 +25,22 @@ func TestTricklingTransferYieldsToAnotherTenant(t *testing.T) {
 	})
 }
 
-func TestBriefWaitAbortsTransferOnlyBeforeOverload(t *testing.T) {
-	for waiterCount, isAbortExpected := range map[int]bool{64: false, overloadWaiterCount / 2: true} {
+func TestOnlyLongWaitAbortsTransfer(t *testing.T) {
+	for waitDuration, isAbortExpected := range map[time.Duration]bool{2 * time.Second: false, 6 * time.Second: true} {
 		synctest.Test(t, func(t *testing.T) {
 			c := NewController(Limits{MaxBufferedBytes: mebibyte})
 			slow, _ := startRequest(c, busyTenant, mebibyte)
 			slow.BeginClientCall()
 			time.Sleep(7 * time.Second)
 			var waiters sync.WaitGroup
-			for range waiterCount {
+			for range overloadWaiterCount {
 				waiters.Go(func() {
 					waiter, isAdmitted := startRequest(c, quietTenant, mebibyte)
 					checkEqual(t, "is the other tenant admitted", isAdmitted, true)
 					waiter.Release()
 				})
 			}
-			time.Sleep(2 * time.Second)
+			time.Sleep(waitDuration)
 			slow.Release()
 			waiters.Wait()
 			checkEqual(t, "is aborted", slow.isAborted.Load(), isAbortExpected)
