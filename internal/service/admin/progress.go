@@ -41,7 +41,7 @@ func DescribeProgress(status *controlapi.Status, nodeName string) (progress Prog
 	if nodeName == "" {
 		progress = describeMoves(status)
 	} else {
-		progress, err = describeDrain(status.Nodes, nodeName)
+		progress, err = describeDrain(status, nodeName)
 	}
 	if status.HeldPartitionCount > 0 && progress.RemainingPartitionCount > 0 {
 		progress.IsHeld = status.MovingPartitionCount == 0
@@ -105,8 +105,29 @@ func collectDrain(nodes []controlapi.NodeStatus, name string) (d drain) {
 	return d
 }
 
-func describeDrain(nodes []controlapi.NodeStatus, name string) (Progress, error) {
-	d := collectDrain(nodes, name)
+// findUnrepairedOutage names a listed device that is down, unless repair has inspected the outage and no object lacks a copy.
+// Otherwise it returns "".
+func findUnrepairedOutage(status *controlapi.Status) (deviceName string) {
+	mayLackCopies := status.Statistics.DegradedObjectCount+status.Statistics.ScanningPartitionCount > 0
+	for _, node := range status.Nodes {
+		for _, device := range node.Devices {
+			switch {
+			case device.PartitionCount == 0:
+			case node.IsDown || device.IsOffline:
+				deviceName = node.Name + "/" + device.Name
+			case node.Repair.InspectedRevision < status.Redundancy.DeviceRevision:
+				mayLackCopies = true
+			}
+		}
+	}
+	if !mayLackCopies {
+		return ""
+	}
+	return deviceName
+}
+
+func describeDrain(status *controlapi.Status, name string) (Progress, error) {
+	d, downDeviceName := collectDrain(status.Nodes, name), findUnrepairedOutage(status)
 	if len(d.leavingNames) == 0 {
 		return Progress{}, rpc.Errorf(rpc.CodeNotFound, "node=%q does not exist or is not being drained", name)
 	}
@@ -124,6 +145,8 @@ func describeDrain(nodes []controlapi.NodeStatus, name string) (Progress, error)
 		progress.IsDone = true
 		progress.Message = "all partitions have left " + subject + ", but the disks cannot be checked: " +
 			"keep them until `ringstore verify` reports no lost object" + suffix
+	case downDeviceName != "":
+		progress.Message = name + " is NOT safe to switch off: " + downDeviceName + " is down, and its copies are not replaced yet"
 	case d.hasStayingDevice:
 		progress.IsDone, progress.Message = true, "drained and safe to detach: "+subject+suffix
 	default:

@@ -70,3 +70,29 @@ func TestHaltedControllersCallNoNodeSafe(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainVerdictWaitsForRepairOfAnotherOutage(t *testing.T) {
+	drained, listed := controlapi.DeviceStatus{IsRemoved: true, IsDrained: true}, controlapi.DeviceStatus{Weight: 1, PartitionCount: 1}
+	for name, testCase := range map[string]struct {
+		changeStatus func(*controlapi.Status)
+		isDone       bool
+	}{
+		"repaired":    {func(*controlapi.Status) {}, true},
+		"degraded":    {func(s *controlapi.Status) { s.Statistics.DegradedObjectCount = 1 }, false},
+		"scanning":    {func(s *controlapi.Status) { s.Statistics.ScanningPartitionCount = 1 }, false},
+		"uninspected": {func(s *controlapi.Status) { s.Redundancy.DeviceRevision = 1 }, false},
+		"no outage":   {func(s *controlapi.Status) { s.Statistics.DegradedObjectCount, s.Nodes[1].IsDown = 1, false }, true},
+	} {
+		for _, devices := range [][]controlapi.DeviceStatus{{drained}, {drained, listed}} {
+			status := &controlapi.Status{Nodes: []controlapi.NodeStatus{
+				{Name: "a", Devices: devices}, {Name: "b", IsDown: true, Devices: []controlapi.DeviceStatus{listed}},
+				{Name: "c", Devices: []controlapi.DeviceStatus{listed}},
+			}}
+			testCase.changeStatus(status)
+			progress, err := DescribeProgress(status, "a")
+			if err != nil || progress.IsDone != testCase.isDone || progress.IsSafeToSwitchOff != (testCase.isDone && len(devices) == 1) {
+				t.Errorf("%s: progress=%+v error=%v, expected done=%t", name, progress, err, testCase.isDone)
+			}
+		}
+	}
+}
