@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/service/admin"
 	"ringstore/internal/transport/pki"
@@ -62,9 +63,15 @@ func newReplaceAuthorityCommand() *cobra.Command {
 	command := newCommand("replace-authority NEW_AUTHORITY CREDENTIALS...",
 		"Write the three stages that move each credentials file to a new certificate authority")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		var file config.Admin
+		if getConfigPath(command) != "" {
+			if err := loadConfig(command, &file); err != nil {
+				return err
+			}
+		}
 		var paths []string
 		for _, credentialsPath := range arguments[1:] {
-			stagePaths, err := admin.WriteReplacementStages(arguments[0], credentialsPath)
+			stagePaths, err := admin.WriteReplacementStages(file.AuthorityPath, arguments[0], credentialsPath)
 			if err != nil {
 				return err
 			}
