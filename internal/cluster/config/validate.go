@@ -13,6 +13,9 @@ import (
 
 const maxThreadCount = 4096
 
+// maxMemoryBytes bounds the memory settings, from which table sizes and shares are computed.
+const maxMemoryBytes = 1 << 40
+
 var domainPattern = regexp.MustCompile(`^[a-z0-9-]+(\.[a-z0-9-]+)*$`)
 
 // validator collects the errors of one file.
@@ -120,6 +123,9 @@ func (s *S3) validate(v *validator) {
 	v.checkDuration("shutdown_timeout", s.ShutdownTimeout, 0)
 	v.checkValue(s.TLSCertificatePath == "" || s.TLSKeyPath != "", "tls_certificate", "tls_key is required with it")
 	v.checkValue(s.TLSKeyPath == "" || s.TLSCertificatePath != "", "tls_key", "tls_certificate is required with it")
+	v.checkValue(s.MaxBufferedBytes >= 0 && int64(s.MaxBufferedBytes) <= maxMemoryBytes, "max_buffered_bytes",
+		"%d is not from 0 to 1 TiB", s.MaxBufferedBytes)
+	v.checkValue(int64(s.ReadCacheBytes) <= maxMemoryBytes, "read_cache_bytes", "%d is above 1 TiB", s.ReadCacheBytes)
 	for _, domain := range s.Domains {
 		v.checkValue(domainPattern.MatchString(domain), "domains", "%q is not a lower-case DNS name without a port", domain)
 	}
