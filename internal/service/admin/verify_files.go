@@ -85,8 +85,8 @@ func (f *verifyFiles) openReport(state *verifyState) (err error) {
 	if statePath := filepath.Clean(f.statePath); statePath == filepath.Clean(f.reportPath) || statePath == filepath.Clean(partialPath) {
 		return fmt.Errorf("state=%q is a file of the report, expected another path", f.statePath)
 	}
-	if _, err := os.Lstat(f.reportPath); err == nil {
-		return fmt.Errorf("report=%q exists, and is never overwritten", f.reportPath)
+	if err := f.checkReportIsAbsent(); err != nil {
+		return err
 	}
 	if f.report, err = os.OpenFile(partialPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
 		return err
@@ -176,7 +176,7 @@ func (f *verifyFiles) finish(state *verifyState) error {
 		return f.save(state)
 	}
 	if f.report != nil {
-		if err := os.Rename(f.report.Name(), f.reportPath); err != nil {
+		if err := f.publishReport(); err != nil {
 			return err
 		}
 		state.Result.ReportPath = f.reportPath
@@ -185,6 +185,21 @@ func (f *verifyFiles) finish(state *verifyState) error {
 		return nil
 	}
 	return os.Remove(f.statePath)
+}
+
+func (f *verifyFiles) checkReportIsAbsent() error {
+	if _, err := os.Lstat(f.reportPath); err == nil {
+		return fmt.Errorf("report=%q exists, and is never overwritten", f.reportPath)
+	}
+	return nil
+}
+
+// publishReport checks reportPath again, because a file may have been moved there since openReport.
+func (f *verifyFiles) publishReport() error {
+	if err := f.checkReportIsAbsent(); err != nil {
+		return err
+	}
+	return os.Rename(f.report.Name(), f.reportPath)
 }
 
 func (f *verifyFiles) explainResumption(cause error) error {
