@@ -55,6 +55,8 @@ type Options struct {
 	Environment []string
 	// EditConfig, if set, may change the configuration of a process before it is written. Calls are concurrent.
 	EditConfig func(name string, file config.File)
+	// RetainsCrashes makes CheckCrash also report a crash after which the process was started again, and a panic during Stop.
+	RetainsCrashes bool
 	// ReportExit, if set, is called when a process exits without Stop or Kill. Calls are concurrent.
 	ReportExit func(process *Process, state *os.ProcessState)
 }

@@ -20,6 +20,8 @@ const (
 	// stopTimeout is the time between SIGTERM and SIGKILL.
 	stopTimeout = 4 * time.Second
 	logTailSize = 2048
+	// panicExitCode is the exit code of the Go runtime after a panic or a fatal signal.
+	panicExitCode = 2
 )
 
 // ProcessDescription is one entry of "processes" in cluster.json.
@@ -47,6 +49,10 @@ type Process struct {
 	exited chan struct{}
 	// isExitExpected means that Stop or Kill has signaled child.
 	isExitExpected bool
+	// isStopping means that Stop has signaled child without PermitExit, and hasPanicked that it then exited with panicExitCode.
+	isStopping, hasPanicked bool
+	// earlierCrash is the first crash of a previous child, with Options.RetainsCrashes.
+	earlierCrash error
 }
 
 // listChildEnvironment omits the variables that would override a generated key with one value for all
@@ -65,6 +71,9 @@ func (p *Process) Start() error {
 	if p.isRunningLocked() {
 		return fmt.Errorf("start %s: it is running with pid=%d", p.Name, p.child.Pid)
 	}
+	if p.cluster.options.RetainsCrashes {
+		p.earlierCrash = p.checkCrashLocked()
+	}
 	log, err := os.OpenFile(p.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -77,6 +86,7 @@ func (p *Process) Start() error {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	p.child, p.exited, p.isExitExpected = command.Process, make(chan struct{}), false
+	p.isStopping, p.hasPanicked = false, false
 	go p.reapChild(command)
 	return nil
 }
@@ -85,6 +95,7 @@ func (p *Process) reapChild(command *exec.Cmd) {
 	// ProcessState describes the failure.
 	_ = command.Wait()
 	p.mutex.Lock()
+	p.hasPanicked = p.cluster.options.RetainsCrashes && p.isStopping && command.ProcessState.ExitCode() == panicExitCode
 	close(p.exited)
 	isExpected := p.isExitExpected
 	p.mutex.Unlock()
@@ -123,8 +134,12 @@ func (p *Process) PID() int {
 func (p *Process) CheckCrash() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.child == nil || p.isExitExpected || p.isRunningLocked() {
-		return nil
+	return p.checkCrashLocked()
+}
+
+func (p *Process) checkCrashLocked() error {
+	if p.earlierCrash != nil || p.child == nil || (p.isExitExpected && !p.hasPanicked) || p.isRunningLocked() {
+		return p.earlierCrash
 	}
 	return fmt.Errorf("%s has exited; the end of %s:\n%s", p.Name, p.LogPath, p.ReadLogTail())
 }
@@ -157,6 +172,7 @@ func (p *Process) sendSignal(signal syscall.Signal) error {
 	if !p.isRunningLocked() {
 		return fmt.Errorf("send signal=%q to %s: %w", signal, p.Name, os.ErrProcessDone)
 	}
+	p.isStopping = p.isStopping || (signal == syscall.SIGTERM && !p.isExitExpected)
 	p.isExitExpected = p.isExitExpected || signal == syscall.SIGTERM || signal == syscall.SIGKILL
 	return p.child.Signal(signal)
 }

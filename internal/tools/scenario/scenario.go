@@ -159,6 +159,7 @@ func (r *run) startCluster(s *Scenario) (err error) {
 	r.cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Directory: r.options.Directory, Executable: r.options.Executable, NodeCount: r.NodeCount, PartitionCount: r.PartitionCount,
 		SpareNodeCount: maxAddedNodeCount,
+		RetainsCrashes: true,
 		Settings:       []string{"checkpoint-interval=" + r.getCheckpointInterval().String()},
 		// Go listens with Multipath TCP by default, which lacks the socket options of package netfault.
 		Environment: []string{"GODEBUG=multipathtcp=0"},
