@@ -6,4 +6,4 @@
 - **Fix.** From cluster version 3 such a shard reports `IsFull`, and coordinators refuse the client writes that create a key. It commits the other
   updates from the reserve once they reach a quarter of its limits.
 - **Cost.** New keys get `SlowDown` as soon as their shard stops committing, instead of 131,072 keys later. A few pass after each commit from the reserve.
-- **Tests.** `TestFullShardKeepsAcceptingDeletes`, `TestFullShardRefusesOnlyNewKeys`.
+- **Tests.** `TestFullShardKeepsAcceptingDeletes`, `TestFullShardAcceptsOnlyDeletes`.

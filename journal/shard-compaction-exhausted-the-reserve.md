@@ -9,6 +9,8 @@
 - **Cost.** Overwrites count like new keys. A postponed compaction delays splits and merges of its shard, and starts only after a later write or poll has found space.
 - **Still open.** With 6,000 such deletes, reserves reached 0 in 2 of 2 runs, and 8 of 48 later deletes were refused in one. A device's own index grew from 92 to 122 MiB.
   The other program had taken the space that ordinary writes leave for its compaction. `TestTombstonesOfALargeIndexOnAFilesystemThatWasFilledOnce` is expected to fail.
+- **Not on disks that clients have filled.** In 2 of 2 runs, all 19,000 names were deleted in random order, with retries after `SlowDown`, and the reserves kept their 31 MiB.
+  After a crash of all five nodes, reads, deletes and then writes succeeded.
 - **Failed attempt.** A reserve file that also holds the size of the index lasted for over 12,000 deletes, and then ended the same way, because compactions cannot use that file.
   It would also take their space on a disk that the device fills itself. Letting them use it risks the space on which starts and reads depend.
 - **Tests.** `TestScatteredDeletesDoNotRewriteAFullShard`, `TestPagesDoNotLetAFullShardGrow`, `TestShardWithoutReserveRefusesNewKeys`.

@@ -36,6 +36,8 @@ type logState struct {
 	// reserveEntryCount counts the updates other than tombstones that have been committed since the devices became full.
 	// reserveByteCount is the size of all updates since then that no compaction has covered.
 	reserveEntryCount, reserveByteCount int
+	// lackedSpaceAt is the time at which a write last lacked space.
+	lackedSpaceAt time.Time
 	// needsReserve means that a page or a stop waits for the next commit.
 	needsReserve bool
 }
@@ -113,6 +115,7 @@ func (s *shard) commitGeneration() {
 		records, isFull, err = s.appendLog(records, updates, mayUseReserve)
 	}
 	s.mutex.Lock()
+	s.recordSpaceResultLocked(isFull)
 	switch code := rpc.GetCode(err); {
 	case s.failure != nil || code == rpc.CodeOverloaded:
 	case code == rpc.CodeNoSpace:

@@ -105,6 +105,7 @@ func (s *shard) startCompactionLocked(compacted *snapshot) {
 			s.compaction = compactionState{isClean: true}
 			s.log.usedSlots.markSlots(false, logSlots...)
 		} else if rpc.GetCode(err) == rpc.CodeNoSpace {
+			s.recordSpaceResultLocked(true)
 			s.setDevicesFullLocked(true)
 		}
 	})

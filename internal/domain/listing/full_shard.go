@@ -1,19 +1,29 @@
 package listing
 
 import (
+	"time"
+
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/transport/rpc"
 )
 
 // The partitions of objects can have space while that of their shard has none. New keys would then fill the memory of the
-// shard until it refused deletes too. So it reports that it is full, and the nodes refuse only the writes that create a key.
+// shard until it refused deletes too. So it reports that it is full, and the nodes refuse the writes on which no delete depends.
 
 const (
 	// maxReserveGrowth allows for the keys that nodes accept before they learn that the shard is full.
 	maxReserveGrowth = 4 * commitThreshold
 	// smallShardBytes is the size of the blocks up to which every compaction may use the reserve.
 	smallShardBytes = 1 << 20
+	// fullStateTimeout is how long a shard reports a lack of space that no write or probe has confirmed.
+	fullStateTimeout = 5 * time.Second
 )
+
+func (s *shard) recordSpaceResultLocked(lackedSpace bool) {
+	if lackedSpace {
+		s.log.lackedSpaceAt = s.runtime.Now()
+	}
+}
 
 // setDevicesFullLocked records whether the latest write without the reserve lacked space.
 func (s *shard) setDevicesFullLocked(isFull bool) {
@@ -26,9 +36,10 @@ func (s *shard) setDevicesFullLocked(isFull bool) {
 
 // probeSpace appends an empty log record, to find whether the devices have space again. It runs on the commit task.
 func (s *shard) probeSpace() {
-	probe, _, err := s.appendLog(logRecords{}, nil, false)
+	probe, isFull, err := s.appendLog(logRecords{}, nil, false)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.recordSpaceResultLocked(isFull)
 	if err == nil {
 		s.log.usedSlots.markSlots(true, probe.slots...)
 		s.log.records.slots, s.log.records.tail = append(s.log.records.slots, probe.slots...), nil
@@ -54,7 +65,7 @@ func (s *shard) hasOutgrownReserveLocked() bool {
 // isFullLocked counts overwrites like new keys, because only a compaction distinguishes them.
 func (s *shard) isFullLocked() bool {
 	return s.log.maxEntryCount > 0 && s.log.reserveEntryCount+len(s.log.uncommitted) > commitThreshold &&
-		s.server.Maps.Current().ClusterVersion >= rpc.ClusterVersion3
+		s.runtime.Now().Sub(s.log.lackedSpaceAt) < fullStateTimeout && s.server.Maps.Current().ClusterVersion >= rpc.ClusterVersion3
 }
 
 // mayUseReserveLocked lets deletes and overwrites reach the index of a full cluster, because checkpoints wait for them.

@@ -41,7 +41,7 @@ func TestFullShardKeepsAcceptingDeletes(t *testing.T) {
 	c.checkIndex()
 }
 
-func TestFullShardRefusesOnlyNewKeys(t *testing.T) {
+func TestFullShardAcceptsOnlyDeletes(t *testing.T) {
 	c := newObjectClusterWithCatalog(t, 1, catalogtest.Options{NodeCount: 9, PartitionCount: testPartitionCount})
 	c.putObject("first")
 	primaries := catalogtest.GetPlacement(c.Map(), c.rootPartition).Primaries()
@@ -71,10 +71,13 @@ func TestFullShardRefusesOnlyNewKeys(t *testing.T) {
 		}
 		return fmt.Errorf("object_count=%d, and no PUT was refused", len(c.sizes))
 	})
-	c.putObject(writtenName)
 	runTask(t, c.gateway.Process, func() error {
+		_, err := c.objects.Put(object.PutInput{Target: makeTarget(writtenName), Payload: makePayload()})
+		if object.GetCode(err) != object.CodeSlowDown {
+			t.Errorf("overwrite: error=%v, expected SlowDown", err)
+		}
 		testutil.MustSucceed(c.objects.Delete(object.DeleteInput{Target: makeTarget(refusedName)}))
-		_, err := c.objects.Delete(object.DeleteInput{Target: makeTarget(writtenName)})
+		_, err = c.objects.Delete(object.DeleteInput{Target: makeTarget(writtenName)})
 		return err
 	})
 	delete(c.sizes, writtenName)
@@ -215,4 +218,26 @@ func TestShardWithoutReserveRefusesNewKeys(t *testing.T) {
 		}
 		c.modifyFailureRate = 0
 	}
+}
+
+func TestIdleShardAcceptsWritesAfterSpaceIsFreed(t *testing.T) {
+	c := newLargeFullCluster(t, 2000)
+	c.writeConcurrently(commitThreshold, func(index int) { c.writeSummary(formatLongName(index), makeObjectSummary(2)) })
+	c.world.RunFor(time.Second)
+	c.isFull = false
+	c.world.RunFor(10 * time.Second)
+	refusedCount := 0
+	c.writeConcurrently(4*commitThreshold, func(index int) {
+		c.gateway.Sleep(10 * time.Millisecond)
+		key := catalog.MakeObjectKey(testBucket, formatName(index))
+		if _, _, node := c.locateKey(key); node.feeder.IsShardFull(key) {
+			refusedCount++
+			return
+		}
+		c.writeSummary(key.Name(), makeObjectSummary(1))
+	})
+	if refusedCount != 0 {
+		t.Errorf("refused_count=%d, expected 0", refusedCount)
+	}
+	c.checkIndex()
 }

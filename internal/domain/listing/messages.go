@@ -139,7 +139,7 @@ type feedReply struct {
 	IsCongested bool
 	// HoldsHints is false if the shard has ignored the hints of the request.
 	HoldsHints bool
-	// IsFull, from rpc.ClusterVersion3, asks the node to refuse the writes that would add a name to the shard.
+	// IsFull, from rpc.ClusterVersion3, asks the node to refuse the writes that would add or overwrite a name of the shard.
 	IsFull bool
 }
 

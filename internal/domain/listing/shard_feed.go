@@ -106,6 +106,10 @@ func (s *shard) acceptUpdatesLocked(call feedCall) (*feedReply, error) {
 			if err == nil {
 				reply.CommittedGeneration = reply.Generation
 			}
+			// The Feeder sends no poll after this reply, so it learns here whether the commit lacked space.
+			s.mutex.Lock()
+			reply.IsFull = s.isFullLocked()
+			s.mutex.Unlock()
 			call.respond(reply, nil)
 		})
 	default:

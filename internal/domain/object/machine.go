@@ -79,8 +79,13 @@ func (m *Machine) Apply(input register.Input) (register.Outcome, error) {
 	}
 	return register.Outcome{
 		Next: next, Result: encode(&u.result), Retired: u.retired, RetiresUnlisted: u.retiresUnlisted, FreesSpace: u.freesSpace,
-		IsRedundantDelete: next == nil && u.command.Delete != nil,
+		IsRedundantDelete: next == nil && u.command.Delete != nil, NeedsIndexSpace: u.command.needsIndexSpace(),
 	}, nil
+}
+
+// needsIndexSpace is false for edits of a retention or a legal hold, because a delete may depend on them.
+func (c *command) needsIndexSpace() bool {
+	return c.Put != nil || c.CreateUpload != nil || c.Edit != nil && (c.Edit.ReplacesTags || c.Edit.ReplacesACL)
 }
 
 func (m *Machine) runOperation(u *update, operation operation, requiresActiveBucket bool) (*register.State, error) {

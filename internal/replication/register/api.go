@@ -49,6 +49,8 @@ type Outcome struct {
 	RetiresUnlisted bool
 	// FreesSpace lets the command enlarge the record on a full device, because it leads to the removal of blobs.
 	FreesSpace bool
+	// NeedsIndexSpace means that no deletion depends on the command, so Feed.IsShardFull refuses it for an existing key too.
+	NeedsIndexSpace bool
 	// IsRedundantDelete means that Next is nil because the command has deleted something that is absent.
 	IsRedundantDelete bool
 }
@@ -73,7 +75,8 @@ type Feed interface {
 	IsBacklogged() bool
 	// IsShardOverloaded reports whether client writes to key must be refused until its part of the index catches up.
 	IsShardOverloaded(key catalog.Key) bool
-	// IsShardFull reports whether client writes that create key must be refused until its part of the index has space.
+	// IsShardFull reports whether client writes that create key or have Outcome.NeedsIndexSpace must be refused until
+	// its part of the index has space.
 	IsShardFull(key catalog.Key) bool
 }
 

@@ -308,8 +308,8 @@ func (d *draft) applyCommand(machine Machine, feed Feed, input Input, update *qu
 		return rpc.Errorf(rpc.CodeInvalid, "key=%v: value_size=%d or result_size=%d exceeds %d or %d bytes",
 			input.Key, len(outcome.Next.Value), len(outcome.Result), MaxValueSize, maxResultSize)
 	}
-	createsKey := input.Current.IsTombstone && !outcome.Next.IsTombstone
-	if createsKey && !update.isInternal() && update.RetryBound.IsZero() && feed.IsShardFull(input.Key) {
+	needsIndexSpace := outcome.NeedsIndexSpace || input.Current.IsTombstone && !outcome.Next.IsTombstone
+	if needsIndexSpace && !update.isInternal() && update.RetryBound.IsZero() && feed.IsShardFull(input.Key) {
 		return rpc.Errorf(rpc.CodeOverloaded, "the listing index has no space for key=%v", input.Key)
 	}
 	if update.isInternal() {
