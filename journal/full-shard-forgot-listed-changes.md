@@ -5,5 +5,7 @@
 - **Fix.** A commit for which a page or a stop waits uses the reserve, and its failure fails the page. The tester's script then passed 3 of 3 restarts.
 - **Rejected.** That change alone: only a shard with uncommitted updates reported that it was full, so each page would have admitted new keys.
   Feeders now poll a full shard, which tries to append an empty log record.
-- **Cost.** Once the reserve is exhausted, a page with an uncommitted change gets 503 after 15 s. `TestFullShardKeepsListing` required such a page, and was replaced.
+- **Cost.** Once the reserve is exhausted, a page with an uncommitted change gets 503 after 15 s.
+- **Replaced test.** `TestFullShardKeepsListing` required the whole listing to succeed then, with at least the committed keys. A page without the uncommitted changes would have passed it.
+  Its replacement is weaker on availability: it requires that page to fail, because omitting acknowledged writes would be a wrong answer.
 - **Tests.** `TestFullShardCommitsBeforeAPageOrAStop`, `TestShardWithoutReserveRefusesOnlyPagesWithUncommittedChanges`.

@@ -1,0 +1,27 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"ringstore/internal/testing/testutil"
+)
+
+func TestDeletesDuringIndexCompactionOfAFullDevice(t *testing.T) {
+	filesystem, options := buildUnmergedIndex(t)
+	filesystem.capacityBytes = filesystem.countUsedBytes() + 6<<20
+	resumed := make(chan struct{})
+	options.FS = delayedCompactionFS{filesystem, resumed}
+	device := openDevice(t, options)
+	err := waitUntil("the compaction starts", func() bool { return device.index.compactionCount.Load() > 0 })
+	for index := 0; index < 400 && err == nil; index++ {
+		err = setValueWithReserve(device, fmt.Sprint("tombstone", index), generateIncompressibleValue(unmergedValueBytes))
+	}
+	close(resumed)
+	closeFullDevice(t, device)
+	if !errors.Is(err, ErrNoSpace) {
+		testutil.RequireNoError(t, err)
+	}
+	testutil.ExpectFailure(t, "a full device refuses deletes while its index is compacted", err != nil)
+}
