@@ -14,6 +14,7 @@ import (
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/replication/version"
 	"ringstore/internal/service/admin"
 	"ringstore/internal/tools/devcluster"
 	"ringstore/internal/tools/scenario/history"
@@ -174,7 +175,12 @@ func (r *run) waitForRepair() error {
 }
 
 // waitForCheckpoints waits until each node has had no unrepaired change at some time after the call.
-func (r *run) waitForCheckpoints() error {
+func (r *run) waitForCheckpoints() error { return r.pollCheckpoints(false) }
+
+// waitForEarlierCheckpoints ignores the changes after the call, because a node under load may always have some.
+func (r *run) waitForEarlierCheckpoints() error { return r.pollCheckpoints(true) }
+
+func (r *run) pollCheckpoints(isUnderLoad bool) error {
 	credentials, err := r.issueCredentials(rpc.Peer{Role: rpc.RoleDaemon, ID: 1})
 	if err != nil {
 		return err
@@ -182,9 +188,24 @@ func (r *run) waitForCheckpoints() error {
 	environment, closeEnvironment := r.openEnvironment(credentials)
 	defer closeEnvironment()
 	records, remaining := register.NewClient(environment, blob.NewClient(environment)), r.listHosts()
+	administrator, initial := r.administrator.Environment, map[ring.PartitionID]version.Version{}
+	primaries := register.NewClient(administrator, blob.NewClient(administrator))
+	hasLaterCheckpoint := func(work register.Work) bool {
+		checkpoint, err := primaries.FindCheckpoint(work.Partition)
+		if err != nil || work.IsJoint {
+			return false
+		}
+		if _, found := initial[work.Partition]; !found {
+			initial[work.Partition] = version.Max(work.Latest, checkpoint)
+		}
+		return initial[work.Partition].Less(version.Min(work.Latest, checkpoint))
+	}
 	return r.waitUntil("every change has a checkpoint", func() (lastErr error) {
 		remaining = slices.DeleteFunc(remaining, func(h host) bool {
 			work, err := records.ListWork(h.id)
+			if isUnderLoad {
+				work = slices.DeleteFunc(work, hasLaterCheckpoint)
+			}
 			if err != nil || len(work) > 0 {
 				lastErr = errors.Join(err, fmt.Errorf("%s has work=%+v", h.node.Name, work))
 			}

@@ -80,7 +80,7 @@ func (o *operator) restoreTrash() error {
 		func() error { return o.gateways.CreateBucket(o.ctx, bucket, policy.String()) },
 		func() error { return o.writeVersions(bucket, types.BucketVersioningStatusEnabled) },
 		func() error { return o.writeVersions(bucket, types.BucketVersioningStatusSuspended) },
-		o.waitForCheckpoints,
+		o.waitForEarlierCheckpoints,
 		func() (err error) {
 			expected, err = o.listVersions(bucket)
 			return err
@@ -90,7 +90,7 @@ func (o *operator) restoreTrash() error {
 		o.planCommand("removals", "pause"), o.planCommand("purge", "cancel", "--bucket", bucket),
 		o.planCommand("trash", "restore", bucket, "--all"), o.planCommand("removals", "resume"),
 		o.planCommand("settings", "set", "trash-retention="+retention.String()),
-		o.waitForCheckpoints,
+		o.waitForEarlierCheckpoints,
 		func() error { return o.checkVersions(bucket, expected) },
 	)
 }
