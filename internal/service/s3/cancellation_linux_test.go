@@ -23,7 +23,7 @@ func TestDelayedRequests(t *testing.T) {
 	for name, run := range map[string]func(*fixture){
 		"closed-connection": testClosedConnection, "expired-request": testExpiredRequest, "long-work": testLongWork,
 		"long-copy-error": testLongCopyError, "cpp-keep-alive": testCppKeepAlive, "long-copy-version": testLongCopyVersionHeader,
-		"ffmpeg-upload": testFFmpegUpload,
+		"ffmpeg-upload": testFFmpegUpload, "late-ffmpeg-upload": testLateFFmpegUpload,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -160,4 +160,25 @@ func testFFmpegUpload(f *fixture) {
 	f.send("GET", "/key", "").expect("200", "original")
 	sendAndClose(0, "200")
 	f.send("GET", "/key", "").expect("200", "video")
+}
+
+// testLateFFmpegUpload deletes the key through another gateway after the uploader has closed its connection.
+func testLateFFmpegUpload(f *fixture) {
+	readAfterLateUpload := func(userAgent string) int {
+		paused, resumed := *f, make(chan struct{})
+		resumeGateway := sync.OnceFunc(func() { close(resumed) })
+		defer resumeGateway()
+		paused.dependencies.Catalog = delayedCatalog{f.dependencies.Catalog, func() { <-resumed }}
+		paused.startServer(ServerOptions{})
+		exchange := paused.sendHeaders("PUT", "/key", "Transfer-Encoding: chunked", "user-agent: "+userAgent)
+		exchange.write("5\r\nvideo\r\n0\r\n\r\n")
+		testutil.RequireNoError(f, exchange.socket.(*net.TCPConn).CloseWrite())
+		f.send("DELETE", "/key", "").expect("204")
+		f.send("GET", "/key", "").expect("404 NoSuchKey")
+		resumeGateway()
+		exchange.readReply()
+		return f.send("GET", "/key", "").status
+	}
+	checkEqual(f, "status after the upload of another client", readAfterLateUpload("Boto3/1.40"), 404)
+	testutil.ExpectFailure(f, "ffmpeg's upload to a paused gateway undoes a later DELETE", readAfterLateUpload("Lavf/62.3.100") == 200)
 }
