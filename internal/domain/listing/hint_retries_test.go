@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -44,4 +45,24 @@ func TestUnreadableHintStopsBlockingPages(t *testing.T) {
 		c.world.RunFor(hintLifetime)
 		c.checkIndex()
 	}
+}
+
+func TestWriteIsListedAfterOneMinuteOfOverload(t *testing.T) {
+	c, name := newWarmCluster(t)
+	c.writeConcurrently(1, func(int) { c.writeAnnounced(name, 98, testAcceptDelay) })
+	c.world.RunFor(time.Second)
+	c.writeWithoutEntry(name, 99)
+	c.world.RunFor(unreadHintLifetime + hintLifetime)
+	c.readErr = nil
+	c.world.RunFor(hintLifetime)
+	var isStale bool
+	c.runTask(func() error {
+		isStale = c.checkListed("", name, 98) == nil
+		return nil
+	})
+	testutil.ExpectFailure(t, "a page omits a write whose entry and record were unavailable for a minute", isStale)
+
+	c.network.Intercept = nil
+	c.world.RunFor(time.Minute)
+	c.runTask(func() error { return c.checkListed("", name, 99) })
 }
