@@ -12,3 +12,5 @@ as soon as its blob is readable. A daemon's scan counts an undecided key as degr
 **Cost.** If the skipped write had failed, it can take effect once its blob is readable while the voters that could disprove it are silent.
 
 **Tests.** `undecided_test.go` of the register, and `TestUndecidedKeyDoesNotStopTheRepairOfItsPartition`.
+
+**Open.** `TestSkippedFailedWriteIsNotCompletedOnceItsBlobIsReadable` shows that cost, and is expected to fail.

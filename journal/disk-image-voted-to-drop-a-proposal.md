@@ -19,3 +19,5 @@ That makes proven ranges safety-critical, so a settlement now fails if a checkpo
 **Cost.** A re-proposal, or a proposal in an unproven range, is completed late if crashed voters are needed for its quorum.
 
 **Tests.** `predecessors_test.go`, `TestDiskImageDoesNotVoteToDropAProposal` and `TestProposalIsCompletedIfDiskImagesLackItsPredecessor`.
+
+**Open.** `TestObsoleteWriteIsNotCompletedAfterPowerLoss` shows that cost for an unproven range, and is expected to fail.

@@ -12,3 +12,5 @@ unreachable, because a partition without a quorum must not fail the pages of oth
 **Cost.** Pages that cover the name can get 503 for that minute.
 
 **Tests.** `internal/domain/listing/hint_retries_test.go`.
+
+**Open.** After that minute, pages omit the write although no node has failed. `TestWriteIsListedAfterOneMinuteOfOverload` is expected to fail. No fix was tried.

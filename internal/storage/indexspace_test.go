@@ -81,6 +81,7 @@ func TestDeletesLeaveSpaceOfRunningIndexCompaction(t *testing.T) {
 		t.Errorf("available_bytes=%d are too few for the compaction", availableBytes)
 	}
 	closeFullDevice(t, device)
+	testutil.ExpectFailure(t, "a device that has free space refuses deletes during a compaction", errors.Is(err, ErrNoSpace))
 }
 
 func TestIndexCompactionIsUrgentOnSmallFilesystem(t *testing.T) {
