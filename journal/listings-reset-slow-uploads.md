@@ -13,5 +13,7 @@ reached that with 512 checkers.
 **Fix.** A transfer is closed only for a request that has waited 5 s.
 
 **Cost.** A request can wait 5 s for the memory of stalled transfers. If 512 wait meanwhile, further ones get `SlowDown`.
+In one run of a fourth model tester, 7% of the listings on 580 connections were refused for as long as another tenant stalled 64 cold downloads.
+The second release refused 6% of them, for lack of slots.
 
 **Test.** `TestOnlyLongWaitAbortsTransfer`. The testers' scripts now keep all uploads and downloads.
