@@ -10,7 +10,7 @@ in which it has promised nothing since the restore. The GETs then got 503, with 
 
 **Cost.** After a restore, `status` and the quorum gauge treat each recovering node as they treat one that has ever lost a disk.
 
-**Not examined.** If the emptied node offers a forked catalog, the restore keeps its start and its loss, so the fix does not apply. Nor does it to a partition
-that left the emptied disk before it had recovered there.
+**Open.** If the emptied node offers a [forked catalog](forked-disk-losses.md), the restore keeps its start and its loss, so the fix does not apply. Nor does it to a partition
+that left the emptied disk [before it had recovered](unrecovered-disk-losses.md) there.
 
 **Tests.** `TestDiskEmptiedAfterADiscardedMoveConfirmsNoRestoredMove` and `TestFormerVotersEmptiedAfterADiscardedMoveReportLostData`.
