@@ -23,3 +23,4 @@ format, and a running device must restart to apply it. Extending every loss with
 the loss. Either way, check that such replicas keep their quorum after an ordinary restore.
 
 **Test.** `TestEmptiedFormerVotersReportLostDataAfterTheRestoreOfAFork` is expected to fail.
+It passes both catalogs to `PrepareRestore` in the simulation, and two emptied voters then report intact replicas. Without those catalogs, the loss is reported.

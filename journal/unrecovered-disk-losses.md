@@ -22,3 +22,4 @@ the partition. `loadLoss` would treat such a replica as lost if it is a voter an
 Check that a partition can still move back to the device.
 
 **Test.** `TestUnrecoveredFormerVotersReportLostDataAfterARestore` is expected to fail.
+In the simulation, two emptied voters report lost data before their moves, and intact replicas after the restore.

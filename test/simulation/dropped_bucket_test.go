@@ -15,23 +15,24 @@ import (
 )
 
 // restoreWithoutNodeCatalogs loses the power and the system disks of all hosts, and restores backup.
-func (c *cluster) restoreWithoutNodeCatalogs(backup *state.State) {
+func (c *cluster) restoreWithoutNodeCatalogs(backup *state.State, branches ...*catalog.Map) {
 	clusterTime := c.getClusterTime()
 	c.controllers.stopLeader()
 	for _, h := range c.hosts {
 		h.cutPower()
 	}
-	c.startRestoredLeader(backup, clusterTime)
+	c.startRestoredLeader(backup, clusterTime, branches...)
 	for _, h := range c.hosts {
 		h.restorePower()
 	}
 }
 
-// startRestoredLeader requires that no leader runs.
-func (c *cluster) startRestoredLeader(backup *state.State, clusterTime int64) {
+// startRestoredLeader requires that no leader runs. It keeps the device starts of branches, the catalogs of a fork.
+func (c *cluster) startRestoredLeader(backup *state.State, clusterTime int64, branches ...*catalog.Map) {
 	c.controllers.state = state.New()
 	backup.RaiseClusterTime(clusterTime)
-	testutil.MustSucceed(c.controllers.applyCommand(state.Command{Restore: testutil.MustSucceed(state.PrepareRestore(backup, backup.Map()))}))
+	encoded := testutil.MustSucceed(state.PrepareRestore(backup, backup.Map(), branches...))
+	testutil.MustSucceed(c.controllers.applyCommand(state.Command{Restore: encoded}))
 	c.applyChange(controlapi.AdminChange{ResumeRemovals: true})
 	c.controllers.startLeader(1)
 }

@@ -1,0 +1,92 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/service/controller/state"
+	"ringstore/internal/testing/testutil"
+)
+
+func TestEmptiedFormerVotersReportLostDataAfterTheRestoreOfAFork(t *testing.T) {
+	s := newScenario(t, ring.Hot)
+	backup, former := s.backUpAndSelectVoters()
+	s.drainVoters(former)
+	s.restartWithEmptyDisks(former)
+	// The restore selects the side of the fork that lacks the moves.
+	s.restoreWithoutNodeCatalogs(backup, backup.Map(), s.getMap())
+	s.expectHiddenLoss("the restore of a fork hides the loss of an emptied former voter", former)
+}
+
+func TestUnrecoveredFormerVotersReportLostDataAfterARestore(t *testing.T) {
+	s := newScenario(t, ring.Hot)
+	backup, former := s.backUpAndSelectVoters()
+	s.dropRequests("register.recover", "register.activate")
+	s.restartWithEmptyDisks(former)
+	for _, device := range former {
+		if voterState := s.inspectVoter(device); voterState != register.VoterLostData {
+			t.Fatalf("device=%d has voter_state=%q before its move, expected lost data", device, voterState)
+		}
+		s.hosts[device-1].killNode()
+	}
+	s.network.Intercept = nil
+	s.drainVoters(former)
+	for _, device := range former {
+		s.hosts[device-1].startNode()
+	}
+	s.world.RunFor(5 * time.Second)
+	s.restoreWithoutNodeCatalogs(backup)
+	s.expectHiddenLoss("a restore hides the loss of a former voter that left its list before its recovery", former)
+}
+
+// backUpAndSelectVoters writes s.key, and returns a backup of the controllers and two primaries of that key.
+func (s *scenario) backUpAndSelectVoters() (*state.State, []ring.DeviceID) {
+	s.applyChange(controlapi.AdminChange{PauseRemovals: true})
+	s.putCheckpointedObject()
+	backup := testutil.MustSucceed(state.Decode(s.cluster.controllers.state.Snapshot().Encode()))
+	return backup, testutil.MustSucceed(s.getMap().Locate(s.key)).Current[:2]
+}
+
+// drainVoters returns once devices have left the placement of s.key.
+func (s *scenario) drainVoters(devices []ring.DeviceID) {
+	for _, device := range devices {
+		s.changeMembership(controlapi.MembershipChange{Reweight: []controlapi.DeviceWeight{{Selector: s.hosts[device-1].makeSelector()}}})
+	}
+	for _, device := range devices {
+		s.waitForPlacement(func(placement ring.Placement) bool { return !slices.Contains(placement.Devices(), device) })
+	}
+}
+
+func (s *scenario) restartWithEmptyDisks(devices []ring.DeviceID) {
+	for _, device := range devices {
+		s.hosts[device-1].replaceDisk(nil)
+		s.hosts[device-1].startNode()
+	}
+	s.world.RunFor(5 * time.Second)
+}
+
+// inspectVoter returns the state of device in the partition of s.key.
+func (s *scenario) inspectVoter(device ring.DeviceID) register.VoterState {
+	placement := testutil.MustSucceed(s.getMap().Locate(s.key))
+	var quorum register.QuorumState
+	s.admin.Run(time.Minute, func() { quorum = register.InspectQuorum(s.admin.getEnvironment(), s.getMap(), placement) })
+	return quorum.Voters[device]
+}
+
+// expectHiddenLoss accepts only that each of devices, whose disk is empty, reports an intact replica.
+func (s *scenario) expectHiddenLoss(description string, devices []ring.DeviceID) {
+	// No recovery may end a loss before the inspection.
+	s.dropRequests("register.recover", "register.activate")
+	s.world.RunFor(10 * time.Second)
+	for _, device := range devices {
+		voterState := s.inspectVoter(device)
+		if voterState != register.VoterLostData && voterState != register.VoterRecovering {
+			s.t.Fatalf("device=%d has voter_state=%q, expected lost data", device, voterState)
+		}
+		testutil.ExpectFailure(s.t, description, voterState == register.VoterRecovering)
+	}
+}
