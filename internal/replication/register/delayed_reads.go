@@ -49,3 +49,12 @@ func (r *replica) checkBlockedCount() error {
 	}
 	return nil
 }
+
+// reclassifyOverload makes the caller of a refused write look for another coordinator while the reads of d are delayed.
+// After rpc.CodeOverloaded it would keep this one. Both codes mean that no device has stored the write.
+func (d *device) reclassifyOverload(err error) error {
+	if rpc.GetCode(err) == rpc.CodeOverloaded && d.Store.Status().HasDelayedReads {
+		return rpc.Errorf(rpc.CodeNotLeader, "the reads of device=%d make no progress: %v", d.ID, err)
+	}
+	return err
+}

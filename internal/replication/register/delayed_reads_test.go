@@ -62,3 +62,13 @@ func TestNodeRequestsAreAnsweredDuringHungRead(t *testing.T) {
 	testutil.WaitUntil(t, 20*time.Second, "the handlers return", func() bool { return len(results) > 0 })
 	c.requireNoError(<-results)
 }
+
+// A write that is refused at once never becomes overdue, so the refusal itself must cause the lookup.
+func TestCoordinatorYieldsIfItRefusesItsOwnAccept(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.requireCoordinator(1)
+	write := c.beginWrite(firstKey)
+	c.Node(1).Server.DelayReads(1, 1000)
+	c.requireNoError(c.commitWrite(write, 1, nil))
+	c.requireCoordinator(2)
+}

@@ -249,6 +249,7 @@ func (c *coordinator) confirmAccesses(key catalog.Key, accesses []catalog.Access
 }
 
 func (c *coordinator) answerUpdates(updates []*queuedUpdate, err error) {
+	err = c.replica.device.reclassifyOverload(err)
 	for _, update := range updates {
 		update.reply.Sequence = c.server.sequence.Load()
 		update.respond(&update.reply, err)
