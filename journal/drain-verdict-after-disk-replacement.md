@@ -7,3 +7,5 @@
 **Cause.** By reading, `findUnrepairedOutage` considers only devices that are down now. No fix was tried.
 
 **Lead.** In 1 of 7 runs, some polls said "safe" while that node was still marked down.
+
+**Test.** `TestDrainVerdictWhileAnotherNodeRefillsItsDisk`.

@@ -1,0 +1,18 @@
+package admin
+
+import (
+	"testing"
+
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/testing/testutil"
+)
+
+func TestDrainVerdictWhileAnotherNodeRefillsItsDisk(t *testing.T) {
+	status := &controlapi.Status{Nodes: []controlapi.NodeStatus{
+		{Name: "drained", Devices: []controlapi.DeviceStatus{{IsRemoved: true, IsDrained: true}}},
+		{Name: "emptied", Devices: []controlapi.DeviceStatus{{Weight: 1, PartitionCount: 1}}},
+	}}
+	status.Statistics.DegradedObjectCount, status.Statistics.ScanningPartitionCount = 1, 1
+	progress := testutil.MustSucceed(DescribeProgress(status, "drained"))
+	testutil.ExpectFailure(t, "a drained node is called safe while objects lack the copies of an emptied disk", progress.IsSafeToSwitchOff)
+}
