@@ -17,7 +17,7 @@ const chunkedHead = putHead + "Transfer-Encoding: chunked\r\n\r\n"
 
 // parseFragmented reads the head of input one byte at a time, through a buffer of the server's size.
 func parseFragmented(input string) (*Exchange, error) {
-	e := &Exchange{response: response{hasStarted: true}}
+	e := &Exchange{connection: &connection{server: &Server{}}, response: response{hasStarted: true}}
 	return e, e.readRequest(bufio.NewReaderSize(iotest.OneByteReader(strings.NewReader(input)), readBufferSize))
 }
 

@@ -195,7 +195,8 @@ func FuzzRequest(f *testing.F) {
 			restBytes, _ := io.ReadAll(rest)
 			return fmt.Sprintf("%s %q %q", method, bodyBytes, restBytes), err
 		}
-		e, reader := &Exchange{response: response{hasStarted: true}}, bufio.NewReader(strings.NewReader(input))
+		e := &Exchange{connection: &connection{server: &Server{}}, response: response{hasStarted: true}}
+		reader := bufio.NewReader(strings.NewReader(input))
 		referenceReader := bufio.NewReaderSize(strings.NewReader(input), 2*MaxHeadSize)
 		reference, referenceErr := http.ReadRequest(referenceReader)
 		if e.readRequest(reader) != nil || referenceErr != nil {
