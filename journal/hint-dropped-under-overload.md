@@ -1,16 +1,18 @@
 # A shard dropped a hint that it had not read
 
-**Found by** a model, by reading. Reproduced in the simulation.
+**Found by** a model, by reading. Reproduced in the simulation, not on real processes.
 
-**Symptom.** If the entry of an answered write was delayed and the shard's one read of its record failed, pages omitted the write after 6 s.
+**Symptom.** If overload delayed the entry of an answered write and failed the shard's reads of its record, pages omitted the write.
 
-**Fix.** The shard repeats the read, and keeps the hint until one succeeds. It still drops the hint after 6 s if a voter of the record is
-unreachable, because a partition without a quorum must not fail the pages of others.
+**Cause.** The shard dropped the hint after 6 s. After a first fix it still did so after a minute, or at one false suspicion of a voter of the record.
+An ended session also withheld its hints and uncommitted updates from the next one after a minute.
 
-**Limits.** The hint ends after a minute, so that one unreadable record cannot fail its pages for good.
+**Fix.** The shard repeats the read, and keeps the hint until one succeeds. It drops the hint only if a voter of the record is marked down or has been
+suspected for 5 s, because a partition without a quorum must not fail the pages of others. An ended session hands over its updates until it is evicted.
 
-**Cost.** Pages that cover the name can get 503 for that minute.
+**Limits.** A node above its limit of sessions can evict one that ended over a minute ago. That matters only if no request opened the shard in that minute.
 
-**Tests.** `internal/domain/listing/hint_retries_test.go`.
+**Cost.** While a hinted record is unreadable although its voters run, pages that cover the name and writes under a quota of its bucket get 503.
 
-**Open.** After that minute, pages omit the write although no node has failed. `TestWriteIsListedAfterOneMinuteOfOverload` is expected to fail. No fix was tried.
+**Tests.** `internal/domain/listing/hint_retries_test.go`. One case of `TestUnreadableHintStopsBlockingPages` required the stale page after a minute.
+`TestWriteIsListedAfterLongOverload` requires that page to fail, and `TestUnreadableHintEndsAfterVoterFailure` has the other case.

@@ -14,7 +14,8 @@ var writeGroups = []mutationGroup{
 		{"hint-must-be-in-range", "domain/listing/feeder_hints.go", " && announced.key.Name() < reply.Next.Name", ""},
 		{"hint-must-be-recent", "domain/listing/feeder_hints.go", "now.Sub(a.createdAt) >= maxHintAge", "false"},
 		{"shard-reads-old-hint", "domain/listing/shard_hints.go", "if len(unread) > 0 {", "if len(unread) < 0 {"},
-		{"unread-hint-stays", "domain/listing/shard_hints.go", "return held.isApplied ||", "return true ||"},
+		{"unread-hint-stays", "domain/listing/shard_hints.go", "(held.isApplied ||", "(true ||"},
+		{"hint-outlasts-suspicion", "domain/listing/shard_hints.go", "now.Sub(held.suspectedSince) >= maxClientDelay", "true"},
 		{"failed-read-refuses-hints", "domain/listing/shard_hints.go", "s.hints.refusedUntil = s.server.makeDeadline(hintLifetime)", ""},
 	}},
 	{[]string{"internal/replication/blob", "internal/domain/object"}, []mutation{

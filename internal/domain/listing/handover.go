@@ -15,7 +15,7 @@ import (
 // A coordinator also changes without a failure, for example after a false suspicion. Its session may then
 // hold acknowledged updates that are not in the log. The next session collects them before it serves a scan.
 
-// handoverRetention is long enough for the Feeders to send the updates of an ended session again.
+// handoverRetention is the time for which an ended session with uncommitted updates is exempt from eviction.
 const handoverRetention = time.Minute
 
 var handoverBackoff = sched.Backoff{Initial: 2 * time.Millisecond, Max: 50 * time.Millisecond}
@@ -139,13 +139,10 @@ func (s *shard) closeForEviction() bool {
 		return false
 	}
 	s.closeLocked(rpc.Errorf(rpc.CodeUnavailable, "%v was evicted", s.key))
-	return len(s.getUnappliedLocked()) == 0
+	return len(s.getUnappliedLocked()) == 0 || s.runtime.Now().After(s.feed.unappliedExpiresAt)
 }
 
 // getUnappliedLocked returns the uncommitted updates of an ended session.
 func (s *shard) getUnappliedLocked() []update {
-	if s.runtime.Now().After(s.feed.unappliedExpiresAt) {
-		return nil
-	}
 	return s.feed.unapplied[:len(s.feed.unapplied):len(s.feed.unapplied)]
 }

@@ -32,7 +32,7 @@ type feedState struct {
 	isAccepting bool
 	deferred    []feedCall
 	// unapplied holds the acknowledged updates that are in no memtable, because the session has not
-	// loaded or has ended. Those of an ended session are handed over until unappliedExpiresAt.
+	// loaded or has ended. Those of an ended session are handed over, and prevent its eviction until unappliedExpiresAt.
 	unapplied          []update
 	unappliedExpiresAt time.Time
 	// minObserved is above the observations that may precede a tombstone which the session has forgotten.

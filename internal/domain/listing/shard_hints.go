@@ -24,8 +24,6 @@ const (
 	maxHintCount = 1024
 	// hintLifetime gives the entry of every answered write maxClientDelay to arrive.
 	hintLifetime = maxHintAge + maxClientDelay
-	// unreadHintLifetime bounds the time for which an unreadable record fails pages while no device is known to have failed.
-	unreadHintLifetime = time.Minute
 	// hintReadAge is the age at which a shard reads the record itself, because the Feeder may have stopped.
 	hintReadAge       = 2 * maxHintAge
 	hintCheckInterval = 500 * time.Millisecond
@@ -36,6 +34,8 @@ type hint struct {
 	receivedAt time.Time
 	// isRead means that expireHints has started a read that has not failed, and isApplied that it has succeeded.
 	isRead, isApplied bool
+	// suspectedSince is the first of the consecutive checks at which a voter of the record was suspected, or zero.
+	suspectedSince time.Time
 }
 
 // hintState is guarded by the mutex of the shard.
@@ -87,7 +87,9 @@ func (s *shard) expireHints() {
 		s.ended.Wait(s.runtime, s.server.makeDeadline(hintCheckInterval))
 		now := s.runtime.Now()
 		s.mutex.Lock()
-		maps.DeleteFunc(s.hints.byName, func(name string, held hint) bool { return s.isHintExpired(name, held, now) })
+		for _, listed := range s.listHintsLocked("", endOfNames) {
+			s.expireHintLocked(listed.Name, now)
+		}
 		unread := slices.DeleteFunc(s.listHintsLocked("", endOfNames), func(listed update) bool {
 			held := s.hints.byName[listed.Name]
 			if held.isRead || now.Sub(held.receivedAt) < hintReadAge {
@@ -109,17 +111,27 @@ func (s *shard) expireHints() {
 	}
 }
 
-// isHintExpired keeps a hint whose entry and read are only delayed by overload, because its write may have been answered.
-// After a failure the next coordinator of the record feeds it.
-func (s *shard) isHintExpired(name string, held hint, now time.Time) bool {
-	age := now.Sub(held.receivedAt)
-	if age < hintLifetime {
-		return false
-	}
-	m := s.server.Maps.Current()
+// expireHintLocked keeps a hint for as long as overload delays its entry and its read, because its write may have been answered.
+// After a voter has failed, the next coordinator of the record feeds it.
+func (s *shard) expireHintLocked(name string, now time.Time) {
+	m, held := s.server.Maps.Current(), s.hints.byName[name]
 	placement, err := m.Locate(catalog.MakeObjectKey(s.key.bucket, name))
-	return held.isApplied || age >= unreadHintLifetime || err != nil ||
-		slices.ContainsFunc(placement.Voters(), func(device ring.DeviceID) bool { return !s.server.IsReachable(m, device) })
+	if err != nil || isFinished(m.FindBucket(s.key.bucket)) {
+		delete(s.hints.byName, name)
+		return
+	}
+	voters := placement.Voters()
+	if !slices.ContainsFunc(voters, func(device ring.DeviceID) bool { return !s.server.IsReachable(m, device) }) {
+		held.suspectedSince = time.Time{}
+	} else if held.suspectedSince.IsZero() {
+		held.suspectedSince = now
+	}
+	s.hints.byName[name] = held
+	hasVoterFailed := !held.suspectedSince.IsZero() && now.Sub(held.suspectedSince) >= maxClientDelay ||
+		slices.ContainsFunc(voters, func(device ring.DeviceID) bool { return s.server.IsKnownDown(m, device) })
+	if now.Sub(held.receivedAt) >= hintLifetime && (held.isApplied || hasVoterFailed) {
+		delete(s.hints.byName, name)
+	}
 }
 
 // finishHintRead records the result of the read that began at startedAt, except in the hints that were renewed since.
