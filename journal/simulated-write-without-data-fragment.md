@@ -1,10 +1,15 @@
-# Open: two simulated cold writes succeeded without a running holder of one data fragment
+# Three copies of one fragment confirmed a cold blob
 
-**Found by** a model's run of 50,000 seeds from 1,800,000,000, at 6efadd4d. It has not been shown on real processes.
+**Found by** a model's run of 50,000 simulation seeds, of which 1800023865 and 1800040317 failed at da100eff. It was not shown on real processes, and was never released.
 
-**Symptom.** The write rule check fails for seeds 1800023865 (a part; 11 fragments, and the disk of fragment 4 had lost it once) and 1800040317 (a PUT; 10 fragments).
-Every fragment was stored, but no holder of one data fragment had served within `MaxReceiptAge` before the record was chosen.
+**Symptom.** A cold PUT and a part succeeded although no running device held one of their data fragments.
 
-**Cause.** Unknown: it may be the system or the check. Nothing was tried. Start with `confirmReceipts`, which accepts answers for `MaxReceiptAge` plus its page timeouts.
+**Cause.** `confirmReceipts` built its `extentWriter` without the partition, so it applied the hot write rule to every blob. In both seeds, repeated puts had left
+fragment 0 on three holders, which passed as three replicas. Every other cold confirmation failed and fell back to `EnsureWriteRule`, which hid the mistake.
+If that took over 500 ms, the two alternated until the deadline, and the write got 503 although all holders answered.
 
-**Test.** `TestSeedsThatBreakTheWriteRule`. A change of timing makes these seeds replay differently, which is no fix: diagnose them at 6efadd4d.
+**Fix.** The writer gets the partition. The other literals of `extentWriter` and `extentReader` have it.
+
+**Cost.** None. A cold confirmation takes one round less.
+
+**Tests.** `TestCopiesOfOneFragmentDoNotConfirmColdBlob` and `TestSlowHoldersConfirmTheirReceipts`. They replace a test that replayed the two seeds.

@@ -27,6 +27,7 @@ var writeGroups = []mutationGroup{
 		{"receipts-of-lost-disk", "replication/blob/receipt_set.go", "|| receipt.Incarnation <", "|| false && receipt.Incarnation <"},
 		{"receipts-confirmed-after-replacement", "replication/blob/receipt_set.go", "if c.isRecent(set) {", "if true {"},
 		{"confirmation-expires", "replication/blob/receipt_set.go", ".After(expiresAt)", ".IsZero()"},
+		{"confirmation-uses-policy", "replication/blob/receipt_set.go", "partition: placement.Partition, ", ""},
 		{"inline-replicas-confirmed", "domain/object/service.go", "h.confirmInlineBlob(upload.Ref, encoded)", "nil"},
 		{"repeated-complete-confirms-parts", "domain/object/complete.go", "append(listPartBlobs(parts),", "append(listPartBlobs(parts[:0]),"},
 		{"part-counted-before-commit", "domain/object/service.go", "h.countPart(m)", "error(nil)"},

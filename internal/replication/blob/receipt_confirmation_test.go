@@ -79,3 +79,35 @@ func TestReceiptsAreConfirmedAfterSlowReplacement(t *testing.T) {
 	}
 	c.requireRefreshWithout(set, 1)
 }
+
+// Repeated puts can leave fragment 0 on three holders, which would meet the write rule of a hot blob.
+func TestCopiesOfOneFragmentDoNotConfirmColdBlob(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Cold, 14)
+	set := c.uploadReceiptSet()
+	status := c.surveyBlob(set.Refs[0])
+	var copies stripe
+	defer copies.release()
+	c.requireSuccess(func() error { return c.client.fetchCopies(status, 0, 1, &copies, c.client.makeExtentDeadline()) })
+	for _, device := range c.placement.Current[10:12] {
+		m := c.publisher.Latest()
+		request := &putRequest{Route: m.MakeRoute(c.placement, device), Owner: c.owner, Header: *status.Extents[0].header, Payload: copies[0]}
+		request.Header.Fragment = 0
+		c.requireSuccess(func() error {
+			_, err := putMethod.Call(c.gateway, c.client.environment.Transport, m.DevicePeer(device), request, c.client.makeExtentDeadline())
+			return err
+		})
+	}
+	c.getProcess(5).Kill()
+	c.requireRefreshWithout(set, 5)
+}
+
+func TestSlowHoldersConfirmTheirReceipts(t *testing.T) {
+	runForPolicies(t, func(_ *testing.T, c *testCluster) {
+		set := c.uploadReceiptSet()
+		c.network.Intercept = func(_, _ rpc.Peer, _ *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+			return MaxReceiptAge + 100*time.Millisecond, false
+		}
+		c.requireSuccess(func() error { return c.client.RefreshReceipts(set, c.gateway.Now().Add(time.Minute)) })
+		c.checkReceipts(set.Receipts)
+	})
+}

@@ -91,7 +91,7 @@ func (c *Client) confirmReceipts(set *ReceiptSet, pageTimeout time.Duration) boo
 	var confirmed []Receipts
 	for _, status := range statuses {
 		for _, extent := range status.Extents {
-			writer := extentWriter{placement: placement}
+			writer := extentWriter{partition: placement.Partition, placement: placement}
 			writer.addLiveCopies(extent.Locations)
 			durable := writer.assignAttempts(quorum.Succeeded)
 			if !durable.meetsWriteRule() {
