@@ -10,7 +10,6 @@
 
 **Cost.** The verdict waits until that device returns, or for `repair-after` and the repair.
 
-**Open.** `node list` and the nodes of `status --json` still show only that the devices are drained (`TestNodeStatusIsNotSafeToSwitchOffDuringAnotherOutage`, expected to fail).
-A node that is not marked down yet does not delay the verdict.
+**Replaced.** This left `node list`, `status --json` and unmarked failures open. [One rule](drain-verdict-after-disk-replacement.md) now covers them all.
 
 **Test.** `TestDrainVerdictWaitsForRepairOfAnotherOutage`.

@@ -46,7 +46,7 @@ var healthGroups = []mutationGroup{
 		{"saves-are-ordered", "domain/repair/progress_store.go", "sequence <= p.sequences[entry.Partition.Policy()]", "false"},
 	}},
 	{[]string{"internal/service/admin"}, []mutation{
-		{"out-is-not-drained", "service/admin/progress.go", " && (device.IsRemoved || device.Weight == 0):", ":"},
+		{"out-is-not-drained", "cluster/controlapi/drain_verdict.go", " && (d.IsRemoved || d.Weight == 0)", ""},
 		{"status-needs-new-heartbeat", "service/admin/redundancy.go", "node.HeartbeatAge >= maxAge", "false"},
 		{"progress-needs-sound-state", "service/admin/progress.go", "if status.IsHalted() {", "if false {"},
 		{"stop-counts-new-failure", "service/admin/can_stop.go", "device.IsOffline && ", "false && "},

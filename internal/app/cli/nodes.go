@@ -90,6 +90,9 @@ func addReweight(change *controlapi.MembershipChange, selector controlapi.Device
 
 func listNodes(in *invocation) error {
 	status, err := in.client.GetStatus()
+	if err == nil {
+		status, err = in.client.ConfirmDrainVerdicts(in.Context(), status)
+	}
 	if err != nil {
 		return err
 	}
@@ -106,6 +109,8 @@ func listNodes(in *invocation) error {
 func describeNodeState(node controlapi.NodeStatus) string {
 	state := selectText(node.IsDown, "down", "up")
 	switch {
+	case node.IsDrained() && !node.IsSafeToSwitchOff && !node.AwaitsApproval && !node.IsUnreachable:
+		return selectText(node.IsRevoked, "revoked", state) + ", drained, keep its disks"
 	case node.IsRevoked:
 		return "revoked" + selectText(node.IsSafeToSwitchOff, ", safe to switch off", ", not drained")
 	case node.AwaitsApproval:

@@ -62,7 +62,7 @@ func formatProgress(doneCount, totalCount int, elapsed time.Duration) string {
 func newProgressCommand(use, summary string) *cobra.Command {
 	command := newAdminCommand(use, summary, func(in *invocation) error {
 		nodeName := in.Flags().Arg(0)
-		progress, err := in.client.GetProgress(nodeName)
+		progress, err := in.client.GetProgress(in.Context(), nodeName)
 		if err == nil && in.isFlagTrue("wait") {
 			bar, totalCount := newProgressBar(), 0
 			progress, err = in.client.WaitForProgress(in.Context(), nodeName, func(progress admin.Progress) {

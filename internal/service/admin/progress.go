@@ -25,12 +25,25 @@ type Progress struct {
 }
 
 // GetProgress returns the progress of the removed devices of a node, or of all moves if nodeName is empty.
-func (c *Client) GetProgress(nodeName string) (Progress, error) {
+func (c *Client) GetProgress(ctx context.Context, nodeName string) (Progress, error) {
 	status, err := c.GetStatus()
+	if err == nil && nodeName != "" {
+		status, err = c.ConfirmDrainVerdicts(ctx, status)
+	}
 	if err != nil {
 		return Progress{}, err
 	}
 	return DescribeProgress(status, nodeName)
+}
+
+// ConfirmDrainVerdicts replaces status by one with new heartbeats if it has a drained device.
+func (c *Client) ConfirmDrainVerdicts(ctx context.Context, status *controlapi.Status) (*controlapi.Status, error) {
+	for _, node := range status.Nodes {
+		if slices.ContainsFunc(node.Devices, func(device controlapi.DeviceStatus) bool { return device.IsDrained }) {
+			return c.GetFreshStatus(ctx, time.Now())
+		}
+	}
+	return status, nil
 }
 
 // DescribeProgress is GetProgress for a given status.
@@ -93,8 +106,7 @@ func collectDrain(nodes []controlapi.NodeStatus, name string) (d drain) {
 			d.leavingNames = append(d.leavingNames, description)
 			d.remainingPartitionCount += device.PartitionCount
 			switch {
-			// A device that is only out gets partitions again as soon as it runs.
-			case device.IsDrained && (device.IsRemoved || device.Weight == 0):
+			case device.IsPermanentlyDrained():
 			case node.IsDown || device.IsOffline:
 				d.uncheckedCount++
 			default:
@@ -105,29 +117,8 @@ func collectDrain(nodes []controlapi.NodeStatus, name string) (d drain) {
 	return d
 }
 
-// findUnrepairedOutage names a listed device that is down, unless repair has inspected the outage and no object lacks a copy.
-// Otherwise it returns "".
-func findUnrepairedOutage(status *controlapi.Status) (deviceName string) {
-	mayLackCopies := status.Statistics.DegradedObjectCount+status.Statistics.ScanningPartitionCount > 0
-	for _, node := range status.Nodes {
-		for _, device := range node.Devices {
-			switch {
-			case device.PartitionCount == 0:
-			case node.IsDown || device.IsOffline:
-				deviceName = node.Name + "/" + device.Name
-			case node.Repair.InspectedRevision < status.Redundancy.DeviceRevision:
-				mayLackCopies = true
-			}
-		}
-	}
-	if !mayLackCopies {
-		return ""
-	}
-	return deviceName
-}
-
 func describeDrain(status *controlapi.Status, name string) (Progress, error) {
-	d, downDeviceName := collectDrain(status.Nodes, name), findUnrepairedOutage(status)
+	d, obstacle := collectDrain(status.Nodes, name), status.FindRedundancyObstacle()
 	if len(d.leavingNames) == 0 {
 		return Progress{}, rpc.Errorf(rpc.CodeNotFound, "node=%q does not exist or is not being drained", name)
 	}
@@ -145,8 +136,8 @@ func describeDrain(status *controlapi.Status, name string) (Progress, error) {
 		progress.IsDone = true
 		progress.Message = "all partitions have left " + subject + ", but the disks cannot be checked: " +
 			"keep them until `ringstore verify` reports no lost object" + suffix
-	case downDeviceName != "":
-		progress.Message = name + " is NOT safe to switch off: " + downDeviceName + " is down, and its copies are not replaced yet"
+	case obstacle != "":
+		progress.Message = name + " is NOT safe to switch off: " + obstacle + "; see `ringstore status`"
 	case d.hasStayingDevice:
 		progress.IsDone, progress.Message = true, "drained and safe to detach: "+subject+suffix
 	default:
@@ -159,7 +150,7 @@ func describeDrain(status *controlapi.Status, name string) (Progress, error) {
 // ends. It continues through an outage of the controllers, and fails if only held moves remain.
 func (c *Client) WaitForProgress(ctx context.Context, nodeName string, observe func(Progress)) (progress Progress, err error) {
 	err = PollUntil(ctx, progressInterval, func() (bool, error) {
-		if progress, err = c.GetProgress(nodeName); err != nil {
+		if progress, err = c.GetProgress(ctx, nodeName); err != nil {
 			return rpc.GetCode(err) != rpc.CodeUnavailable, err
 		}
 		if observe != nil {

@@ -10,9 +10,11 @@ import (
 func TestDrainVerdictWhileAnotherNodeRefillsItsDisk(t *testing.T) {
 	status := &controlapi.Status{Nodes: []controlapi.NodeStatus{
 		{Name: "drained", Devices: []controlapi.DeviceStatus{{IsRemoved: true, IsDrained: true}}},
-		{Name: "emptied", Devices: []controlapi.DeviceStatus{{Weight: 1, PartitionCount: 1}}},
+		{Name: "emptied", HasHeartbeat: true, Devices: []controlapi.DeviceStatus{{Weight: 1, PartitionCount: 1}}},
 	}}
 	status.Statistics.DegradedObjectCount, status.Statistics.ScanningPartitionCount = 1, 1
 	progress := testutil.MustSucceed(DescribeProgress(status, "drained"))
-	testutil.ExpectFailure(t, "a drained node is called safe while objects lack the copies of an emptied disk", progress.IsSafeToSwitchOff)
+	if progress.IsSafeToSwitchOff || progress.IsDone {
+		t.Errorf("progress=%+v, expected no verdict while objects lack copies", progress)
+	}
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/transport/rpc"
@@ -16,7 +17,7 @@ func TestDescribeDrain(t *testing.T) {
 	drained := controlapi.DeviceStatus{Name: "disk1", IsRemoved: true, IsDrained: true}
 	out := controlapi.DeviceStatus{Name: "disk1", Weight: 1, IsOut: true, IsDrained: true}
 	makeNode := func(devices ...controlapi.DeviceStatus) controlapi.NodeStatus {
-		return controlapi.NodeStatus{Name: "a", Devices: devices}
+		return controlapi.NodeStatus{Name: "a", HasHeartbeat: true, Devices: devices}
 	}
 	deadNode := makeNode(unlisted)
 	deadNode.IsDown = true
@@ -77,18 +78,29 @@ func TestDrainVerdictWaitsForRepairOfAnotherOutage(t *testing.T) {
 		changeStatus func(*controlapi.Status)
 		isDone       bool
 	}{
-		"repaired":    {func(*controlapi.Status) {}, true},
-		"degraded":    {func(s *controlapi.Status) { s.Statistics.DegradedObjectCount = 1 }, false},
-		"scanning":    {func(s *controlapi.Status) { s.Statistics.ScanningPartitionCount = 1 }, false},
-		"uninspected": {func(s *controlapi.Status) { s.Redundancy.DeviceRevision = 1 }, false},
-		"no outage":   {func(s *controlapi.Status) { s.Statistics.DegradedObjectCount, s.Nodes[1].IsDown = 1, false }, true},
+		"redundant":     {func(*controlapi.Status) {}, true},
+		"unlisted down": {func(s *controlapi.Status) { s.Nodes[1].IsDown, s.Nodes[1].Devices[0].PartitionCount = true, 0 }, true},
+		"down":          {func(s *controlapi.Status) { s.Nodes[1].IsDown = true }, false},
+		"offline":       {func(s *controlapi.Status) { s.Nodes[1].Devices[0].IsOffline = true }, false},
+		"old heartbeat": {func(s *controlapi.Status) { s.Nodes[1].HeartbeatAge = time.Minute }, false},
+		"broken link":   {func(s *controlapi.Status) { s.Nodes[1].UnreachablePeers = []string{"c"} }, false},
+		"lost":          {func(s *controlapi.Status) { s.Statistics.LostObjectCount = 1 }, false},
+		"degraded":      {func(s *controlapi.Status) { s.Statistics.DegradedObjectCount = 1 }, false},
+		"misplaced":     {func(s *controlapi.Status) { s.Redundancy.MisplacedObjectCount = 1 }, false},
+		"scanning":      {func(s *controlapi.Status) { s.Statistics.ScanningPartitionCount = 1 }, false},
+		"recovering":    {func(s *controlapi.Status) { s.Statistics.RecoveringPartitionCount = 1 }, false},
+		"uninspected":   {func(s *controlapi.Status) { s.Redundancy.DeviceRevision = 1 }, false},
 	} {
 		for _, devices := range [][]controlapi.DeviceStatus{{drained}, {drained, listed}} {
 			status := &controlapi.Status{Nodes: []controlapi.NodeStatus{
-				{Name: "a", Devices: devices}, {Name: "b", IsDown: true, Devices: []controlapi.DeviceStatus{listed}},
-				{Name: "c", Devices: []controlapi.DeviceStatus{listed}},
+				{Name: "a", HasHeartbeat: true, IsSafeToSwitchOff: len(devices) == 1, Devices: devices},
+				{Name: "b", HasHeartbeat: true, Devices: []controlapi.DeviceStatus{listed}},
 			}}
 			testCase.changeStatus(status)
+			DiscardOldHeartbeats(status, time.Second)
+			if expected := testCase.isDone && len(devices) == 1; status.Nodes[0].IsSafeToSwitchOff != expected {
+				t.Errorf("%s: node=%+v, expected safe_to_switch_off=%t", name, status.Nodes[0], expected)
+			}
 			progress, err := DescribeProgress(status, "a")
 			if err != nil || progress.IsDone != testCase.isDone || progress.IsSafeToSwitchOff != (testCase.isDone && len(devices) == 1) {
 				t.Errorf("%s: progress=%+v error=%v, expected done=%t", name, progress, err, testCase.isDone)

@@ -34,6 +34,7 @@ func (c *Client) GetFreshStatus(ctx context.Context, since time.Time) (status *c
 }
 
 // DiscardOldHeartbeats clears HasHeartbeat of the nodes that are up and whose heartbeat is older than maxAge.
+// It then derives IsSafeToSwitchOff again.
 func DiscardOldHeartbeats(status *controlapi.Status, maxAge time.Duration) (discardedCount int) {
 	for index := range status.Nodes {
 		if node := &status.Nodes[index]; node.HasHeartbeat && !node.IsDown && !isRetired(*node) && node.HeartbeatAge >= maxAge {
@@ -41,6 +42,7 @@ func DiscardOldHeartbeats(status *controlapi.Status, maxAge time.Duration) (disc
 			discardedCount++
 		}
 	}
+	status.UpdateDrainVerdicts()
 	return discardedCount
 }
 

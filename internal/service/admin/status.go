@@ -214,7 +214,7 @@ func (r *Report) assessControllers() {
 
 // isRetired reports whether node was removed and the cluster expects nothing more from it.
 func isRetired(node controlapi.NodeStatus) bool {
-	return (node.IsDown || node.IsSafeToSwitchOff) && !slices.ContainsFunc(node.Devices, func(device controlapi.DeviceStatus) bool {
+	return (node.IsDown || node.IsDrained()) && !slices.ContainsFunc(node.Devices, func(device controlapi.DeviceStatus) bool {
 		return !device.IsRemoved || device.PartitionCount > 0
 	})
 }

@@ -64,7 +64,7 @@ func collectRepairMetrics(samples telemetry.Samples, status *controlapi.Status) 
 	var silentCount, unservedCount, overdueAuditCount float64
 	var corruptCount int64
 	for _, node := range status.Nodes {
-		if node.IsDown || node.IsSafeToSwitchOff {
+		if node.IsDown || node.IsDrained() {
 			continue
 		}
 		silentCount += float64(min(len(node.Repair.SilentRoles), 1))

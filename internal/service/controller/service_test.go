@@ -126,15 +126,15 @@ func TestNodeRemovalContinuesAfterFailover(t *testing.T) {
 	c.administer(controlapi.AdminChange{ChangeMembership: &removal})
 	c.stopControllers(ids[0])
 	if status, expected := c.getStatus(), preview.Policies[0].MovingPartitionCount; status.MovingPartitionCount != expected ||
-		expected == 0 || status.Nodes[5].IsSafeToSwitchOff {
-		t.Fatalf("moving_count=%d safe_to_switch_off=%t, expected %d and false", status.MovingPartitionCount,
-			status.Nodes[5].IsSafeToSwitchOff, expected)
+		expected == 0 || status.Nodes[5].IsDrained() {
+		t.Fatalf("moving_count=%d is_drained=%t, expected %d and false", status.MovingPartitionCount,
+			status.Nodes[5].IsDrained(), expected)
 	}
 	testutil.WaitUntil(t, testTimeout, "the node was drained", func() bool {
 		reportMoves(t, nodes)
 		testutil.RequireNoError(t,
 			nodes[6].Client().Report(controlapi.Report{Drained: []controlapi.DrainReport{{Device: 6, Epoch: nodes[6].Current().Epoch}}}))
-		return c.getStatus().Nodes[5].IsSafeToSwitchOff
+		return c.getStatus().Nodes[5].IsDrained()
 	})
 	if device := c.getStatus().Nodes[5].Devices[0]; device.PartitionCount != 0 {
 		t.Errorf("a drained device has partition_count=%d", device.PartitionCount)

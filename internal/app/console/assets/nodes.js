@@ -42,6 +42,7 @@ function classifyNode(node) {
   if (node.repair.unserved_daemon_roles?.length) return ["attention", "daemon silent"];
   if (node.devices.some((device) => device.removed && !device.drained && !device.offline))
     return ["moving", "draining"];
+  if (node.devices.every((device) => device.drained)) return ["moving", "draining"];
   return ["ok", "up"];
 }
 

@@ -7,7 +7,6 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/service/controller/state/statetest"
-	"ringstore/internal/testing/testutil"
 )
 
 func TestNodeStatusIsNotSafeToSwitchOffDuringAnotherOutage(t *testing.T) {
@@ -17,6 +16,9 @@ func TestNodeStatusIsNotSafeToSwitchOffDuringAnotherOutage(t *testing.T) {
 	d.AdvanceTime(time.Second, 1)
 	report := &controlapi.Report{Drained: []controlapi.DrainReport{{Device: 6, Epoch: d.Map().Epoch}}}
 	d.Execute(state.Command{Node: 6, Report: d.ReduceReport(6, report)}, 0)
-	nodes := d.Describe().Nodes
-	testutil.ExpectFailure(t, "the status of a drained node ignores an unrepaired outage", nodes[0].IsDown && nodes[5].IsSafeToSwitchOff)
+	status := d.Describe()
+	d.AddEvidence(status)
+	if nodes := status.Nodes; !nodes[0].IsDown || !nodes[5].Devices[0].IsDrained || nodes[5].IsSafeToSwitchOff {
+		t.Errorf("nodes=%+v, expected node-1 down, and node-6 drained but not safe to switch off", nodes)
+	}
 }

@@ -131,8 +131,8 @@ func TestDrain(t *testing.T) {
 	requireDrained := func(reporter ring.NodeID, epoch ring.Epoch, expected bool) {
 		t.Helper()
 		d.Execute(state.Command{Node: reporter, Report: &state.Report{Drained: []controlapi.DrainReport{{Device: 6, Epoch: epoch}}}}, 0)
-		if d.Describe().Nodes[5].IsSafeToSwitchOff != expected {
-			t.Fatalf("after a report of node_id=%d at epoch=%d: expected safe_to_switch_off=%t", reporter, epoch, expected)
+		if d.Describe().Nodes[5].IsDrained() != expected {
+			t.Fatalf("after a report of node_id=%d at epoch=%d: expected is_drained=%t", reporter, epoch, expected)
 		}
 	}
 	selector := controlapi.DeviceSelector{Node: "node-6"}

@@ -35,7 +35,6 @@ func (s *State) Describe() *controlapi.Status {
 		status.Nodes = append(status.Nodes, controlapi.NodeStatus{
 			ID: node.ID, Name: node.Name, Zone: node.Zone, Address: node.Address, IsDown: node.IsDown, IsRevoked: node.IsRevoked, Devices: devices,
 			IsUnreachable: node.IsUnreachable, AwaitsApproval: isAwaitingApproval[node.ID],
-			IsSafeToSwitchOff: !slices.ContainsFunc(devices, func(device controlapi.DeviceStatus) bool { return !device.IsDrained }),
 		})
 		if !node.IsDown {
 			status.UpNodeCount++

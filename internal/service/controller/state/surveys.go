@@ -145,6 +145,7 @@ func MakeSurveyCommand(caller rpc.Peer, reports []controlapi.SurveyReport) Comma
 func (s *State) AddEvidence(status *controlapi.Status) {
 	s.persistent.Surveys.AddToStatus(s.current, status)
 	status.Redundancy.DeviceRevision = cmp.Or(s.deviceRevision, s.current.Revision)
+	status.UpdateDrainVerdicts()
 }
 
 // updateEvidence follows the commit of delta to previous.
