@@ -6,14 +6,16 @@
 
 **Cause.** A record without the upload, or no record, counted as proof that a write had closed it.
 
-**Fix.** A part whose upload started before a rebuild, and whose key has no write after that start, is judged like any other blob. Its fence
-is charged with the bytes of all parts in the batch that it excludes.
+**Fix.** An unreferenced part whose upload started before a rebuild is an orphan. Its fence is charged with the bytes of all parts in the batch that it excludes.
+A fence that clients' writes have raised replaces neither `orphan-age` nor the permit. An abort, a deletion or an emptied trash reports the upload's ID among
+its retired blobs, and only that report makes such parts garbage. A Complete reports none, because the rebuild may lose its record.
+On 12 real nodes, a PUT to the lost key caused 8 removal log entries within a minute before the fix, and none after it.
 
-**Rejected.** If all parts from before a rebuild were orphans, clients' deletes would trip the breakers for years.
+**Failed attempt.** The first fix took any later write to the key as proof that the upload was closed.
 
-**Limits.** A later write to the key cannot be told from one that closed the upload, so it makes the parts garbage. This is open
-(`TestPartsOfLostUploadStayAfterLaterWrite`, expected to fail): a record would have to keep the IDs of its closed uploads. No fix was tried.
+**Rejected.** If all parts from before a rebuild were orphans, clients' deletes would trip the breakers for years. Keeping the IDs of closed uploads in the record changes its format.
 
-**Cost.** The parts of a deleted object from before a rebuild count as orphans if they outlast its tombstone.
+**Cost.** Deleted parts from before a rebuild count as orphans if their holder lacks the report: after a restart, if a sweep is first, or if the trash was paged.
+So do the unused parts of an upload that spans a rebuild. The breakers can count a lost part twice.
 
 **Tests.** `internal/domain/removal/lost_uploads_test.go`.

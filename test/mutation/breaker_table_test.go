@@ -21,7 +21,8 @@ var breakerGroups = []mutationGroup{
 	{[]string{"internal/domain/removal"}, []mutation{
 		{"unused-permit-is-refunded", "domain/removal/removal.go", "defer r.refundUnused(permit.ID, request.Removals)", ""},
 		{"used-permit-is-not-refunded", "domain/removal/versions.go", "r.markUsed(planned.Key.Bucket(), planned.Size)", ""},
-		{"orphan-is-charged-once", "domain/removal/blob_removal.go", "if !wasAlreadyRaised {", "if !wasAlreadyRaised || true {"},
+		{"orphan-is-charged-once", "domain/removal/blob_removal.go", "if !wasAlreadyRaised ||", "if !wasAlreadyRaised || true ||"},
+		{"lost-part-needs-permit", "domain/removal/lost_uploads.go", "!i.permittedOwners[c.Owner]", "false"},
 		{"parts-of-rebuild-are-orphans", "domain/removal/lost_uploads.go", "i.precedesRebuild(c)", "false"},
 		{"returning-node-is-paced", "domain/removal/pacing.go", "case c.isPaced:", "case false:"},
 		{"orphans-of-rebuild-are-not-paced", "domain/removal/pacing.go", "order.Partition == i.placement.Partition", "false"},

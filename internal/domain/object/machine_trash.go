@@ -72,7 +72,13 @@ func (v *objectValue) dropExpiredTrash(cutoff int64) bool {
 }
 
 func (u *update) emptyTrash() error {
-	if !u.value.dropExpiredTrash(u.getClock().getTrashCutoff(u.bucket.ID)) {
+	cutoff := u.getClock().getTrashCutoff(u.bucket.ID)
+	for index := range u.value.Trash {
+		if version := &u.value.Trash[index]; version.TrashedAt <= cutoff {
+			u.retireUpload(version.Upload)
+		}
+	}
+	if !u.value.dropExpiredTrash(cutoff) {
 		return newError(CodePreconditionFailed, "key=%v has no trash older than trash_retention=%v, or a circuit breaker is tripped",
 			u.input.Key, u.input.Map.Settings.TrashRetention)
 	}

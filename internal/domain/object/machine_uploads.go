@@ -60,9 +60,20 @@ func (r *uploadPageRef) findCounterIndex(index int) int {
 	return slices.IndexFunc(r.Counters, func(counter partCounter) bool { return counter.Index == index })
 }
 
+// retireUpload reports that no part of the upload id, which may be nil, stays referenced. After a rebuild, only that
+// distinguishes its parts from those of a lost record.
+func (u *update) retireUpload(id *catalog.UploadID) {
+	if id != nil {
+		u.retired = append(u.retired, blob.ID(*id))
+	}
+}
+
 // closeUpload is final: the ID of an upload is random, and the write that opened it applies once.
 func (u *update) closeUpload(id catalog.UploadID) (openUpload, error) {
 	u.retiresUnlisted = true
+	if u.command.Put == nil {
+		u.retireUpload(&id)
+	}
 	if index := u.value.findUploadIndex(id); index >= 0 {
 		upload := u.value.Uploads[index]
 		u.value.Uploads = slices.Delete(u.value.Uploads, index, index+1)

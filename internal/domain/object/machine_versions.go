@@ -94,6 +94,7 @@ func (u *update) removeVersion(target location, bypassGovernance bool) error {
 	}
 	if u.command.Remove == nil {
 		u.retireBlob(target.version.Blob)
+		u.retireUpload(target.version.Upload)
 		u.retiresUnlisted = u.retiresUnlisted || target.version.PartCount > 0
 	} else {
 		u.addToTrash(*target.version)

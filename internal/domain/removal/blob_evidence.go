@@ -46,6 +46,8 @@ type candidate struct {
 	detail        string
 	// isPaced selects controlapi.RemovalPacedOrphan for the fence of an orphan.
 	isPaced bool
+	// isAlwaysCharged makes the breakers count an orphan even if its fence is already raised.
+	isAlwaysCharged bool
 	// earlierPartsSize is the size of the other parts that the fence of this candidate excludes.
 	earlierPartsSize int64
 }
@@ -209,11 +211,9 @@ func (i *inspection) classifyCandidate(c *candidate, record *register.Record, re
 	verdict := i.judgeBlob(c.ID, header.Origin, references)
 	_, isRetired := i.retired[c.ID]
 	isPart := header.Origin.Upload != nil
-	if isPart && (record == nil || isGarbage(verdict)) && i.mayHaveLostUpload(c, record) {
-		// Nothing shows that the upload was closed, so only a fence excludes the part, as it does any other blob.
-		origin := header.Origin
-		origin.Upload, isPart = nil, false
-		verdict = i.judgeBlob(c.ID, origin, references)
+	isLostPart := isPart && (record == nil || isGarbage(verdict)) && !isRetired && i.mayHaveLostUpload(c)
+	if isLostPart {
+		verdict = i.judgeLostPart(c, record, references)
 	}
 	c.recordVersion = record.GetVersion()
 	switch {
@@ -227,7 +227,7 @@ func (i *inspection) classifyCandidate(c *candidate, record *register.Record, re
 		if c.reason != ReasonOrphan {
 			c.reason = selectGarbageReason(record, c.ID)
 		}
-	case isPart && record == nil, !isPart && (c.isTrashed() || isRetired || record.MayHaveAcknowledgedBlob(header.Origin)):
+	case isPart && !isLostPart && record == nil, !isPart && (c.isTrashed() || isRetired || record.MayHaveAcknowledgedBlob(header.Origin)):
 		// No write can be waiting to introduce this blob, but the record that proved it has been
 		// reclaimed or has dropped the write from its history.
 		c.finding, c.reason = findingNeedsFence, ReasonGarbage

@@ -101,7 +101,7 @@ func (r *removal) raiseFenceBatch(class controlapi.RemovalClass, fences []*candi
 			}
 			// The read that follows shows whether the update was applied. Only the first holder of a blob is charged.
 			wasAlreadyRaised, _ := r.Records.RaiseFence(c.Owner, c.headers[0].Origin)
-			if !wasAlreadyRaised {
+			if !wasAlreadyRaised || c.isAlwaysCharged {
 				r.markUsed(c.Owner.Bucket(), c.sumExtentSizes())
 			}
 		})

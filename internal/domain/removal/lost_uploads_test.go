@@ -1,16 +1,18 @@
 package removal_test
 
 import (
+	"crypto/md5"
+	"fmt"
 	"testing"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/removal"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
-	"ringstore/internal/testing/testutil"
 )
 
 func (c *testCluster) rebuildPartition() {
@@ -19,10 +21,10 @@ func (c *testCluster) rebuildPartition() {
 }
 
 // uploadUnrecordedParts stores parts that no record mentions, as if a rebuild had lost every write of their upload.
-func (c *testCluster) uploadUnrecordedParts(name string, partCount, partSize int) {
+func (c *testCluster) uploadUnrecordedParts(name string, class blob.Class, partCount, partSize int) {
 	key := catalog.MakeObjectKey(c.bucket, name)
 	for range partCount {
-		write := callGateway(c, func() (register.Write, error) { return c.gateway.Records.Begin(key, blob.Streamed) })
+		write := callGateway(c, func() (register.Write, error) { return c.gateway.Records.Begin(key, class) })
 		write.Origin.Upload = &catalog.UploadID{1}
 		callGateway(c, func() (*blob.Upload, error) {
 			return c.gateway.Blobs.UploadBytes(key, write.ID, write.Origin, make([]byte, partSize))
@@ -37,7 +39,7 @@ func TestPartsWhoseRecordARebuildLostAreOrphans(t *testing.T) {
 				const partCount, partSize = 3, 1000
 				c.changeSettings("orphan-age=3m", "trash-retention=30s", "tenant-breaker-minimum=0")
 				c.putObjects(earlierCount)
-				c.uploadUnrecordedParts(makeName(0), partCount, partSize)
+				c.uploadUnrecordedParts(makeName(0), blob.Streamed, partCount, partSize)
 				c.rebuildPartition()
 				c.startDaemons()
 				c.World.RunFor(2 * time.Minute)
@@ -71,19 +73,52 @@ func TestPartsThatAClientAbortsAfterARebuildAreGarbage(t *testing.T) {
 	requireEqual(c, "orphan_count", len(c.queryLog("", removal.ReasonOrphan)), 0)
 }
 
-func TestPartsOfLostUploadStayAfterLaterWrite(t *testing.T) {
-	const partCount = 3
+// putMultipartObject stores an object of one part.
+func (c *testCluster) putMultipartObject(name string) {
+	target, uploadID := c.makeTarget(name), c.uploadParts(name, 1)
+	parts := []object.CompletedPart{{Number: 1, ETag: fmt.Sprintf("%x", md5.Sum([]byte("part")))}}
+	c.requireNoError(c.runTask(c.gateway.Process, func() error {
+		_, err := c.objects.CompleteUpload(object.CompleteUploadInput{Target: target, UploadID: uploadID, Parts: parts})
+		return err
+	}))
+}
+
+func TestPartsThatAClientDeletesAfterARebuildAreGarbage(t *testing.T) {
 	c := newTestCluster(t, 1, ring.Hot)
-	c.uploadUnrecordedParts(makeName(0), partCount, 1000)
+	c.changeSettings("tenant-breaker-minimum=0")
+	c.putMultipartObject("object")
 	c.rebuildPartition()
+	c.startDaemons()
 	c.World.RunFor(30 * time.Second)
-	c.requireNoRemoval(c.getNodeID(0), removal.JobSweep)
-	c.putObjects(1)
-	for position := range c.policy.CopyCount() {
-		id := c.getNodeID(position)
-		c.requireNoError(c.sendRequest(id, id, c.makeRequest(id, removal.JobSweep)))
+	c.deleteObject("object")
+	c.waitUntil("the parts are collected", func() bool { return c.readInventory().liveCount == 0 })
+	requireEqual(c, "orphan_count", len(c.queryLog("", removal.ReasonOrphan)), 0)
+}
+
+func TestPartsOfLostUploadStayAfterLaterWrite(t *testing.T) {
+	// Writes that are a minute apart raise the fence of buffered blobs above the parts.
+	for _, class := range []blob.Class{blob.Streamed, blob.Buffered} {
+		t.Run(fmt.Sprint("class=", class), func(t *testing.T) {
+			const partCount = 3
+			c := newTestCluster(t, 1, ring.Hot)
+			c.changeSettings("orphan-age=6m", "trash-retention=30s", "tenant-breaker-minimum=0")
+			c.uploadUnrecordedParts(makeName(0), class, partCount, 1000)
+			c.rebuildPartition()
+			c.startDaemons()
+			c.World.RunFor(30 * time.Second)
+			c.putMultipartObject(makeName(0))
+			c.World.RunFor(time.Minute)
+			c.putObjects(1)
+			c.World.RunFor(4 * time.Minute)
+			liveCount := (1 + partCount) * c.policy.CopyCount()
+			requireEqual(c, "live_count before orphan-age", c.readInventory().liveCount, liveCount)
+			requireEqual(c, "is_tripped before orphan-age", c.Map().IsBreakerTripped(1), false)
+			c.waitUntil("the breaker trips", func() bool { return c.Map().IsBreakerTripped(1) })
+			requireEqual(c, "live_count at the trip", c.readInventory().liveCount, liveCount)
+
+			c.applyAdminChange(controlapi.AdminChange{ResetBreaker: &controlapi.BreakerReset{Tenant: 1, Allowance: 100}})
+			c.waitUntil("the parts are collected", func() bool { return c.readInventory().liveCount == c.policy.CopyCount() })
+			c.checkContents(1)
+		})
 	}
-	c.checkContents(1)
-	testutil.ExpectFailure(t, "a later write makes the parts of a lost upload garbage before orphan-age",
-		c.readInventory() == c.makeInventory(1, partCount, 1) && len(c.queryLog("", removal.ReasonOrphan)) == 0)
 }

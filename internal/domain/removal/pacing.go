@@ -35,6 +35,7 @@ func (c *candidate) classifyFence() controlapi.RemovalClass {
 
 // raiseOrphanFences raises the fences of each tenant until a permit is refused. It reports whether any was granted.
 func (r *removal) raiseOrphanFences(class controlapi.RemovalClass, fences []*candidate) (wasPermitted bool) {
+	r.permittedOwners = map[catalog.Key]bool{}
 	fencesByTenant := map[catalog.TenantID][]*candidate{}
 	for _, c := range fences {
 		tenant := r.m.FindBucket(c.Owner.Bucket()).Tenant
@@ -45,6 +46,9 @@ func (r *removal) raiseOrphanFences(class controlapi.RemovalClass, fences []*can
 			length := measureOrphanBatch(&r.m.Settings, remaining)
 			if r.raiseFenceBatch(class, remaining[:length]) != nil {
 				break
+			}
+			for _, c := range remaining[:length] {
+				r.permittedOwners[c.Owner] = true
 			}
 			remaining, wasPermitted = remaining[length:], true
 		}

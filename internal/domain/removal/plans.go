@@ -44,7 +44,7 @@ type Planner interface {
 // PendingPlan is a Plan that no Request has finished yet.
 type PendingPlan struct {
 	Plan
-	// Retired holds blobs that a coordinator has reported as retired by a chosen update.
+	// Retired holds blobs and multipart uploads that a coordinator has reported as retired by a chosen update.
 	Retired map[blob.ID]struct{}
 	// Finish, if set, receives the outcome of the Request that served the Plan.
 	Finish func(served *Outcome) error

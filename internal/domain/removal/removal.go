@@ -35,6 +35,8 @@ type removal struct {
 	// retired and abandoned are those of the PendingPlan.
 	retired   map[blob.ID]struct{}
 	abandoned map[blob.ID]bool
+	// permittedOwners holds the keys for whose orphans the latest raiseOrphanFences has had a permit.
+	permittedOwners map[catalog.Key]bool
 	// workDeadline and copyCount bound the collection of evidence.
 	workDeadline time.Time
 	copyCount    atomic.Int64

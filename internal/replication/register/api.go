@@ -44,6 +44,7 @@ type Outcome struct {
 	Result []byte
 	// Retired holds at least the inline blobs that Current references and Next does not. It keeps
 	// them out of a shared proposal, whose re-proposal would otherwise need a collected blob.
+	// The ID of a multipart upload stands for all of its parts.
 	Retired []blob.ID
 	// RetiresUnlisted means that the command may also retire blobs or part records that Retired lacks.
 	RetiresUnlisted bool
