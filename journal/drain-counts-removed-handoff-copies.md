@@ -22,6 +22,7 @@ misplaced copy, all primaries must answer the probe too.
 **Cost.** `InventoryPage` has one more field, which earlier releases skip. One more query goes to each such holder for each partition. A drain waits
 while its node cannot reach a primary that the handoffs reach.
 
-**Limit.** A holder that runs an earlier release reports no removals.
+**Upgrades.** A model found by reading that a holder of an earlier release reports no removals; the simulation confirmed the false report. Before cluster version 3, a drain that has
+counted a misplaced copy therefore needs all primaries to answer. While one is down, it waits and repeats the verification of that partition. Moves do not wait.
 
-**Tests.** `TestDrainDoesNotCountRemovedHandoffCopies`, `TestInventoryCountsOnlySurplusRemovals`.
+**Tests.** `TestDrainDoesNotCountRemovedHandoffCopies`, `TestDrainDoesNotCountCopiesRemovedByEarlierRelease`, `TestInventoryCountsOnlySurplusRemovals`.
