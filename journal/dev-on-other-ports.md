@@ -19,3 +19,13 @@
 **Fix.** That conflict ends the start. In the rerun, `dev` exited with 1 and named the address.
 
 **Test.** `TestResumeAtOverlappingPortsFails`.
+
+## It kept the refused port
+
+**Found by** a model. After that refusal, a start without `--base-port` failed in the same way.
+
+**Cause.** The layout was saved before the controllers had accepted the addresses.
+
+**Fix.** A provisioned cluster saves it afterwards.
+
+**Test.** `TestResumeAtOverlappingPortsFails`.

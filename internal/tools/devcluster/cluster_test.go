@@ -79,6 +79,11 @@ func TestResumeAtOverlappingPortsFails(t *testing.T) {
 	if err == nil || ctx.Err() != nil || !strings.Contains(err.Error(), "belongs to node=") {
 		t.Fatalf("error=%v, expected an address conflict before the timeout", err)
 	}
+	expectedEndpoint := fmt.Sprint("127.0.0.1:", options.BasePort)
+	options.BasePort = 0
+	if endpoint := devclustertest.Start(t, options).Describe().Endpoints[0]; endpoint != expectedEndpoint {
+		t.Errorf("endpoint=%s after the refused start, expected %s", endpoint, expectedEndpoint)
+	}
 }
 
 func TestStartReportsLogOfCrashedProcess(t *testing.T) {

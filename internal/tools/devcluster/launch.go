@@ -30,8 +30,11 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := c.saveLayout(); err != nil {
-		return err
+	// A provisioned cluster keeps its stored BasePort until the controllers have accepted the new addresses.
+	if !c.layout.IsProvisioned {
+		if err := c.saveLayout(); err != nil {
+			return err
+		}
 	}
 	if err := c.openAdministration(); err != nil {
 		return err
@@ -52,6 +55,9 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 		}
 	}
 	if err := c.readdressNodes(ctx, status); err != nil {
+		return err
+	}
+	if err := c.saveLayout(); err != nil {
 		return err
 	}
 	if status.Revision > 0 && len(c.options.Settings) > 0 {
