@@ -7,6 +7,7 @@ var verdictGroups = []mutationGroup{
 		{"verdict-broken-link", "service/admin/can_stop.go", "len(node.UnreachablePeers) > 0", "false"},
 		{"verdict-reserved-device", "service/admin/can_stop.go", "slices.Contains(j.reservedDevices, id)", "false"},
 		{"verdict-needs-redundancy", "cluster/controlapi/drain_verdict.go", "isRedundant && ", "(isRedundant || true) && "},
+		{"verdict-undrained-device", "service/admin/can_stop.go", "device.IsDraining() && ", "false && "},
 		{"verdict-silent-voter", "service/admin/quorum.go", "case partition.isUndecided():", "case false:"},
 	}},
 	{[]string{"internal/service/node"}, []mutation{
