@@ -119,6 +119,8 @@ type draft struct {
 	inlineUpdates []*queuedUpdate
 	accesses      []catalog.Access
 	evidence      writeEvidence
+	// deadline is the earliest Deadline of the updates whose commands have changed record, or 0.
+	deadline int64
 	// isRequired means that the answers are valid only once the proposal is chosen.
 	isRequired bool
 	// hasIntent means that the proposal replaces a record with StageIntent.
@@ -171,6 +173,8 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 		c.answerUpdates(evaluated, toRefusal(err))
 	case !d.isRequired:
 		c.answerWithoutChange(Entry{Key: key, Record: views[0].record}, evaluated)
+	case d.deadline != 0 && s.environment.Maps.ReferenceTime().UnixMilli() > d.deadline:
+		c.answerUpdates(evaluated, rpc.Errorf(rpc.CodeOverloaded, "a write to key=%v has passed its deadline since its evaluation", key))
 	default:
 		if d.record.State.IsTombstone {
 			// A retry proposes this tombstone although its command has changed nothing.
@@ -322,6 +326,7 @@ func (d *draft) applyCommand(machine Machine, feed Feed, input Input, update *qu
 		d.freeingGrowth += max(len(outcome.Next.Value)-len(d.record.State.Value), 0)
 	}
 	d.record.State, d.record.WrittenAt, d.isRequired = *outcome.Next, max(input.ReferenceTime.UnixMilli(), input.ClusterTime.UnixMilli()), true
+	d.deadline = min(cmp.Or(d.deadline, update.Deadline), update.Deadline)
 	if update.Inline != nil {
 		d.inlineUpdates = append(d.inlineUpdates, update)
 	}

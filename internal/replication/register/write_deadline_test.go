@@ -1,0 +1,43 @@
+package register_test
+
+import (
+	"testing"
+	"time"
+
+	"ringstore/internal/replication/register"
+	"ringstore/internal/replication/register/registertest"
+	"ringstore/internal/transport/rpc"
+)
+
+// The coordinator evaluates the write after 17 s, and its round that confirms the access ends after 23 s.
+func TestWriteDoesNotStartIfItsDeadlinePassesDuringTheConfirmation(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	write, client := c.beginWrite(firstKey), c.NewClient(rpc.RoleGateway)
+	delayedCount := 0
+	delayRequests := func(name string, delay time.Duration) {
+		c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+			if method.Name != name {
+				return 0, false
+			}
+			delayedCount++
+			return delay, false
+		}
+	}
+	delayRequests("register.update", 17*time.Second)
+	client.Process.Run(200*time.Millisecond, func() {
+		_, _ = client.Records.Commit(write, register.Change{Command: operation{value: 2}.encode(), Authorizer: registertest.Authorizer{}})
+	})
+	client.Process.Pause()
+	c.Network.Intercept, delayedCount = nil, 0
+	c.World.RunFor(10 * time.Second)
+	// This write keeps the ballot from becoming idle, which would add a round before the evaluation.
+	c.writeValue(secondKey, 1)
+	delayRequests("register.fetch", 6*time.Second)
+	c.World.RunFor(20 * time.Second)
+	if delayedCount == 0 {
+		t.Fatal("the coordinator has not confirmed the access")
+	}
+	c.Network.Intercept = nil
+	c.requireValue(firstKey, 1)
+}
