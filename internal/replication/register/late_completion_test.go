@@ -17,7 +17,7 @@ func TestSkippedFailedWriteIsNotCompletedOnceItsBlobIsReadable(t *testing.T) {
 	testutil.ExpectFailure(t, "a skipped failed write takes effect after a restricting change", c.readValue(firstKey) == 2)
 }
 
-// The failed write is that of secondKey. A skipped proposal of firstKey makes its range unproven.
+// The failed write is that of secondKey. A skipped proposal of firstKey makes its range unproven only for firstKey.
 func TestObsoleteWriteIsNotCompletedAfterPowerLoss(t *testing.T) {
 	for _, isUnproven := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_unproven=", isUnproven), func(t *testing.T) {
@@ -39,11 +39,7 @@ func TestObsoleteWriteIsNotCompletedAfterPowerLoss(t *testing.T) {
 
 			c.dropRequests("")
 			c.restartFromImages(nil)
-			if isUnproven {
-				testutil.ExpectFailure(t, "a failed write in an unproven range is completed after a power loss", c.readValue(secondKey) == 3)
-			} else {
-				c.requireValue(secondKey, 1)
-			}
+			c.requireValue(secondKey, 1)
 		})
 	}
 }

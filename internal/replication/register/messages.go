@@ -131,6 +131,8 @@ type versionRange struct {
 	After, Before version.Version
 	// IsUnproven means that the range may include the latest chosen record of a key that its settlement has skipped.
 	IsUnproven bool
+	// SkippedKeyHashes holds the ascending hashes of those keys. If it is empty, any key may have been skipped.
+	SkippedKeyHashes []uint64
 }
 
 // skippedKey states that a replica may lack records of Key, at or below Version, that its device has accepted.

@@ -2214,19 +2214,11 @@ func (z *prepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ObsoleteRanges)))
 	for za0003 := range z.ObsoleteRanges {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.ObsoleteRanges[za0003].After.MarshalMsg(o)
+		o, err = z.ObsoleteRanges[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "ObsoleteRanges", za0003, "After")
+			err = msgp.WrapError(err, "ObsoleteRanges", za0003)
 			return
 		}
-		o, err = z.ObsoleteRanges[za0003].Before.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "ObsoleteRanges", za0003, "Before")
-			return
-		}
-		o = msgp.AppendBool(o, z.ObsoleteRanges[za0003].IsUnproven)
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedKeys)))
 	for za0004 := range z.SkippedKeys {
@@ -2424,63 +2416,29 @@ func (z *prepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.ObsoleteRanges = make([]versionRange, zb0007)
 		}
 		for za0003 := range z.ObsoleteRanges {
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.ObsoleteRanges[za0003].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ObsoleteRanges", za0003)
 				return
-			}
-			for zb0008 > 0 {
-				bts, err = z.ObsoleteRanges[za0003].After.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ObsoleteRanges", za0003, "After")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				bts, err = z.ObsoleteRanges[za0003].Before.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ObsoleteRanges", za0003, "Before")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				z.ObsoleteRanges[za0003].IsUnproven, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ObsoleteRanges", za0003, "IsUnproven")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				for ; zb0008 > 0; zb0008-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "SkippedKeys")
 			return
 		}
-		if zb0009 > z2c18a699limitArrays {
+		if zb0008 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.SkippedKeys) >= int(zb0009) {
-			z.SkippedKeys = (z.SkippedKeys)[:zb0009]
+		if cap(z.SkippedKeys) >= int(zb0008) {
+			z.SkippedKeys = (z.SkippedKeys)[:zb0008]
 		} else {
-			z.SkippedKeys = make([]skippedKey, zb0009)
+			z.SkippedKeys = make([]skippedKey, zb0008)
 		}
 		for za0004 := range z.SkippedKeys {
 			bts, err = z.SkippedKeys[za0004].UnmarshalMsg(bts)
@@ -2516,7 +2474,7 @@ func (z *prepareRequest) Msgsize() (s int) {
 	}
 	s += z.Progress.FedThrough.Msgsize() + z.Revision.Msgsize() + msgp.ArrayHeaderSize
 	for za0003 := range z.ObsoleteRanges {
-		s += 1 + z.ObsoleteRanges[za0003].After.Msgsize() + z.ObsoleteRanges[za0003].Before.Msgsize() + msgp.BoolSize
+		s += z.ObsoleteRanges[za0003].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.SkippedKeys {
@@ -3420,19 +3378,11 @@ func (z *settlementRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ObsoleteRanges)))
 	for za0001 := range z.ObsoleteRanges {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.ObsoleteRanges[za0001].After.MarshalMsg(o)
+		o, err = z.ObsoleteRanges[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "ObsoleteRanges", za0001, "After")
+			err = msgp.WrapError(err, "ObsoleteRanges", za0001)
 			return
 		}
-		o, err = z.ObsoleteRanges[za0001].Before.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "ObsoleteRanges", za0001, "Before")
-			return
-		}
-		o = msgp.AppendBool(o, z.ObsoleteRanges[za0001].IsUnproven)
 	}
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
@@ -3517,44 +3467,10 @@ func (z *settlementRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.ObsoleteRanges = make([]versionRange, zb0003)
 		}
 		for za0001 := range z.ObsoleteRanges {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.ObsoleteRanges[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ObsoleteRanges", za0001)
 				return
-			}
-			for zb0004 > 0 {
-				bts, err = z.ObsoleteRanges[za0001].After.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ObsoleteRanges", za0001, "After")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				bts, err = z.ObsoleteRanges[za0001].Before.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ObsoleteRanges", za0001, "Before")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.ObsoleteRanges[za0001].IsUnproven, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ObsoleteRanges", za0001, "IsUnproven")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -3568,20 +3484,20 @@ func (z *settlementRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "SkippedKeys")
 			return
 		}
-		if zb0005 > z2c18a699limitArrays {
+		if zb0004 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.SkippedKeys) >= int(zb0005) {
-			z.SkippedKeys = (z.SkippedKeys)[:zb0005]
+		if cap(z.SkippedKeys) >= int(zb0004) {
+			z.SkippedKeys = (z.SkippedKeys)[:zb0004]
 		} else {
-			z.SkippedKeys = make([]skippedKey, zb0005)
+			z.SkippedKeys = make([]skippedKey, zb0004)
 		}
 		for za0002 := range z.SkippedKeys {
 			bts, err = z.SkippedKeys[za0002].UnmarshalMsg(bts)
@@ -3609,7 +3525,7 @@ func (z *settlementRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *settlementRequest) Msgsize() (s int) {
 	s = 1 + 1 + z.Header.Route.Msgsize() + z.Header.Ballot.Msgsize() + z.Header.Incarnation.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.ObsoleteRanges {
-		s += 1 + z.ObsoleteRanges[za0001].After.Msgsize() + z.ObsoleteRanges[za0001].Before.Msgsize() + msgp.BoolSize
+		s += z.ObsoleteRanges[za0001].Msgsize()
 	}
 	s += z.Revision.Msgsize() + msgp.ArrayHeaderSize
 	for za0002 := range z.SkippedKeys {
@@ -3953,19 +3869,11 @@ func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsCoordinating)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ObsoleteRanges)))
 	for za0003 := range z.ObsoleteRanges {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.ObsoleteRanges[za0003].After.MarshalMsg(o)
+		o, err = z.ObsoleteRanges[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "ObsoleteRanges", za0003, "After")
+			err = msgp.WrapError(err, "ObsoleteRanges", za0003)
 			return
 		}
-		o, err = z.ObsoleteRanges[za0003].Before.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "ObsoleteRanges", za0003, "Before")
-			return
-		}
-		o = msgp.AppendBool(o, z.ObsoleteRanges[za0003].IsUnproven)
 	}
 	o, err = z.ActiveIncarnation.MarshalMsg(o)
 	if err != nil {
@@ -4209,44 +4117,10 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.ObsoleteRanges = make([]versionRange, zb0007)
 		}
 		for za0003 := range z.ObsoleteRanges {
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.ObsoleteRanges[za0003].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ObsoleteRanges", za0003)
 				return
-			}
-			for zb0008 > 0 {
-				bts, err = z.ObsoleteRanges[za0003].After.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ObsoleteRanges", za0003, "After")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				bts, err = z.ObsoleteRanges[za0003].Before.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ObsoleteRanges", za0003, "Before")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				z.ObsoleteRanges[za0003].IsUnproven, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ObsoleteRanges", za0003, "IsUnproven")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				for ; zb0008 > 0; zb0008-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -4292,7 +4166,7 @@ func (z *statusReply) Msgsize() (s int) {
 	}
 	s += z.Progress.FedThrough.Msgsize() + z.RepairedThrough.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0003 := range z.ObsoleteRanges {
-		s += 1 + z.ObsoleteRanges[za0003].After.Msgsize() + z.ObsoleteRanges[za0003].Before.Msgsize() + msgp.BoolSize
+		s += z.ObsoleteRanges[za0003].Msgsize()
 	}
 	s += z.ActiveIncarnation.Msgsize() + msgp.BoolSize
 	return
@@ -4863,8 +4737,8 @@ func (z updateStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *versionRange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.After.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "After")
@@ -4876,6 +4750,10 @@ func (z *versionRange) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsUnproven)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedKeyHashes)))
+	for za0001 := range z.SkippedKeyHashes {
+		o = msgp.AppendUint64(o, z.SkippedKeyHashes[za0001])
+	}
 	return
 }
 
@@ -4912,6 +4790,31 @@ func (z *versionRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedKeyHashes")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.SkippedKeyHashes) >= int(zb0002) {
+			z.SkippedKeyHashes = (z.SkippedKeyHashes)[:zb0002]
+		} else {
+			z.SkippedKeyHashes = make([]uint64, zb0002)
+		}
+		for za0001 := range z.SkippedKeyHashes {
+			z.SkippedKeyHashes[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkippedKeyHashes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4926,7 +4829,7 @@ func (z *versionRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *versionRange) Msgsize() (s int) {
-	s = 1 + z.After.Msgsize() + z.Before.Msgsize() + msgp.BoolSize
+	s = 1 + z.After.Msgsize() + z.Before.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.SkippedKeyHashes) * (msgp.Uint64Size))
 	return
 }
 

@@ -11,7 +11,7 @@ import (
 
 // findOwnWrites returns the version of the writes that record has added, or zero if there may be none. isDisproved is
 // false if record may have been acknowledged, or may repeat a record that was.
-func (c *coordinator) findOwnWrites(record *Record, below poll, policy dropPolicy) (own version.Version, isDisproved bool) {
+func (c *coordinator) findOwnWrites(key catalog.Key, record *Record, below poll, policy dropPolicy) (own version.Version, isDisproved bool) {
 	if writes := record.History.Writes; len(writes) > 0 {
 		own = writes[len(writes)-1].Version
 	}
@@ -19,7 +19,7 @@ func (c *coordinator) findOwnWrites(record *Record, below poll, policy dropPolic
 		return own, c.placement.HasQuorum(below.votes.Contains)
 	}
 	// A retry or a fence adds no write. The version of a chosen record then ends the range between its last write and itself.
-	if !isProvenObsolete(c.obsoleteRanges, own, record.Version) {
+	if !isProvenObsolete(c.obsoleteRanges, key, own, record.Version) {
 		own = version.Version{}
 	}
 	return own, policy == dropObsolete && record.ContentVersion == nil

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
@@ -21,7 +23,7 @@ import (
 const maxObsoleteRangeCount = 64
 
 // obsoleteRanges is ordered and disjoint. No version in it is, or will ever be, the latest chosen one of its key,
-// unless its range is unproven.
+// unless its range is unproven for that key.
 type obsoleteRanges = []versionRange
 
 func (r versionRange) containsVersion(v version.Version) bool {
@@ -32,9 +34,42 @@ func isObsolete(ranges obsoleteRanges, v version.Version) bool {
 	return slices.ContainsFunc(ranges, func(r versionRange) bool { return r.containsVersion(v) })
 }
 
-// isProvenObsolete reports whether one range that is not unproven contains all versions from first to last.
-func isProvenObsolete(ranges obsoleteRanges, first, last version.Version) bool {
-	return slices.ContainsFunc(ranges, func(r versionRange) bool { return !r.IsUnproven && r.containsVersion(first) && r.containsVersion(last) })
+// isProvenObsolete reports whether one range that is proven for key contains all versions from first to last.
+func isProvenObsolete(ranges obsoleteRanges, key catalog.Key, first, last version.Version) bool {
+	return slices.ContainsFunc(ranges, func(r versionRange) bool {
+		return r.isProvenFor(key) && r.containsVersion(first) && r.containsVersion(last)
+	})
+}
+
+// isProvenFor reports whether every settlement that has contributed to r has resolved key.
+func (r versionRange) isProvenFor(key catalog.Key) bool {
+	return !r.hasUnknownSkippedKeys() && !slices.Contains(r.SkippedKeyHashes, xxh3.HashString(string(key)))
+}
+
+func (r versionRange) hasUnknownSkippedKeys() bool {
+	return r.IsUnproven && len(r.SkippedKeyHashes) == 0
+}
+
+func (r versionRange) isEqual(other versionRange) bool {
+	return r.After == other.After && r.Before == other.Before && r.IsUnproven == other.IsUnproven &&
+		slices.Equal(r.SkippedKeyHashes, other.SkippedKeyHashes)
+}
+
+// mergeOverlapping requires that next starts within r. The result is proven only for the keys for which both are.
+func (r versionRange) mergeOverlapping(next versionRange) versionRange {
+	merged := versionRange{After: r.After, Before: version.Max(r.Before, next.Before), IsUnproven: r.IsUnproven || next.IsUnproven}
+	if !r.hasUnknownSkippedKeys() && !next.hasUnknownSkippedKeys() {
+		merged.SkippedKeyHashes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.SkippedKeyHashes, next.SkippedKeyHashes))))
+	}
+	return merged
+}
+
+func hashSkippedKeys(keys []skippedKey) (hashes []uint64) {
+	for _, skipped := range keys {
+		hashes = append(hashes, xxh3.HashString(string(skipped.Key)))
+	}
+	slices.Sort(hashes)
+	return hashes
 }
 
 // mergeObsoleteRanges returns the union of lists, without the ranges that floor covers. If there are too many, it keeps
@@ -46,8 +81,7 @@ func mergeObsoleteRanges(floor version.Version, lists ...obsoleteRanges) (merged
 		switch last := len(merged) - 1; {
 		case !floor.Less(r.Before):
 		case last >= 0 && r.After.Less(merged[last].Before):
-			merged[last].Before = version.Max(merged[last].Before, r.Before)
-			merged[last].IsUnproven = merged[last].IsUnproven || r.IsUnproven
+			merged[last] = merged[last].mergeOverlapping(r)
 		default:
 			merged = append(merged, r)
 		}
@@ -203,10 +237,14 @@ func (c *coordinator) listObsoleteRanges(skippedKeys []skippedKey, coveredThroug
 	}
 	known := c.replica.learnProgress(nil)
 	checkpoint, end := c.replica.visible.Load().markers.CompleteThrough, version.Version{Ballot: c.ballot}
-	previous := version.Max(checkpoint, coveredThrough)
+	previous, hashes := version.Max(checkpoint, coveredThrough), hashSkippedKeys(skippedKeys)
 	addRange := func(next version.Version) {
 		if previous.Next().Less(next) && (previous.Ballot != next.Ballot || !known.isChosen(next)) {
-			ranges = append(ranges, versionRange{After: previous, Before: next, IsUnproven: len(skippedKeys) > 0})
+			added := versionRange{After: previous, Before: next}
+			if len(skippedKeys) > 0 {
+				added.IsUnproven, added.SkippedKeyHashes = true, hashes
+			}
+			ranges = append(ranges, added)
 		}
 		previous = version.Max(previous, next)
 	}
@@ -246,7 +284,7 @@ func (s *Server) handleStoreSettlement(caller rpc.Peer, request *settlementReque
 	return &rpc.Empty{}, d.update(func(batch *replicaBatch) error {
 		// An empty batch takes no space on a full device.
 		merged := mergeObsoleteRanges(d.state.Markers.Floor, d.state.ObsoleteRanges, request.ObsoleteRanges)
-		if !slices.Equal(merged, d.state.ObsoleteRanges) {
+		if !slices.EqualFunc(merged, d.state.ObsoleteRanges, versionRange.isEqual) {
 			d.editStateLocked(batch).ObsoleteRanges, batch.RestoresReads = merged, true
 		}
 		d.addSkippedKeysLocked(batch, request.SkippedKeys)

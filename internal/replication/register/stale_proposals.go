@@ -72,7 +72,7 @@ func (c *coordinator) dropProposal(key catalog.Key, v view, policy dropPolicy) (
 	if c.placement.HasQuorum(below.isTrusted) {
 		return lower, true, err
 	}
-	own, isDisproved := c.findOwnWrites(v.record, below, policy)
+	own, isDisproved := c.findOwnWrites(key, v.record, below, policy)
 	if retained := polled.findRetainedPredecessor(v.record.Version); retained != nil && isDisproved {
 		return view{record: retained, isChosen: true, markers: v.markers}, true, nil
 	}
@@ -95,7 +95,7 @@ func (c *coordinator) selectDropPolicy(key catalog.Key, v view) (dropPolicy, err
 	if key.Kind() == catalog.KindIndex || v.record.isIntent() {
 		return dropNever, nil
 	}
-	if isProvenObsolete(c.obsoleteRanges, v.record.Version, v.record.Version) {
+	if isProvenObsolete(c.obsoleteRanges, key, v.record.Version, v.record.Version) {
 		return dropObsolete, nil
 	}
 	if isObsolete(c.obsoleteRanges, v.record.Version) {
