@@ -20,4 +20,4 @@ That makes proven ranges safety-critical, so a settlement now fails if a checkpo
 
 **Tests.** `predecessors_test.go`, `TestDiskImageDoesNotVoteToDropAProposal` and `TestProposalIsCompletedIfDiskImagesLackItsPredecessor`.
 
-**Open.** `TestObsoleteWriteIsNotCompletedAfterPowerLoss` shows that cost for an unproven range, and is expected to fail.
+A range is now [unproven only for the skipped keys](unproven-range-completed-a-failed-write.md).

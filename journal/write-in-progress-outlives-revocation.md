@@ -4,8 +4,17 @@
 
 **Symptom.** A coordinator stores a proposal, but its accepts are lost. A restricting change returns, and two other voters fail before anyone reads the partition. The next read completes the write.
 
-**Cause.** The coordinator and the silent voters are a quorum, so the write may have been chosen and read.
+**Why no rule of the survivors can fix it.** Take voters A to E. A quorum confirms the access of a write, and its coordinator A stores the proposal. Its accepts to B and C are lost.
 
-**Why it stays.** Dropping it could lose a chosen write. The [earlier fix](late-write-after-revocation.md) lists the rejected ways to answer 503 instead. No further one was tried.
+1. D and E store it too. A gateway probes A, D and E, and returns the new object to a client.
+2. The accepts to D and E are lost too. The same probe reaches A, and its gateway dies.
 
-**Test.** `TestRestrictingChangeStopsWriteInProgress`, with an expected failure for two voters.
+In both, A crashes before any reply arrives, the revocation returns, and D and E are destroyed. A, B and C have the same disks and have received the same messages.
+In run 1, linearizability and the survival of two lost nodes demand the new object, and exclude a permanent 503. So run 2 returns it too.
+A [skipped key](../docs/protocol.md#skipped-keys) whose blob returns first is the same pair, with 503 for the reads in between.
+
+The proof assumes that a revocation returns without settling every partition. Otherwise one partition without a quorum would block all revocations.
+In run 2 no client has read the older object since the proposal, so its answers equal those of a write that was chosen before the revocation and lost its reply.
+
+**Tests.** `TestRestrictingChangeStopsWriteInProgress` and `TestSkippedFailedWriteIsNotCompletedOnceItsBlobIsReadable` are run 2, with expected failures.
+`TestSkippedWriteIsReadableAsSoonAsItsBlobIs` has the chosen write.
