@@ -7,6 +7,8 @@
 **Cause.** Each deferral moves the window's counts to its newest interval, so they stay for up to 130 minutes.
 
 **Why it stays.** Otherwise the counts leave the window while the work waits, and a mistaken rule that alternates with paced orphans never trips the breaker.
-The controllers cannot tell such a rule from new work. An early trip removes nothing. No fix was tried.
+The controllers cannot tell such a rule from new work. An early trip removes nothing.
+
+**Failed attempt.** Without the move this case passes, but paced orphans precede the deferred rule again, and `TestPacedOrphansTripNoBreakerAndRaiseNoLimit` fails.
 
 **Test.** `TestDeferredRemovalsLeaveTheWindowOnTime`, expected to fail.

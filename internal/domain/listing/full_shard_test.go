@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/replication/register"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
@@ -50,6 +51,13 @@ func TestFullShardAcceptsOnlyDeletes(t *testing.T) {
 			c.Node(ring.NodeID(device)).Store.SetFull(isFull)
 		}
 	}
+	uploadIDs := make([]string, 4*testPartitionCount)
+	runTask(t, c.gateway.Process, func() error {
+		for index := range uploadIDs {
+			uploadIDs[index] = testutil.MustSucceed(c.objects.CreateUpload(object.CreateUploadInput{Target: makeTarget(fmt.Sprint(index))})).UploadID
+		}
+		return nil
+	})
 	setFull(true)
 	var writtenName, refusedName string
 	runTask(t, c.gateway.Process, func() error {
@@ -60,7 +68,7 @@ func TestFullShardAcceptsOnlyDeletes(t *testing.T) {
 				continue
 			}
 			_, err := c.objects.Put(object.PutInput{Target: makeTarget(name), Payload: makePayload()})
-			if object.GetCode(err) == object.CodeSlowDown && len(c.sizes) > commitThreshold {
+			if object.GetCode(err) == object.CodeSlowDown && len(c.sizes)+len(uploadIDs) > commitThreshold {
 				refusedName = name
 				return nil
 			} else if err != nil {
@@ -76,6 +84,7 @@ func TestFullShardAcceptsOnlyDeletes(t *testing.T) {
 		if object.GetCode(err) != object.CodeSlowDown {
 			t.Errorf("overwrite: error=%v, expected SlowDown", err)
 		}
+		c.checkPartsAreRefused(uploadIDs, writtenName)
 		testutil.MustSucceed(c.objects.Delete(object.DeleteInput{Target: makeTarget(refusedName)}))
 		_, err = c.objects.Delete(object.DeleteInput{Target: makeTarget(writtenName)})
 		return err
@@ -86,6 +95,28 @@ func TestFullShardAcceptsOnlyDeletes(t *testing.T) {
 	c.World.RunFor(time.Minute)
 	c.putObject(refusedName)
 	c.checkIndex()
+}
+
+// checkPartsAreRefused sends a part to each upload in the partition of writtenName, and aborts all uploads.
+func (c *objectCluster) checkPartsAreRefused(uploadIDs []string, writtenName string) {
+	partition, partCount := testutil.MustSucceed(c.Map().Locate(catalog.MakeObjectKey(testBucket, writtenName))).Partition, 0
+	for index, id := range uploadIDs {
+		target := makeTarget(fmt.Sprint(index))
+		if key := catalog.MakeObjectKey(testBucket, target.Name); testutil.MustSucceed(c.Map().Locate(key)).Partition == partition {
+			before := testutil.MustSucceed(c.gateway.Records.ReadBatch(partition, []catalog.Key{key}, register.ReadOptions{}))[0].Record
+			_, err := c.objects.UploadPart(object.UploadPartInput{Target: target, UploadID: id, PartNumber: 1, Payload: makePayload()})
+			c.gateway.Process.Sleep(100 * time.Millisecond)
+			after := testutil.MustSucceed(c.gateway.Records.ReadBatch(partition, []catalog.Key{key}, register.ReadOptions{}))[0].Record
+			if object.GetCode(err) != object.CodeSlowDown || after.Version != before.Version {
+				c.t.Errorf("part: error=%v record_version=%v, expected SlowDown and %v", err, after.Version, before.Version)
+			}
+			partCount++
+		}
+		testutil.RequireNoError(c.t, c.objects.AbortUpload(target, id))
+	}
+	if partCount == 0 {
+		c.t.Errorf("no upload is in partition=%v", partition)
+	}
 }
 
 // restartShardWithoutFeeders leaves the next session of the root shard only its records.

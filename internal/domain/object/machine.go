@@ -36,6 +36,8 @@ type update struct {
 	retiresUnlisted bool
 	// freesSpace is register.Outcome.FreesSpace.
 	freesSpace bool
+	// releasesLock means that an edit ends a legal hold or removes a retention.
+	releasesLock bool
 }
 
 // permission states who may issue an operation, and in which bucket states.
@@ -79,13 +81,13 @@ func (m *Machine) Apply(input register.Input) (register.Outcome, error) {
 	}
 	return register.Outcome{
 		Next: next, Result: encode(&u.result), Retired: u.retired, RetiresUnlisted: u.retiresUnlisted, FreesSpace: u.freesSpace,
-		IsRedundantDelete: next == nil && u.command.Delete != nil, NeedsIndexSpace: u.command.needsIndexSpace(),
+		IsRedundantDelete: next == nil && u.command.Delete != nil, NeedsIndexSpace: u.needsIndexSpace(),
 	}, nil
 }
 
-// needsIndexSpace is false for edits of a retention or a legal hold, because a delete may depend on them.
-func (c *command) needsIndexSpace() bool {
-	return c.Put != nil || c.CreateUpload != nil || c.Edit != nil && (c.Edit.ReplacesTags || c.Edit.ReplacesACL)
+// needsIndexSpace is false only for deletions and for the steps on which they may depend, whose number is bounded.
+func (u *update) needsIndexSpace() bool {
+	return !u.freesSpace && !u.releasesLock && u.command.Repage == nil && u.command.RepageUploads == nil
 }
 
 func (m *Machine) runOperation(u *update, operation operation, requiresActiveBucket bool) (*register.State, error) {

@@ -254,6 +254,9 @@ func (u *update) editVersion() error {
 			return err
 		}
 	}
+	lock, requested := target.version.Attributes.Lock, edit.Attributes.Lock
+	u.releasesLock = lock.LegalHold == LegalHoldOn && requested.LegalHold == LegalHoldOff ||
+		edit.SetsRetention && lock.Retention.Mode != NoRetention && requested.Retention.Mode == NoRetention
 	u.result.VersionID = u.configuration.formatVisibleID(target.version)
 	if target.isPaged {
 		u.retireBlob(u.value.Pages[target.index].Blob)

@@ -222,13 +222,19 @@ func (h *objectRequest) commitBuffered(m *mutation) (result, error) {
 	}
 }
 
+// A part below minAbandonedPartSize that gets CodeSlowDown stays until its upload closes, because its abandonment
+// would add two records and a listing update to the reserve of full devices.
+const minAbandonedPartSize = 64 << 10
+
 // sendCommand returns the arguments of decodeResult. It releases the inline blob of upload.
 func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *blob.Upload) ([]byte, error) {
 	if upload != nil {
 		*m.blobRef = upload.Ref
 	}
 	if err := h.countPart(m); err != nil {
-		h.records.Abandon(write)
+		if GetCode(err) != CodeSlowDown || m.command.PutPart.Blob.Size >= minAbandonedPartSize {
+			h.records.Abandon(write)
+		}
 		return nil, err
 	}
 	m.command.LocalTime, m.command.Nonce = h.runtime.Now().UnixMicro(), uint32(h.runtime.Uint64())
