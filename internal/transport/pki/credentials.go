@@ -24,6 +24,8 @@ type Credentials struct {
 	config         *tls.Config
 	// path is empty unless the credentials were loaded from a file.
 	path string
+	// isSavePending means that the file at path may hold an older certificate than keyPair.
+	isSavePending atomic.Bool
 }
 
 func formatName(clusterID string, peer rpc.Peer) string {

@@ -38,10 +38,10 @@ func (a *Authority) InheritLifetime(credentials *Credentials) {
 	a.Lifetime = min(credentials.getLifetime(), DefaultLifetime)
 }
 
-// IsRenewalDue reports whether a third of the certificate's lifetime has passed at now.
+// IsRenewalDue reports whether a third of the certificate's lifetime has passed at now, or the last renewal is not saved yet.
 func (c *Credentials) IsRenewalDue(now time.Time) bool {
 	lifetime := c.getLifetime()
-	return c.ExpiresAt().Sub(now) <= lifetime-lifetime/renewalDivisor
+	return c.isSavePending.Load() || c.ExpiresAt().Sub(now) <= lifetime-lifetime/renewalDivisor
 }
 
 // Renew replaces the private key and the certificate for all later handshakes, and then in the file from
@@ -62,28 +62,29 @@ func (c *Credentials) Renew(sign Signer) error {
 	if expiresAt := renewed.ExpiresAt(); expiresAt.Before(c.ExpiresAt()) && expiresAt.Before(time.Now()) {
 		return fmt.Errorf("the renewed certificate has expires_at=%v, which has passed: check the controllers' clocks", expiresAt)
 	}
+	c.isSavePending.Store(c.path != "")
 	c.keyPair.Store(&keyPair)
 	if c.path == "" {
 		return nil
 	}
-	return c.Save(c.path)
+	err = c.Save(c.path)
+	c.isSavePending.Store(err != nil)
+	return err
 }
 
 // RunRenewal renews the certificate whenever it is due, until ctx ends.
 func (c *Credentials) RunRenewal(ctx context.Context, sign Signer) {
-	for hasFailed := false; ; {
+	for {
 		select {
 		case <-time.After(sched.Jitter(sched.System{}, min(c.getLifetime()/checksPerLifetime, maxCheckInterval))):
 		case <-ctx.Done():
 			return
 		}
-		// After a failure to write the file, the certificate in memory is no longer due.
-		if !hasFailed && !c.IsRenewalDue(time.Now()) {
+		if !c.IsRenewalDue(time.Now()) {
 			continue
 		}
 		err := c.Renew(sign)
-		hasFailed = err != nil
-		if !hasFailed {
+		if err == nil {
 			slog.Info("renewed the certificate", "expires_at", c.ExpiresAt())
 		} else if ctx.Err() == nil {
 			slog.Warn("could not renew the certificate", "expires_at", c.ExpiresAt(), "error", err)
