@@ -29,6 +29,7 @@ var accessGroups = []mutationGroup{
 		{"append-only-needs-versioning", "service/s3/authorizer.go", "configuration.Versioning == object.VersioningSuspended", "configuration == nil"},
 		{"key-scope-is-checked", "service/s3/authorizer.go", "!operation.IsInScope(a.requester.credential)", "false"},
 		{"copied-tags-are-authorized", "service/s3/authorizer.go", "case len(a.requester.request.tags) == 0:", "case true:"},
+		{"upload-attributes-are-authorized", "service/s3/authorizer.go", "a.checkUploadRules(rules)", "nil"},
 		{"only-root-key-is-exempt", "service/s3/access/access.go", "isOwner && request.IsRootKey &&", "isOwner &&"},
 		{"denied-key-keeps-policy", "service/s3/access/access.go", "r.Policy.restrictsRequester(request)", "false"},
 		{"stalled-write-is-reported", "service/s3/response.go", "r.permit.BeginClientCall()", ""},

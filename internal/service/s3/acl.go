@@ -192,7 +192,7 @@ func (h objectHandler) putObjectACL() error {
 }
 
 func (h configurationHandler) getBucketACL() error {
-	return h.target.sendACL(h.response, h.target.bucket.Configurations[aclDocument])
+	return h.target.sendACL(h.response, h.target.bucket, h.target.bucket.Configurations[aclDocument])
 }
 
 func (h objectHandler) getObjectACL() error {
@@ -201,14 +201,25 @@ func (h objectHandler) getObjectACL() error {
 		return err
 	}
 	h.response.setHeader(versionIDHeader, string(output.VersionID))
-	return h.target.sendACL(h.response, output.ACL)
+	// The read may have refreshed a stale catalog.
+	return h.target.sendACL(h.response, findEntry(h.target.requester.handler.catalog.Current(), h.target.bucket), output.ACL)
 }
 
-func (t *target) sendACL(r *response, encoded []byte) error {
+// sendACL sends the grants that are in effect under the settings of bucket, as Amazon S3 does.
+func (t *target) sendACL(r *response, bucket *catalog.Bucket, encoded []byte) error {
 	const typeAttribute = ` xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type=`
 	acl, err := access.DecodeACL(encoded, t.bucket.Tenant)
 	if err != nil {
 		return err
+	}
+	current, err := t.requester.handler.getSharing(bucket)
+	switch {
+	case err != nil:
+		return err
+	case current.AreACLsDisabled:
+		acl = access.MakePrivateACL(current.Owner)
+	case current.Block.IgnoresACLs:
+		acl = slices.DeleteFunc(acl, func(grant access.Grant) bool { return groupURIs[grant.Grantee] != "" })
 	}
 	slices.SortStableFunc(acl, func(a, b access.Grant) int { return cmp.Compare(a.Grantee, b.Grantee) })
 	writer := newResultWriter("AccessControlPolicy")

@@ -219,7 +219,7 @@ func (a *authorizer) checkRules(rules *access.Rules, version *object.Attributes)
 			return a.newDenial(action)
 		}
 	}
-	return nil
+	return a.checkUploadRules(rules)
 }
 
 func (a *authorizer) makeRequest(existingTags []object.Tag) access.Request {

@@ -70,7 +70,7 @@ func TestGateway(t *testing.T) {
 		"null-marker": testDeletedNullMarker, "upload-marker": testClosedUploadMarker, "invalid-prefix": testInvalidPrefix,
 		"prefix-encoding": testPrefixEncoding, "part-gaps": testPartNumberGaps, "character-references": testCharacterReferences,
 		"unread-responses": testUnreadResponses, "unread-document": testUnauthorizedDocumentIsNotRead, "expensive-matches": testExpensiveMatches,
-		"commit-acls": testACLSettingsAtCommit, "commit-quotas": testQuotasAtCommit,
+		"commit-acls": testACLSettingsAtCommit, "commit-quotas": testQuotasAtCommit, "effective-acls": testEffectiveACLs,
 		"condition-values": testConditionValues, "owner-absence": testAbsenceIsHiddenFromOwner, "compared-reads": testComparisonNeedsRead,
 		"entry-etags": testEntryETagIsConditionValue, "stale-revocation": testRevocationAtStaleGateway, "stale-purge": testPurgeCancelAtStaleGateway,
 		"abandoned-deletion": testAbandonedBucketDeletion, "idle-forms": testIdleFormsHoldNoPermit, "form-filename": testFormFilename,
@@ -83,6 +83,7 @@ func TestGateway(t *testing.T) {
 		"stale-refusals":  testRefusalsAtStaleGateway, "replaced-comparison": testComparisonWithReplacedVersion,
 		"commit-compared": testComparisonIsAuthorizedAtCommit, "stale-denial": testDenialAtStaleGateway, "query-limit": testQueryParameterLimit,
 		"resumed-deletion": testRequestsAfterAbandonedDeletion, "transfer-limit": testListingAtTransferLimit,
+		"commit-attributes": testUploadAttributesAtCompletion, "unstored-headers": testCompletionWithUnstoredHeaders,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

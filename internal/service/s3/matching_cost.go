@@ -21,6 +21,16 @@ func (r *request) measureInput() int {
 	return size
 }
 
+// measureCandidates returns the number of bytes in request.CandidateValues.
+func measureCandidates(request *access.Request) (size int) {
+	for _, values := range request.CandidateValues {
+		for _, value := range values {
+			size += len(value)
+		}
+	}
+	return size
+}
+
 // computeAnonymously admits expensive work that precedes authentication.
 func (r *requester) computeAnonymously(work func()) error {
 	return r.runAnonymously(func() error {
@@ -52,7 +62,7 @@ func (r *requester) evaluateFormPolicy(encoded string) (policyErr error) {
 
 // evaluateRules is rules.Allows with a bound on the processors that the requester's tenant uses.
 func (r *requester) evaluateRules(rules *access.Rules, request *access.Request) (isAllowed bool) {
-	if rules.Policy == nil || rules.Policy.Size()*r.request.measureInput() <= maxSharedMatchCost {
+	if rules.Policy == nil || rules.Policy.Size()*(r.request.measureInput()+measureCandidates(request)) <= maxSharedMatchCost {
 		return rules.Allows(request)
 	}
 	if err := r.runComputation(r.throttle, func() { isAllowed = rules.Allows(request) }); err != nil {

@@ -153,6 +153,31 @@ func testACLs(f *fixture) {
 	f.send("PUT", "/public", "", "x-amz-acl: public-read").expect(denied)
 }
 
+func testEffectiveACLs(f *fixture) {
+	grants := []string{
+		"x-amz-grant-read: uri=" + groupURIs[access.AllUsers], "x-amz-grant-read-acp: id=" + f.withNewTenant("partner").key.Tenant.String(),
+	}
+	getPermissions := func(target string) string { return f.send("GET", target, "").expect("200").joinElements("Permission") }
+	f.send("PUT", "/key", "content").expect("200")
+	privateACL := f.send("GET", "/key?acl", "").expect("200").body
+	for _, target := range []string{"?acl", "/key?acl"} {
+		f.send("PUT", target, "", grants...).expect("200")
+		f.send("PUT", "?publicAccessBlock",
+			"<PublicAccessBlockConfiguration><IgnorePublicAcls>true</IgnorePublicAcls></PublicAccessBlockConfiguration>").expect("200")
+		checkEqual(f, "permissions of "+target+" under IgnorePublicAcls", getPermissions(target), "READ_ACP")
+		f.send("DELETE", "?publicAccessBlock", "").expect("204")
+		f.send("GET", target, "").expect("200", "AllUsers", "READ_ACP")
+	}
+	f.send("PUT", "?acl", "", "x-amz-grant-read: id="+f.key.Tenant.String()).expect("200")
+	f.send("PUT", "?ownershipControls",
+		"<OwnershipControls><Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule></OwnershipControls>").expect("200")
+	for _, target := range []string{"?acl", "/key?acl"} {
+		checkEqual(f, target+" under BucketOwnerEnforced", f.send("GET", target, "").expect("200").body, privateACL)
+	}
+	f.send("DELETE", "?ownershipControls", "").expect("204")
+	f.send("GET", "/key?acl", "").expect("200", "AllUsers", "READ_ACP")
+}
+
 func testCORS(f *fixture) {
 	const origin, allowOrigin, method = "https://app.example.test", "access-control-allow-origin", corsMethodHeader + ": PUT"
 	browser := f.withKey(catalog.AccessKey{})

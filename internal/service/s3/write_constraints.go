@@ -12,6 +12,8 @@ type writeConstraints struct {
 	// acl is the ACL that the write stores, if setsACL.
 	acl     access.ACL
 	setsACL bool
+	// upload is nil unless the write completes an upload that has tags, a lock or an ACL.
+	upload *uploadAccess
 	// quotas has a nil target unless a write of size bytes has passed under passedQuotas.
 	quotas       quotaChecker
 	size         int64
@@ -31,9 +33,9 @@ func (w *writeConstraints) checkCatalog(m *catalog.Map, current *sharing) error 
 	return w.quotas.checkQuotasUnder(m, w.size)
 }
 
-// AuthorizeUpload implements object.UploadAuthorizer: an upload's ACL takes effect when it completes.
+// AuthorizeUpload implements object.UploadAuthorizer: an upload's tags, lock and ACL take effect when it completes.
 func (a *authorizer) AuthorizeUpload(attributes *object.Attributes) (err error) {
-	if len(attributes.ACL) == 0 {
+	if len(listAttributeActions(attributes)) == 0 && len(attributes.ACL) == 0 {
 		return nil
 	}
 	if a.constraints.acl, err = access.DecodeACL(attributes.ACL, a.bucket.Tenant); err != nil {
@@ -41,5 +43,6 @@ func (a *authorizer) AuthorizeUpload(attributes *object.Attributes) (err error) 
 	}
 	// An ACL without a grant to others means the same under every setting.
 	a.constraints.setsACL = a.constraints.acl.IsShared(a.bucket.Tenant)
+	a.constraints.upload = a.newUploadAccess(attributes, a.constraints.acl)
 	return a.checkCatalog(a.requester.handler.catalog.Current())
 }

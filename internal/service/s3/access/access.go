@@ -29,6 +29,9 @@ type Request struct {
 	VersionACL ACL
 	// FindValue returns the value of a condition key.
 	FindValue func(key Key) (string, bool)
+	// CandidateValues overrides FindValue for the key names whose value is only known to be one of several. "" means absent.
+	// A condition of an Allow must hold for some candidate, and one of a Deny for all.
+	CandidateValues map[string][]string
 	// Conditions may be nil.
 	Conditions *ConditionCache
 }

@@ -75,6 +75,16 @@ func MakeCannedACL(name string, owner catalog.TenantID) (ACL, bool) {
 	return slices.Concat(grants, MakePrivateACL(owner)), found
 }
 
+// ListCannedNames returns the names for which MakeCannedACL returns a, in any order.
+func (a ACL) ListCannedNames(owner catalog.TenantID) (names []string) {
+	for name := range cannedGrants {
+		if canned, _ := MakeCannedACL(name, owner); slices.Equal(a, canned) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // IsPublic reports whether a has a grant to a group.
 func (a ACL) IsPublic() bool {
 	return slices.ContainsFunc(a, func(grant Grant) bool { return grant.Grantee < 0 })

@@ -44,8 +44,19 @@ type condition struct {
 	accounts []principal
 }
 
-func (c *condition) holds(request *Request) bool {
-	actual, found := request.FindValue(c.key)
+func (c *condition) holds(request *Request, isDenial bool) bool {
+	candidates, isAmbiguous := request.CandidateValues[c.key.Name]
+	if !isAmbiguous {
+		actual, found := request.FindValue(c.key)
+		return c.holdsForValue(request, actual, found)
+	}
+	if isDenial {
+		return !slices.ContainsFunc(candidates, func(value string) bool { return !c.holdsForValue(request, value, value != "") })
+	}
+	return slices.ContainsFunc(candidates, func(value string) bool { return c.holdsForValue(request, value, value != "") })
+}
+
+func (c *condition) holdsForValue(request *Request, actual string, found bool) bool {
 	if c.testsAbsence {
 		actual = strconv.FormatBool(!found)
 	} else if !found {

@@ -251,7 +251,7 @@ func (p *Policy) restrictsRequester(request *Request) bool {
 
 func (s *statement) meetsConditions(request *Request) bool {
 	for index := range s.conditions {
-		if !s.conditions[index].holds(request) {
+		if !s.conditions[index].holds(request, s.isDenial) {
 			return false
 		}
 	}

@@ -1,0 +1,108 @@
+package s3
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/access"
+)
+
+// uploadAccess holds what the attributes of an upload add to the authorization of its completion.
+type uploadAccess struct {
+	actions []access.Action
+	// creator has only the fields from which the condition keys of tags and locks are read.
+	creator         *requester
+	candidateValues map[string][]string
+}
+
+// listAttributeActions returns the actions that the tags and the lock of a new object require.
+func listAttributeActions(attributes *object.Attributes) (actions []access.Action) {
+	if len(attributes.Tags) > 0 {
+		actions = append(actions, access.PutObjectTagging)
+	}
+	if attributes.Lock.Retention.Mode != object.NoRetention {
+		actions = append(actions, access.PutObjectRetention)
+	}
+	if attributes.Lock.LegalHold != object.LegalHoldUnset {
+		actions = append(actions, access.PutObjectLegalHold)
+	}
+	return actions
+}
+
+// newUploadAccess takes the decoded ACL of attributes.
+func (a *authorizer) newUploadAccess(attributes *object.Attributes, acl access.ACL) *uploadAccess {
+	upload := &uploadAccess{
+		actions:         append([]access.Action{access.PutObject}, listAttributeActions(attributes)...),
+		creator:         &requester{request: &request{tags: attributes.Tags, lock: attributes.Lock, startedAt: a.requester.request.startedAt}},
+		candidateValues: listHeaderCandidates(acl, a.bucket.Tenant),
+	}
+	if acl.IsShared(a.bucket.Tenant) {
+		upload.actions = append(upload.actions, access.PutObjectACL)
+	}
+	return upload
+}
+
+// listHeaderCandidates returns access.Request.CandidateValues for the headers whose text an upload with acl does not store.
+func listHeaderCandidates(acl access.ACL, owner catalog.TenantID) map[string][]string {
+	cannedNames := acl.ListCannedNames(owner)
+	isCanned := len(cannedNames) > 0
+	// Grants that equal a shared canned ACL count as that ACL, so that a denial of its name applies.
+	if !isCanned || !acl.IsShared(owner) {
+		cannedNames = append(cannedNames, "")
+	}
+	candidates := map[string][]string{
+		"s3:" + cannedACLHeader: cannedNames, "s3:" + storageClassHeader: append([]string{""}, acceptedStorageClasses...),
+	}
+	for permission := access.Read; permission <= access.FullControl; permission++ {
+		values := formatGrantHeaders(acl, permission)
+		if isCanned {
+			values = append(values, "")
+		}
+		candidates["s3:"+aclHeaders[permission]] = slices.Compact(values)
+	}
+	return candidates
+}
+
+// formatGrantHeaders returns the header for the grants of permission in acl, with and without quotes and spaces after commas.
+func formatGrantHeaders(acl access.ACL, permission access.Permission) (values []string) {
+	var entries []string
+	for _, grant := range acl {
+		switch uri, isGroup := groupURIs[grant.Grantee]; {
+		case grant.Permission != permission:
+		case isGroup:
+			entries = append(entries, fmt.Sprintf("uri=%q", uri))
+		default:
+			entries = append(entries, fmt.Sprintf(`id="%d"`, grant.Grantee))
+		}
+	}
+	for _, separator := range []string{",", ", "} {
+		quoted := strings.Join(entries, separator)
+		values = append(values, quoted, strings.ReplaceAll(quoted, `"`, ""))
+	}
+	return values
+}
+
+// checkUploadRules evaluates rules with the condition values of the upload that the request completes, if there is one.
+func (a *authorizer) checkUploadRules(rules *access.Rules) error {
+	upload := a.constraints.upload
+	if upload == nil {
+		return nil
+	}
+	request := a.makeRequest(nil)
+	request.CandidateValues, request.FindValue = upload.candidateValues, func(key access.Key) (string, bool) {
+		if key.Name == access.RequestTagKey || strings.HasPrefix(key.Name, "s3:object-lock-") {
+			return upload.creator.findConditionValue(key, nil)
+		}
+		return a.requester.findConditionValue(key, nil)
+	}
+	for _, action := range upload.actions {
+		request.Action, request.IsUpload = action, action != access.PutObject
+		if !a.requester.evaluateRules(rules, &request) {
+			return a.newDenial(action)
+		}
+	}
+	return nil
+}
