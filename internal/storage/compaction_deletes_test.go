@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -11,14 +12,14 @@ import (
 func TestDeletesDuringIndexCompactionOfAFullDevice(t *testing.T) {
 	filesystem, options := buildUnmergedIndex(t)
 	filesystem.capacityBytes = filesystem.countUsedBytes() + 6<<20
-	resumed := make(chan struct{})
-	options.FS = delayedCompactionFS{filesystem, resumed}
+	resumed, resumeCompactions := context.WithTimeout(t.Context(), maxCompactionDelay)
+	options.FS = delayedCompactionFS{filesystem, resumed.Done()}
 	device := openDevice(t, options)
 	err := waitUntil("the compaction starts", func() bool { return device.index.compactionCount.Load() > 0 })
 	for index := 0; index < 400 && err == nil; index++ {
 		err = setValueWithReserve(device, fmt.Sprint("tombstone", index), generateIncompressibleValue(unmergedValueBytes))
 	}
-	close(resumed)
+	resumeCompactions()
 	closeFullDevice(t, device)
 	if !errors.Is(err, ErrNoSpace) {
 		testutil.RequireNoError(t, err)

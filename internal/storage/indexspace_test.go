@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -50,9 +51,12 @@ func buildUnmergedIndex(t *testing.T) (*faultFS, Options) {
 	return filesystem, options
 }
 
+// maxCompactionDelay prevents a deadlock if Open waits for a compaction.
+const maxCompactionDelay = time.Minute
+
 type delayedCompactionFS struct {
 	vfs.FS
-	resumed chan struct{}
+	resumed <-chan struct{}
 }
 
 func (f delayedCompactionFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -65,15 +69,15 @@ func (f delayedCompactionFS) Create(name string, category vfs.DiskWriteCategory)
 func TestDeletesLeaveSpaceOfRunningIndexCompaction(t *testing.T) {
 	filesystem, options := buildUnmergedIndex(t)
 	filesystem.capacityBytes = filesystem.countUsedBytes() + 6<<20
-	resumed := make(chan struct{})
-	options.FS = delayedCompactionFS{filesystem, resumed}
+	resumed, resumeCompactions := context.WithTimeout(t.Context(), maxCompactionDelay)
+	options.FS = delayedCompactionFS{filesystem, resumed.Done()}
 	device := openDevice(t, options)
 	// A delete of an object first adds entries to the index.
 	var err error
 	for index := 0; err == nil; index++ {
 		err = setValueWithReserve(device, fmt.Sprint("tombstone", index), generateIncompressibleValue(unmergedValueBytes))
 	}
-	close(resumed)
+	resumeCompactions()
 	if !errors.Is(err, ErrNoSpace) {
 		t.Errorf("setValueWithReserve() = %v, expected ErrNoSpace", err)
 	}

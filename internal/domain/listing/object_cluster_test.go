@@ -8,6 +8,7 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/register/registertest"
 	"ringstore/internal/testing/testutil"
@@ -39,6 +40,7 @@ func newObjectClusterWithCatalog(t *testing.T, seed uint64, options catalogtest.
 		},
 		OnStart: func(node *registertest.Node) {
 			c.servers[node] = NewServer(node.Environment, node.Server, node.Records, node.Mux, ServerOptions{})
+			node.Server.RegisterAbandonment(node.Mux, func(ring.PartitionID, blob.Name, blob.Class) {})
 		},
 	})
 	t.Cleanup(c.Close)
