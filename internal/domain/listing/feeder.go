@@ -109,13 +109,11 @@ func NewFeeder(environment catalog.Environment, router register.Router, records 
 }
 
 // Close stops sending. The next coordinators feed the remaining changes from their replicas.
+// Waiting clients get no answer, so their gateways repeat the writes at those coordinators once the node has exited.
 func (f *Feeder) Close() {
 	f.mutex.Lock()
 	defer f.unlockAndNotify()
 	f.isClosed = true
-	for _, client := range f.waitingClients {
-		f.releaseClientLocked(client.change)
-	}
 }
 
 func (f *Feeder) unlockAndNotify() {
@@ -165,7 +163,9 @@ func (f *Feeder) publishChange(published *change) {
 	f.mutex.Lock()
 	defer f.unlockAndNotify()
 	if !f.admitChangeLocked(published) {
-		f.releaseClientLocked(published)
+		if !f.isClosed {
+			f.releaseClientLocked(published)
+		}
 		return
 	}
 	if announced := f.takeAnnouncementLocked(published.key, published.value.source()); announced != nil {
