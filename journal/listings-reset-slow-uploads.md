@@ -12,8 +12,10 @@ reached that with 512 checkers.
 
 **Fix.** A transfer is closed only for a request that has waited 5 s.
 
-**Cost.** A request can wait 5 s for the memory of stalled transfers. If 512 wait meanwhile, further ones get `SlowDown`.
-In one run of a fourth model tester, 7% of the listings on 580 connections were refused for as long as another tenant stalled 64 cold downloads.
-The second release refused 6% of them, for lack of slots.
+**Cost.** A request can wait 5 s for the memory of stalled transfers.
+
+**Later fix.** If 512 requests waited meanwhile, further ones got `SlowDown`. A fourth model tester saw that for 7% of the listings on 580 connections while
+another tenant stalled 64 cold downloads. A queue behind another tenant's stalled transfer no longer counts as an overload. The tester's script
+had 1,432 refusals before and none after. `TestStalledTransferCausesNoRefusalOfAnotherTenant` shows it.
 
 **Test.** `TestOnlyLongWaitAbortsTransfer`. The testers' scripts now keep all uploads and downloads.

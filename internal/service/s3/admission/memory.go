@@ -106,7 +106,8 @@ func (p *Permit) ShrinkMemory(size int64) {
 func (c *Controller) isMemoryDelayedLocked(a *account, now time.Time) bool {
 	maxDelay := c.maxWait / refusalDivisor
 	isBlockedByItself := a.used >= c.memory.getFairShare() && now.Sub(a.changedAt) > maxDelay
-	return isBlockedByItself || a.getQueueDelay(now) > maxDelay || c.memory.isOverloadedBy(a, now)
+	// A queue behind another tenant's stalled transfer is no overload, because that transfer is aborted if the delay grows.
+	return isBlockedByItself || a.getQueueDelay(now) > maxDelay || c.memory.isOverloadedBy(a, now) && c.findStalledClaimLocked(a, now) == nil
 }
 
 func (p *Permit) releaseMemoryLocked(now time.Time) {
@@ -151,10 +152,9 @@ func (c *Controller) applyMemoryTimeoutsLocked(now time.Time) {
 	c.memory.grantWaiters(now)
 }
 
-// findVictimLocked returns a stalled transfer of the tenant that uses most, or nil. Without that
-// transfer, its tenant must still use as much as some tenant that waits. Listings cause brief waits in
+// findVictimLocked returns the transfer to abort for a tenant that waits, or nil. Listings cause brief waits in
 // ordinary use, so a wait counts only once it is as long as a stall.
-func (c *Controller) findVictimLocked(now time.Time) (victim *claim) {
+func (c *Controller) findVictimLocked(now time.Time) *claim {
 	var neediest *account
 	for _, a := range c.memory.backlogged {
 		isDelayed := a.getQueueDelay(now) >= c.maxWait/stallDivisor
@@ -165,6 +165,12 @@ func (c *Controller) findVictimLocked(now time.Time) (victim *claim) {
 	if neediest == nil {
 		return nil
 	}
+	return c.findStalledClaimLocked(neediest, now)
+}
+
+// findStalledClaimLocked returns a stalled transfer of the tenant that uses most, or nil. Without that
+// transfer, its tenant must still use as much as the tenant of neediest.
+func (c *Controller) findStalledClaimLocked(neediest *account, now time.Time) (victim *claim) {
 	for _, entry := range c.memory.holders {
 		blockedAfter := time.Duration(entry.permit.client.blockedAfter.Load())
 		isStalled := blockedAfter > 0 && now.Sub(entry.since)-blockedAfter >= c.maxWait/stallDivisor

@@ -48,6 +48,34 @@ func TestOnlyLongWaitAbortsTransfer(t *testing.T) {
 	}
 }
 
+func TestStalledTransferCausesNoRefusalOfAnotherTenant(t *testing.T) {
+	for _, isStalled := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := NewController(Limits{MaxBufferedBytes: mebibyte})
+			holder, _ := startRequest(c, busyTenant, mebibyte)
+			if isStalled {
+				holder.BeginClientCall()
+			}
+			time.Sleep(7 * time.Second)
+			var waiters sync.WaitGroup
+			for range overloadWaiterCount {
+				waiters.Go(func() {
+					waiter, _ := startRequest(c, quietTenant, mebibyte)
+					waiter.Release()
+				})
+			}
+			time.Sleep(2 * overloadDuration)
+			excess, isAdmitted := startRequest(c, quietTenant, mebibyte)
+			checkEqual(t, "is the request above overloadWaiterCount admitted", isAdmitted, isStalled)
+			if isAdmitted {
+				excess.Release()
+			}
+			holder.Release()
+			waiters.Wait()
+		})
+	}
+}
+
 func TestShrinkMemoryAdmitsWaiter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := NewController(Limits{MaxBufferedBytes: 4 * mebibyte})
