@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/tools/devcluster"
 	"ringstore/internal/tools/devcluster/devclustertest"
@@ -23,7 +24,7 @@ func TestDelayedRequests(t *testing.T) {
 	for name, run := range map[string]func(*fixture){
 		"closed-connection": testClosedConnection, "expired-request": testExpiredRequest, "long-work": testLongWork,
 		"long-copy-error": testLongCopyError, "cpp-keep-alive": testCppKeepAlive, "long-copy-version": testLongCopyVersionHeader,
-		"ffmpeg-upload": testFFmpegUpload, "late-ffmpeg-upload": testLateFFmpegUpload,
+		"ffmpeg-upload": testFFmpegUpload, "late-ffmpeg-upload": testLateFFmpegUpload, "cpp-memory-wait": testCppKeepAliveDuringMemoryWait,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -116,6 +117,20 @@ func testCppKeepAlive(f *fixture) {
 		checkEqual(f, "has the response started early for "+userAgent, copied.header.Get("content-length") == "", expected)
 		checkEqual(f, "is proxy buffering off for "+userAgent, copied.header.Get("x-accel-buffering") == "no", expected)
 	}
+}
+
+// testCppKeepAliveDuringMemoryWait releases the memory only after the response to the copy has started.
+func testCppKeepAliveDuringMemoryWait(f *fixture) {
+	body := strings.Repeat("x", 64<<10)
+	f.send("PUT", "/key", body).expect("200")
+	f.dependencies.Limits = admission.Limits{MaxBufferedBytes: int64(len(body)), MaxWait: time.Hour}
+	f.startServer(ServerOptions{})
+	upload := f.startUpload("/upload", len(body))
+	copied := f.sendHeaders("PUT", "/copy", "Content-Length: 0", copySourceHeader+": "+f.bucket+"/key", "user-agent: aws-sdk-cpp/1.11.587")
+	testutil.RequireNoError(f, discardResult(copied.reader.Peek(1)))
+	upload.write(body)
+	upload.readReply().expect("200")
+	copied.readReply().expect("200", "<CopyObjectResult")
 }
 
 func testLongCopyVersionHeader(f *fixture) {

@@ -13,12 +13,14 @@ const (
 	cppKeepAliveInterval = 200 * time.Millisecond
 )
 
+func (r *request) isFromCppSDK() bool { return strings.Contains(r.header("user-agent"), cppUserAgent) }
+
 // runWithKeepAlive runs a copy, whose duration depends on its size. Once the client has waited for interval,
 // it starts a 200 response as S3 does, and then sends a space at that interval. sendXML appends the result or the error.
 // work must not use the response.
 func (r *response) runWithKeepAlive(interval time.Duration, work func()) {
 	headerCount, maxSilence := r.commonHeaderCount, interval
-	if strings.Contains(r.request.header("user-agent"), cppUserAgent) {
+	if r.request.isFromCppSDK() {
 		maxSilence, interval = min(interval, cppMaxSilence), min(interval, cppKeepAliveInterval)
 	}
 	sendKeepAlive := func() {

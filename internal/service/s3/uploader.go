@@ -124,7 +124,13 @@ func (u uploader) admitCopySource(byteRange *object.Range) (source object.CopySo
 	if err := u.quotas.checkQuotas(size); err != nil {
 		return source, err
 	}
-	return source, reserveMemory(u.permit, object.EstimateCopyMemory(bucket.Policy, u.target.bucket.Policy, size))
+	memoryBytes := object.EstimateCopyMemory(bucket.Policy, u.target.bucket.Policy, size)
+	// Other clients outlast this wait, and must get its refusal with status 503.
+	if !u.request.isFromCppSDK() {
+		return source, reserveMemory(u.permit, memoryBytes)
+	}
+	u.response.runWithKeepAlive(u.maxSilence, func() { err = reserveMemory(u.permit, memoryBytes) })
+	return source, err
 }
 
 // reportVersion counts a new version toward the quotas and sets its response headers.
