@@ -195,6 +195,7 @@ func checkDrainAfterHandoffRemovals(t *testing.T, version rpc.ClusterVersion) {
 			c.stopNode(id)
 			c.Node(drained).Process.Resume()
 			if version < rpc.ClusterVersion3 {
+				c.Network.Intercept = nil
 				c.World.RunFor(time.Minute)
 				if c.isDrainReported() {
 					t.Fatalf("the drain was reported at cluster_version=%d while a primary is down", version)
