@@ -66,7 +66,16 @@ func (v *objectValue) addDeletedTimestamp(timestamp int64) {
 // dropExpiredTrash drops the versions, and the whole pages, that were trashed by cutoff. It reports whether there were any.
 func (v *objectValue) dropExpiredTrash(cutoff int64) bool {
 	previousCount := len(v.Trash) + len(v.TrashPages)
-	v.Trash = slices.DeleteFunc(v.Trash, func(version descriptor) bool { return version.TrashedAt <= cutoff })
+	// The entry of an added marker stays with the version that the marker hid, so that a restore makes that version current.
+	hidesRetainedVersion := map[int64]bool{}
+	for index := range v.Trash {
+		if version := &v.Trash[index]; version.TrashedAt > cutoff {
+			hidesRetainedVersion[version.NoncurrentSince] = true
+		}
+	}
+	v.Trash = slices.DeleteFunc(v.Trash, func(version descriptor) bool {
+		return version.TrashedAt <= cutoff && (!version.WasAdded || !hidesRetainedVersion[version.Timestamp])
+	})
 	v.TrashPages = slices.DeleteFunc(v.TrashPages, func(ref pageRef) bool { return ref.Newest <= cutoff })
 	return len(v.Trash)+len(v.TrashPages) < previousCount
 }

@@ -43,6 +43,10 @@ func (p *restorePlanner) planRestore() *restorePlan {
 	wasCurrent := next.NoncurrentSince == 0 || plan.undoneMarkers[next.NoncurrentSince]
 	next.NoncurrentSince = 0
 	ruleID, isDue := p.findDueRule(next, 0, len(plan.versions) == 1)
+	if len(plan.versions) > 1 && plan.versions[1].Timestamp > currentTimestamp {
+		// No rule is due for plan.versions[1], and it can return only below next. The rule expires next again later.
+		isDue = false
+	}
 	if next.Timestamp == currentTimestamp || (wasCurrent || p.undeletes) && !isDue {
 		return plan
 	}
@@ -78,7 +82,7 @@ func (p *restorePlanner) planBelow(upperBound int64) (plan *restorePlan, exclude
 		rangeIndex, isCovered := p.value.findDeletedRange(version.Timestamp)
 		isDeleted := isCovered && p.value.DeletedRanges[rangeIndex].Oldest != 0
 		if version.IsNull {
-			isDeleted = version.Timestamp < nullReplacedAt
+			isDeleted = isDeleted || version.Timestamp < nullReplacedAt
 		}
 		switch {
 		case isAdded[version.Timestamp]:

@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/testing/testutil"
 )
 
 func deleteRules(bucket *catalog.Bucket) { delete(bucket.Configurations, LifecycleDocument) }
@@ -193,7 +194,7 @@ func TestRestoreLeavesWhatRuleWouldExpireAgain(t *testing.T) {
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.runSteps("enable put put put put purge", new([]VersionID))
 		f.runtime.Sleep(2 * lifecycleDay)
-		f.updateBucket(setRule(lifecycle.Rule{ExpirationDays: 1}))
+		f.updateBucket(setRule(lifecycle.Rule{ExpirationDays: 1, NoncurrentDays: 1}))
 		f.checkRestore(true, restoreCounts{due: 4})
 		f.updateBucket(setRule(lifecycle.Rule{NoncurrentDays: 1, NewerNoncurrentVersions: 1}))
 		f.checkRestore(false, restoreCounts{restored: 2, due: 2})
@@ -275,4 +276,59 @@ func TestDeletedRangesCoverEveryDeletion(t *testing.T) {
 	}
 	checkEqual(t, "has_missing_timestamp", slices.ContainsFunc(timestamps, isMissing), false)
 	checkEqual(t, "range_count", len(value.DeletedRanges), maxDeletedRangeCount)
+}
+
+// NextVersionIdMarker gives clients the internal ID of a null version.
+func TestRestoreRespectsDeleteOfNullVersionByInternalID(t *testing.T) {
+	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		f.runSteps("put enable put", new([]VersionID))
+		nullVersion := f.readDescriptors()[1]
+		f.purgeAndCancel()
+		f.deleteVersion(formatVersionID(nullVersion.Timestamp, nullVersion.Nonce))
+		f.checkRestore(false, restoreCounts{restored: 1, superseded: 1})
+		checkEqual(t, "contents", f.describeContents(), "1")
+		f.checkRestore(true, restoreCounts{restored: 1})
+	})
+}
+
+func TestDueCurrentVersionDoesNotBlockRestoreOfOlderVersions(t *testing.T) {
+	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		f.runSteps("enable put put put purge", new([]VersionID))
+		f.runtime.Sleep(2 * lifecycleDay)
+		f.updateBucket(setRule(lifecycle.Rule{ExpirationDays: 1}))
+		f.checkRestore(false, restoreCounts{restored: 3})
+		f.executeRemovalsOfKind(ExpireVersion)
+		checkEqual(t, "contents", f.describeContents(), "- 2 1 0")
+		f.checkRestore(false, restoreCounts{due: 1})
+	})
+}
+
+func TestAddedMarkerEntryIsRetainedWithHiddenVersion(t *testing.T) {
+	f := newMachineFixture(t, setRule(lifecycle.Rule{ExpirationDays: 1, NoncurrentDays: 1}))
+	f.updateBucket(setVersioning(VersioningEnabled))
+	selected := f.putVersion(1)
+	// The first expiry adds the delete marker, and the second trashes the version.
+	for range 2 {
+		f.advanceTime(2 * day)
+		f.applyCommand(f.makeRemoval(ExpireVersion, selected), "")
+	}
+	f.advanceTime(f.input.Map.Settings.TrashRetention - time.Hour)
+	f.applyCommand(f.makeRemoval(EmptyTrash, selector{}), CodePreconditionFailed)
+	checkEqual(t, "trash_count", len(f.decodeValue().Trash), 2)
+	f.advanceTime(time.Hour)
+	f.applyCommand(f.makeRemoval(EmptyTrash, selector{}), "")
+	checkEqual(t, "trash_count", len(f.decodeValue().Trash), 0)
+}
+
+func TestRestoreRemovesMarkerOlderThanTrashRetention(t *testing.T) {
+	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		f.runSteps("enable put expire", new([]VersionID))
+		h, err := f.node.openKey(f.key)
+		checkCode(t, err, "")
+		f.runtime.Sleep(h.readClock().m.Settings.TrashRetention)
+		f.executeRemovalsOfKind(EmptyTrash)
+		f.runSteps("expire-noncurrent", nil)
+		f.checkRestore(false, restoreCounts{restored: len(f.listTrash())})
+		testutil.ExpectFailure(t, "the version returns below the delete marker of its expiry", f.describeContents() == "- 0")
+	})
 }
