@@ -10,9 +10,42 @@ const (
 	BaseClusterVersion ClusterVersion = 2
 	// ClusterVersion3 adds the messages, records and state transitions that CHANGELOG.md lists for it.
 	ClusterVersion3 ClusterVersion = 3
+	// ClusterVersion4 opens the gates below.
+	ClusterVersion4 ClusterVersion = 4
 	// SupportedClusterVersion is the highest version that this build implements.
-	SupportedClusterVersion = ClusterVersion3
+	SupportedClusterVersion = ClusterVersion4
 )
+
+// Gate is a change of the messages, formats or protocol rules. Its value is the first ClusterVersion that permits it.
+// Code asks ClusterVersion.Permits, and compares no version number. A mechanism that a gate replaces stays in force
+// until then, in a file whose name ends in _version3.go.
+type Gate ClusterVersion
+
+const (
+	// GateTrustedQuorum makes a recovery wait for absent voters unless a quorum is known to be current, and adds
+	// `device declare-lost`. It replaces the reinstatement of forgotten writes.
+	GateTrustedQuorum = Gate(ClusterVersion4)
+
+	// GateSettlementBarrier makes a restricting change settle all earlier proposals before it returns. It replaces
+	// the settlement by readers.
+	GateSettlementBarrier = Gate(ClusterVersion4)
+
+	// GateDurableShardMove makes the move of a listing shard wait until its acknowledged entries are durable. It
+	// replaces the handover from former primaries.
+	GateDurableShardMove = Gate(ClusterVersion4)
+
+	// GateDelayedWriteCheck refuses a delayed write whose key has changed since the write arrived.
+	GateDelayedWriteCheck = Gate(ClusterVersion4)
+
+	// GateCatalogWitnesses makes the nodes witnesses of the controllers' history.
+	GateCatalogWitnesses = Gate(ClusterVersion4)
+
+	// GateMemberIdentity binds certificates and disks to an identity that no restore issues again.
+	GateMemberIdentity = Gate(ClusterVersion4)
+)
+
+// Permits reports whether a cluster whose active version is v may use gate.
+func (v ClusterVersion) Permits(gate Gate) bool { return v >= ClusterVersion(gate) }
 
 // SetClusterVersions makes the Endpoint announce supported, and refuse every request of a process that supports
 // less than getActive returns. getActive does not block. It is called before the first Send and Serve.
