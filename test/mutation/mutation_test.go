@@ -3,17 +3,15 @@
 package mutation_test
 
 import (
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 )
 
 const moduleDirectory = "../.."
 
-// mutation replaces the only occurrence of oldText in file, which is relative to internal/.
-type mutation struct{ name, file, oldText, newText string }
+// mutation replaces the only occurrence of oldText in function, which is the name of a function, method, variable or
+// constant in any file of packagePath. packagePath is relative to internal/.
+type mutation struct{ name, packagePath, function, oldText, newText string }
 
 // mutationGroup holds mutations that one of packages must catch. The packages are tested in order.
 type mutationGroup struct {
@@ -23,17 +21,6 @@ type mutationGroup struct {
 
 var groups = slices.Concat(proposalGroups, registerGroups, startGroups, removalGroups, requestGroups, accessGroups, controllerGroups,
 	controlPlaneGroups, breakerGroups, verdictGroups, storageGroups, gatewayGroups, healthGroups, hangGroups, writeGroups, restoreGroups)
-
-func (m mutation) getPath() string { return filepath.Join(moduleDirectory, "internal", m.file) }
-
-func (m mutation) mutateSource(t *testing.T) []byte {
-	t.Helper()
-	source, err := os.ReadFile(m.getPath())
-	if count := strings.Count(string(source), m.oldText); err != nil || count != 1 {
-		t.Fatalf("file=%s contains old_text=%q %d times, expected 1: error=%v", m.file, m.oldText, count, err)
-	}
-	return []byte(strings.Replace(string(source), m.oldText, m.newText, 1))
-}
 
 func runForMutations(t *testing.T, test func(t *testing.T, m mutation, packages []string)) {
 	for _, group := range groups {

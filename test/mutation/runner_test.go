@@ -41,9 +41,10 @@ func runTests(packagePath, overlayPath string) (failure string, err error) {
 func writeOverlay(t *testing.T, m mutation) (overlayPath string) {
 	directory := t.TempDir()
 	mutantPath, overlayPath := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json")
-	sourcePath, pathErr := filepath.Abs(m.getPath())
+	relativePath, mutant := m.mutateSource(t)
+	sourcePath, pathErr := filepath.Abs(relativePath)
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutantPath}})
-	if err := errors.Join(pathErr, err, os.WriteFile(mutantPath, m.mutateSource(t), 0o600),
+	if err := errors.Join(pathErr, err, os.WriteFile(mutantPath, mutant, 0o600),
 		os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 		t.Fatal(err)
 	}
