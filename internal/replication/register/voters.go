@@ -6,6 +6,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/register/rules"
 )
 
 // VoterState is what a voter says about its replica of one partition.
@@ -41,6 +42,8 @@ type QuorumState struct {
 	Voters                              map[ring.DeviceID]VoterState
 	HasActiveQuorum, HasAnsweringQuorum bool
 	PossibleLoss                        LossExtent
+	// AwaitedDevices holds the voters that are marked down and must answer, or be declared lost, before the partition recovers.
+	AwaitedDevices ring.List
 }
 
 // InspectQuorum asks every voter of placement. The caller is a node or an administrator.
@@ -62,6 +65,9 @@ func InspectQuorum(environment catalog.Environment, m *catalog.Map, placement ri
 		default:
 			state.Voters[device] = VoterActive
 		}
+	}
+	if outcome, awaited := evaluateRecovery(m, placement, statuses); outcome == rules.RecoveryAwaitsDown {
+		state.AwaitedDevices = awaited
 	}
 	if len(statuses) == 0 {
 		return state
