@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/testing/testutil"
@@ -25,12 +24,6 @@ func (c *objectCluster) replaceRootCoordinator(device ring.DeviceID, beforeCommi
 	return former
 }
 
-func (c *objectCluster) publishBaseClusterVersion() {
-	m := catalogtest.Apply(c.Map(), catalog.Delta{})
-	m.ClusterVersion = rpc.BaseClusterVersion
-	c.Publisher.Publish(m)
-}
-
 func (c *objectCluster) electRootCoordinator() {
 	runTask(c.t, c.daemon.Process, func() error {
 		_, err := c.daemon.Records.FindCoordinator(c.rootPartition, c.client.makeDeadline(callTimeout))
@@ -38,11 +31,9 @@ func (c *objectCluster) electRootCoordinator() {
 	})
 }
 
-// No reply names the former coordinator, so the second one must remember it from the joint placement.
-func TestHandoverReachesFormerPrimaryUnderSecondBallotAtBaseClusterVersion(t *testing.T) {
+func TestHandoverReachesFormerPrimaryUnderSecondBallot(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		c := newObjectCluster(t, seed)
-		c.publishBaseClusterVersion()
 		spare := ring.DeviceID(len(c.Nodes))
 		c.replaceRootCoordinator(spare, c.putUncommitted)
 		c.electRootCoordinator()
@@ -54,9 +45,6 @@ func TestHandoverReachesFormerPrimaryUnderSecondBallotAtBaseClusterVersion(t *te
 func TestHandoverReachesFormerPrimaryLongAfterMove(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		c := newObjectCluster(t, seed)
-		if seed%2 == 1 {
-			c.publishBaseClusterVersion()
-		}
 		c.replaceRootCoordinator(ring.DeviceID(len(c.Nodes)), c.putUncommitted)
 		c.World.RunFor(3 * time.Minute)
 		c.checkIndex()

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/catalog"
-	"ringstore/internal/transport/rpc"
 )
 
 // The partitions of objects can have space while that of their shard has none. New keys would then fill the memory of the
@@ -65,7 +64,7 @@ func (s *shard) hasOutgrownReserveLocked() bool {
 // isFullLocked counts overwrites like new keys, because only a compaction distinguishes them.
 func (s *shard) isFullLocked() bool {
 	return s.log.maxEntryCount > 0 && s.log.reserveEntryCount+len(s.log.uncommitted) > commitThreshold &&
-		s.runtime.Now().Sub(s.log.lackedSpaceAt) < fullStateTimeout && s.server.Maps.Current().ClusterVersion >= rpc.ClusterVersion3
+		s.runtime.Now().Sub(s.log.lackedSpaceAt) < fullStateTimeout
 }
 
 // mayUseReserveLocked lets deletes and overwrites reach the index of a full cluster, because checkpoints wait for them.

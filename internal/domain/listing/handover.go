@@ -154,11 +154,9 @@ func (s *Server) handleHandover(peer rpc.Peer, request *handoverRequest) (*hando
 	if request.Offset < 0 {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "offset=%d is negative", request.Offset)
 	}
-	route, reply := request.Address.Route, &handoverReply{}
-	m := s.LearnFromRoute(peer, route)
-	if m.ClusterVersion >= rpc.ClusterVersion3 {
-		reply.FormerPrimaries = s.coordinators.ListFormerPrimaries(route.Device, route.Partition)
-	}
+	route := request.Address.Route
+	s.LearnFromRoute(peer, route)
+	reply := &handoverReply{FormerPrimaries: s.coordinators.ListFormerPrimaries(route.Device, route.Partition)}
 	previous := s.findSession(key)
 	if previous == nil || !previous.ballot.Less(request.Ballot) {
 		return reply, nil

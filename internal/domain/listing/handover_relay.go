@@ -18,7 +18,7 @@ func (s *shard) relayHandover(placement ring.Placement, request *handoverRequest
 	relays := slices.DeleteFunc(slices.Clone(placement.Voters()), func(device ring.DeviceID) bool {
 		return device == s.ballot.Device || device == request.Address.Route.Device || !s.server.IsReachable(m, device)
 	})
-	if m.ClusterVersion < rpc.ClusterVersion3 || len(relays) == 0 {
+	if len(relays) == 0 {
 		return nil, rpc.Errorf(rpc.CodeUnreachable, "no voter can relay to device=%d", request.Address.Route.Device)
 	}
 	route := m.MakeRoute(placement, relays[retryCount%len(relays)])

@@ -44,19 +44,19 @@ func (s *Server) hasSilenceTimedOut(key silenceKey) bool {
 
 // startSilenceProbes needs relays. Without them, a primary that only this node cannot reach may be the contending coordinator.
 func (s *shard) startSilenceProbes(placement ring.Placement, device ring.DeviceID) {
-	table, key := &s.server.silences, silenceKey{placement.Partition, device}
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	if table.entries[key] != nil || s.server.Maps.Current().ClusterVersion < rpc.ClusterVersion3 {
+	silences, key := &s.server.silences, silenceKey{placement.Partition, device}
+	silences.mutex.Lock()
+	defer silences.mutex.Unlock()
+	if silences.entries[key] != nil {
 		return
 	}
 	measured := &silence{usedAt: s.runtime.Now()}
-	table.entries[key] = measured
+	silences.entries[key] = measured
 	s.runtime.Go(func() {
 		s.probeSilentPrimary(placement, device, measured)
-		table.mutex.Lock()
-		defer table.mutex.Unlock()
-		delete(table.entries, key)
+		silences.mutex.Lock()
+		defer silences.mutex.Unlock()
+		delete(silences.entries, key)
 	})
 }
 

@@ -38,7 +38,6 @@ var (
 	removeBoundaryMethod = rpc.NewMethod[boundaryRequest, rpc.Empty](rpc.ListingMethods+10, "listing.remove_boundary", writerRoles)
 	absorbMethod         = rpc.NewMethod[absorbRequest, absorbReply](rpc.ListingMethods+11, "listing.absorb", rpc.RoleNode)
 
-	// The remaining methods need rpc.ClusterVersion3.
 	refreshMethod      = rpc.NewMethod[scanRequest, scanReply](rpc.ListingMethods+12, "listing.refresh", readerRoles)
 	checkRebuiltMethod = rpc.NewMethod[rebuiltRequest, rpc.Empty](rpc.ListingMethods+13, "listing.check_rebuilt", readerRoles)
 	markRebuiltMethod  = rpc.NewMethod[rebuiltRequest, rpc.Empty](rpc.ListingMethods+14, "listing.mark_rebuilt", writerRoles)
@@ -139,7 +138,7 @@ type feedReply struct {
 	IsCongested bool
 	// HoldsHints is false if the shard has ignored the hints of the request.
 	HoldsHints bool
-	// IsFull, from rpc.ClusterVersion3, asks the node to refuse the writes that would add or overwrite a name of the shard.
+	// IsFull asks the node to refuse the writes that would add or overwrite a name of the shard.
 	IsFull bool
 }
 
@@ -230,7 +229,7 @@ type handoverRequest struct {
 // handoverReply has no Updates after the last page.
 type handoverReply struct {
 	Updates []update
-	// FormerPrimaries holds, from cluster version 3, those that the device knows. The caller may have joined the list after they left it.
+	// FormerPrimaries holds those that the device knows. The caller may have joined the list after they left it.
 	FormerPrimaries []ring.DeviceID
 }
 

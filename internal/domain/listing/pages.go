@@ -167,14 +167,14 @@ func (c *Client) ListUploads(query Query, uploadMarker string) (UploadPage, erro
 			if name == query.Marker {
 				marker = uploadMarker
 			}
-			for _, upload := range c.selectUploads(open, marker, limit) {
+			for _, upload := range selectUploadsAfter(open, marker, limit, c.Runtime.Now()) {
 				rows = append(rows, Upload{name, upload})
 			}
 			return rows, nil
 		})
 	result := UploadPage{Page: page.Page, Uploads: uploads}
 	if page.isTruncatedAtRow {
-		result.NextUploadMarker = c.formatUploadMarker(&uploads[len(uploads)-1].UploadInfo)
+		result.NextUploadMarker = uploads[len(uploads)-1].FormatMarker()
 	}
 	return result, err
 }

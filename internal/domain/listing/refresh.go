@@ -8,9 +8,6 @@ import (
 // refreshEntry returns once the index durably holds the latest record of target. A page that shows more of a record than its entry does
 // must call it first. Otherwise a failure could hide that change from later pages.
 func (c *Client) refreshEntry(target object.Target) error {
-	if c.Maps.Current().ClusterVersion < rpc.ClusterVersion3 {
-		return nil
-	}
 	t := c.startTraversal(target.Bucket)
 	t.refreshedName = target.Name
 	_, err := t.scanItems(Query{Bucket: target.Bucket, Authorizer: target.Authorizer, Prefix: target.Name}, versionView, target.Name, 1)
