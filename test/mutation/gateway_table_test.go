@@ -8,7 +8,7 @@ var gatewayGroups = []mutationGroup{
 			"len(v.Versions) == 0", "findVersionIndex(v.Versions, marker) < 0"},
 		{"closed-upload-marker-has-position", "domain/listing", "selectUploadsAfter",
 			"marker > upperBound", "!slices.Contains(markers, marker)"},
-		{"scan-ends-at-last-name", "domain/listing", "getScanEnd", "min(prefix+endOfNames, endOfNames)", "prefix + endOfNames"},
+		{"scan-ends-at-last-name", "domain/listing/table", "GetScanEnd", "min(prefix+EndOfNames, EndOfNames)", "prefix + EndOfNames"},
 		{"xml-references-are-checked", "service/s3", "readToken", "len(rest) > 0 && rest[0] != '<'", "false"},
 		{"results-are-well-formed", "service/s3", "addRequestKey", "!isXMLText(key)", "false"},
 		{"empty-checksum-is-verified", "service/s3", "parseChecksumHeaders", `r.Query.Has("x-amz-sdk-checksum-algorithm")`, "true"},

@@ -93,7 +93,7 @@ var requestGroups = []mutationGroup{
 			"isUnsettled = isUnsettled &&", "isUnsettled = isUnsettled && !placement.IsJoint() &&"},
 		{"listing-supersedes-lost-writes", "domain/listing", "findMinSource", "Epoch: order.Epoch", ""},
 		{"listing-rereads-lost-writes", "domain/listing", "takeBatchLocked",
-			"queued.value.source().Less(findMinSource(m, queued.partition))", "m == nil"},
+			"queued.value.Source().Less(findMinSource(m, queued.partition))", "m == nil"},
 		{"index-rebuild-refuses-old-observation", "domain/listing", "invalidateObservations",
 			"stored.Compacted.MinObserved = s.observeVersion().Next()", ""},
 		{"refused-handover-becomes-hint", "domain/listing", "applyHandoverLocked", "change.Observed.Less(s.feed.minObserved)", "false"},
@@ -107,6 +107,6 @@ var requestGroups = []mutationGroup{
 			"err == nil || rpc.GetCode(err) == rpc.CodeOverloaded", "err == nil"},
 		{"listing-overload-refuses-writes", "replication/register", "checkUpdate", " || c.server.feed.IsShardOverloaded(request.Key)", ""},
 		{"listing-reads-after-observation", "domain/listing", "takeBatchLocked", " || queued.since.Before(s.observed.time)", ""},
-		{"listing-keeps-highest-version", "domain/listing", "supersedes", "return order > 0", "return true"},
+		{"listing-keeps-highest-version", "domain/listing/table", "Supersedes", "return order > 0", "return true"},
 	}},
 }

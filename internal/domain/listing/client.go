@@ -8,6 +8,7 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/listing/table"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
@@ -68,7 +69,7 @@ func (t *traversal) findShards(query Query, from string, count int) (shards []bo
 	known = known[known.findIndex(from):]
 	shards = []boundary{{from, known[0].Shard}}
 	for index := 1; index < len(known) && len(shards) < count && strings.HasPrefix(known[index].Name, query.Prefix); index++ {
-		commonPrefix, found := findCommonPrefix(known[index].Name, query.Prefix, query.Delimiter)
+		commonPrefix, found := table.FindCommonPrefix(known[index].Name, query.Prefix, query.Delimiter)
 		if found && index+1 < len(known) && strings.HasPrefix(known[index+1].Name, commonPrefix) {
 			hasOmitted = true
 		} else {
@@ -112,9 +113,9 @@ func (t *traversal) forgetDroppedShard(shard uint64, err error) bool {
 
 // scanItems returns the first limit items of v, from the name from on. While the shards return too
 // few, it asks more of them at a time, for a share of the items each.
-func (t *traversal) scanItems(query Query, v view, from string, limit int) ([]item, error) {
+func (t *traversal) scanItems(query Query, v table.View, from string, limit int) ([]item, error) {
 	var items []item
-	end := getScanEnd(query.Prefix)
+	end := table.GetScanEnd(query.Prefix)
 	plan, fanOut := query, 1
 	// Common prefixes that span whole shards leave few items in each.
 	if _, hasOmitted := t.findShards(plan, from, fanOutFactor); hasOmitted {
@@ -167,7 +168,7 @@ func appendItems(items, following []item) []item {
 	return append(items, following...)
 }
 
-func (t *traversal) scanShard(query Query, v view, start boundary, limit int) (*scanReply, error) {
+func (t *traversal) scanShard(query Query, v table.View, start boundary, limit int) (*scanReply, error) {
 	method := scanMethod
 	if t.refreshedName != "" && t.refreshedName == start.Name {
 		method = refreshMethod
@@ -192,7 +193,7 @@ func (t *traversal) scanShard(query Query, v view, start boundary, limit int) (*
 func (c *Client) GetUsage(bucket catalog.BucketID) (Usage, error) {
 	var total Usage
 	t := c.startTraversal(bucket)
-	for start := rootOnlyMap[0]; start.Name < endOfNames; {
+	for start := rootOnlyMap[0]; start.Name < table.EndOfNames; {
 		shards, _ := t.findShards(Query{}, start.Name, maxFanOut)
 		shards[0] = start
 		replies, errs := make([]*usageReply, len(shards)), make([]error, len(shards))
@@ -217,8 +218,4 @@ func (c *Client) GetUsage(bucket catalog.BucketID) (Usage, error) {
 		}
 	}
 	return total, nil
-}
-
-func wrapCorruption(name string, err error) error {
-	return rpc.Errorf(rpc.CodeCorrupt, "name=%q: %v", name, err)
 }

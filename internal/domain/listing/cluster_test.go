@@ -2,7 +2,9 @@ package listing
 
 import (
 	"fmt"
+	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/listing/table"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/version"
@@ -34,12 +37,12 @@ func makeObjectSummary(size int64) object.Summary {
 
 // encodeTestState and summarizeTestState replace the record format of package object.
 func encodeTestState(summary object.Summary) register.State {
-	value := makeEntry(version.Version{}, summary)
-	return register.State{Value: value, IsTombstone: value.isTombstone()}
+	value := table.MakeEntry(version.Version{}, summary)
+	return register.State{Value: value, IsTombstone: value.IsTombstone()}
 }
 
 func summarizeTestState(state register.State) (object.Summary, error) {
-	return decodeSummary(state.Value)
+	return table.DecodeSummary(state.Value)
 }
 
 func newTestFeeder(environment catalog.Environment, router register.Router, records register.Records) *Feeder {
@@ -250,7 +253,7 @@ func (c *testCluster) countLiveRecords(tag string) (count int) {
 }
 
 func (c *testCluster) readHeader(shard uint64) header {
-	key, stored := shardKey{testBucket, shard}.makeHeaderKey(), header{Next: boundary{Name: endOfNames}}
+	key, stored := shardKey{testBucket, shard}.makeHeaderKey(), header{Next: boundary{Name: table.EndOfNames}}
 	_, partition, _ := c.locateKey(key)
 	if record, exists := partition.records.Get(key); exists {
 		if err := decodeState(&record.State, &stored); err != nil {
@@ -263,7 +266,7 @@ func (c *testCluster) readHeader(shard uint64) header {
 // countOrphanedRecords counts the live index records outside the shards that the root reaches.
 func (c *testCluster) countOrphanedRecords() (count int) {
 	isReachable := map[catalog.Key]bool{}
-	for start := rootOnlyMap[0]; start.Name != endOfNames; start = c.readHeader(start.Shard).Next {
+	for start := rootOnlyMap[0]; start.Name != table.EndOfNames; start = c.readHeader(start.Shard).Next {
 		isReachable[shardKey{testBucket, start.Shard}.makeHeaderKey().Owner()] = true
 	}
 	for _, partition := range c.partitions {
@@ -282,4 +285,9 @@ func (c *testCluster) sumBacklogs() (count int) {
 		count += node.feeder.Backlog()
 	}
 	return count
+}
+
+func TestMain(m *testing.M) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	os.Exit(m.Run())
 }

@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/listing/table"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/register"
 )
@@ -29,7 +30,7 @@ type change struct {
 	// sequence orders the changes of a Feeder by publication.
 	sequence uint64
 	// value was the latest entry of the key at some time after since. It is nil until the key is read.
-	value entry
+	value table.Entry
 	since time.Time
 	// done answers the client. It is nil once it has been scheduled.
 	done func(isOverloaded bool)
@@ -147,7 +148,7 @@ func (f *Feeder) containsShard(shards *map[shardKey]bool, key catalog.Key) bool 
 // PublishRecord implements register.Feed. It ignores all but object keys. done is nil if no client
 // waits, and may be called before PublishRecord returns.
 func (f *Feeder) PublishRecord(partition ring.PartitionID, published register.Entry, since time.Time, done func(isOverloaded bool)) {
-	var value entry
+	var value table.Entry
 	if published.Record != nil && published.Key.Kind() == catalog.KindObject {
 		value = f.encodeRecord(published)
 	}
@@ -169,7 +170,7 @@ func (f *Feeder) publishChange(published *change) {
 		}
 		return
 	}
-	if announced := f.takeAnnouncementLocked(published.key, published.value.source()); announced != nil {
+	if announced := f.takeAnnouncementLocked(published.key, published.value.Source()); announced != nil {
 		f.routeAnnouncedLocked(announced, published, now)
 	} else {
 		f.advanceStreamLocked(f.routeChangeLocked(published), now)

@@ -1,5 +1,10 @@
 package listing
 
+import (
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/listing/table"
+)
+
 // maxShardBacklogBytes bounds the changes of all nodes whose clients were answered while one shard had failed. They fit into
 // its memtable, so the shard accepts them without waiting for a compaction or a split.
 const maxShardBacklogBytes = maxMemtableBytes / 2
@@ -7,7 +12,7 @@ const maxShardBacklogBytes = maxMemtableBytes / 2
 // releaseUnlistedLocked answers the client of a change that the shard of s has not acknowledged, and adds it to the backlog of s.
 func (f *Feeder) releaseUnlistedLocked(s *stream, unlisted *change) {
 	if unlisted.done != nil {
-		unlisted.backlogStream, unlisted.backlogBytes = s, itemOverhead+len(unlisted.name)+len(unlisted.value)
+		unlisted.backlogStream, unlisted.backlogBytes = s, table.ItemOverhead+len(unlisted.name)+len(unlisted.value)
 		s.backlogBytes += unlisted.backlogBytes
 		f.releaseClientLocked(unlisted)
 	}
@@ -23,4 +28,20 @@ func (f *Feeder) isBacklogFullLocked(s *stream) bool {
 		nodeCount++
 	}
 	return s.backlogBytes*nodeCount >= maxShardBacklogBytes
+}
+
+// IsShardFull implements register.Feed.
+func (f *Feeder) IsShardFull(key catalog.Key) bool { return f.containsShard(f.fullShards.Load(), key) }
+
+// refusesNewKeys is false after a failure, because no reply renews isFull. While it is true, s polls its shard.
+func (s *stream) refusesNewKeys() bool { return s.isFull && !s.hasFailed }
+
+func (f *Feeder) updateFullShardsLocked() {
+	full := map[shardKey]bool{}
+	for _, s := range f.activeStreams {
+		if s.refusesNewKeys() {
+			full[s.key] = true
+		}
+	}
+	f.fullShards.Store(&full)
 }

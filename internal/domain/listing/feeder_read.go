@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/listing/table"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/version"
@@ -23,13 +24,13 @@ type recordReader struct {
 }
 
 // encodeRecord returns nil for a record that cannot be decoded, which no retry would change.
-func (r recordReader) encodeRecord(published register.Entry) entry {
+func (r recordReader) encodeRecord(published register.Entry) table.Entry {
 	summary, err := r.summarize(published.Record.State)
 	if err != nil {
 		slog.Error("record cannot be indexed", "key", published.Key, "version", published.Record.Version, "error", err)
 		return nil
 	}
-	return makeEntry(published.Record.Version, summary)
+	return table.MakeEntry(published.Record.Version, summary)
 }
 
 // scheduleReadLocked arranges for unread to receive the latest record of its key.
@@ -103,7 +104,7 @@ func (r recordReader) readValues(
 	if err != nil {
 		return nil, err
 	}
-	values := make(map[catalog.Key]entry, len(results))
+	values := make(map[catalog.Key]table.Entry, len(results))
 	for _, result := range results {
 		if result.IsUndecided {
 			undecidedKeys = append(undecidedKeys, result.Key)
@@ -118,12 +119,12 @@ func (r recordReader) readValues(
 		value, exists := values[unread.key]
 		if !exists && unread.value != nil {
 			// The key was deleted after that version, and its tombstone has been reclaimed.
-			value = makeTombstone(unread.value.source())
+			value = table.MakeTombstone(unread.value.Source())
 		} else if unread.value != nil {
 			// Only a partition that was rebuilt from a minority returns to an older record.
-			value = value.raiseSource(unread.value.source())
+			value = value.RaiseSource(unread.value.Source())
 		}
-		unread.value, unread.since = value.raiseSource(minSource), since
+		unread.value, unread.since = value.RaiseSource(minSource), since
 	}
 	return undecidedKeys, nil
 }

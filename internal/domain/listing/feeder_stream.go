@@ -270,7 +270,7 @@ func (f *Feeder) takeBatchLocked(s *stream) (batch []*change) {
 		count := countBatch(len(s.queue), func(index int) int { return len(s.queue[index].value) })
 		batch = s.queue[:0:count]
 		for _, queued := range s.queue[:count] {
-			if queued.value == nil || queued.since.Before(s.observed.time) || queued.value.source().Less(findMinSource(m, queued.partition)) {
+			if queued.value == nil || queued.since.Before(s.observed.time) || queued.value.Source().Less(findMinSource(m, queued.partition)) {
 				f.scheduleReadLocked(queued)
 			} else {
 				batch = append(batch, queued)

@@ -8,6 +8,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/domain/listing/table"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/version"
@@ -219,9 +220,9 @@ func (c *testCluster) deleteBucket() {
 
 func TestServerRefusesMalformedUpdates(t *testing.T) {
 	c := newTestCluster(t, 1, 0)
-	valid := makeTombstone(version.Version{})
+	valid := table.MakeTombstone(version.Version{})
 	for _, malformed := range []update{
-		{Value: valid}, {Name: "\xff", Value: valid}, {Name: "a"}, {Name: "a", Value: append([]byte{formatVersion + 1}, valid[1:]...)},
+		{Value: valid}, {Name: "\xff", Value: valid}, {Name: "a"}, {Name: "a", Value: append([]byte{table.FormatVersion + 1}, valid[1:]...)},
 	} {
 		c.runTask(func() error {
 			_, err := callShard(c.client.caller, feedMethod, shardKey{testBucket, rootShard}, c.client.makeDeadline(callTimeout),
@@ -275,4 +276,23 @@ func TestFullShardUsesReserveOnlyWithoutGrowth(t *testing.T) {
 	if c.sumBacklogs() != 0 {
 		t.Errorf("backlog=%d with free space, expected 0", c.sumBacklogs())
 	}
+}
+
+func TestClosedFeederAcknowledgesNoUnlistedWrite(t *testing.T) {
+	c, name := newWarmCluster(t)
+	c.network.Intercept = dropFeedRequests
+	key := catalog.MakeObjectKey(testBucket, name)
+	id, partition, node := c.locateKey(key)
+	c.runTask(func() error {
+		for _, phase := range []string{"before Close", "after Close"} {
+			published := register.Entry{Key: key, Record: partition.storeState(key, encodeTestState(makeObjectSummary(99)))}
+			node.feeder.PublishRecord(id, published, node.process.Now(), func(isOverloaded bool) {
+				t.Errorf("the write of phase=%q was answered with is_overloaded=%t, so its gateway does not retry it", phase, isOverloaded)
+			})
+			c.gateway.Sleep(time.Second)
+			node.feeder.Close()
+		}
+		return nil
+	})
+	c.world.RunFor(time.Minute)
 }

@@ -61,7 +61,7 @@ type boundary struct {
 // header is the durable description of a shard, which owns the names in [Lower, Next.Name).
 type header struct {
 	Lower string
-	// Next is the following shard. For the last shard its Name is endOfNames.
+	// Next is the following shard. For the last shard its Name is table.EndOfNames.
 	Next boundary
 	// Target is the unpublished shard that a split is filling, or zero.
 	Target boundary
@@ -101,7 +101,7 @@ type blockReference struct {
 	Views                 uint8
 	EntryCount, ByteCount int
 	Usage                 Usage
-	// Prefixes is the result of summarizePrefixes.
+	// Prefixes is the result of table.SummarizePrefixes.
 	Prefixes []string
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/listing/table"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
@@ -204,7 +205,7 @@ func (s *Server) handleFeed(peer rpc.Peer, request *feedRequest, respond func(*f
 }
 
 func (s *Server) handleScan(peer rpc.Peer, request *scanRequest) (*scanReply, error) {
-	if request.View >= viewCount || request.Limit < 1 || request.Limit > maxListLength {
+	if request.View >= table.ViewCount || request.Limit < 1 || request.Limit > maxListLength {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "view=%d or limit=%d is out of range", request.View, request.Limit)
 	}
 	target, err := s.openShard(peer, request.Address, request.Access)
@@ -243,7 +244,7 @@ func (s *Server) handleCreate(peer rpc.Peer, request *createRequest) (*createRep
 func (s *Server) modifyBoundary(peer rpc.Peer, request *boundaryRequest, modify func(isStored bool) *register.State) (*rpc.Empty, error) {
 	store, err := s.findStore(peer, request.Address, catalog.Access{})
 	if err == nil {
-		err = validateName(request.Boundary.Name)
+		err = table.ValidateName(request.Boundary.Name)
 	}
 	if err != nil {
 		return nil, err

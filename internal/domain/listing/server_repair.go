@@ -2,6 +2,7 @@ package listing
 
 import (
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/listing/table"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
 )
@@ -101,14 +102,14 @@ func (s shardStore) verifyRecords(stored compactedState) error {
 		return err
 	}
 	listed, err := s.readDirectory(stored)
-	var reader blockReader
+	var reader table.BlockReader
 	var block []byte
 	for index := 0; err == nil && listed.entryCount > 0 && index < len(listed.blocks); index++ {
 		if block, err = s.readBlock(block, &listed.blocks[index]); err == nil {
-			err = reader.reset(block)
+			err = reader.Reset(block)
 		}
 		if err == nil {
-			err = reader.skipTo(endOfNames)
+			err = reader.SkipTo(table.EndOfNames)
 		}
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/domain/listing/table"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -38,7 +39,7 @@ type shard struct {
 	header  header
 	// directory is nil until the session has loaded, and after it has ended.
 	directory *directory
-	memtable  memtable
+	memtable  table.Memtable
 	// memoryBytes is the share of the session in Server.memoryBytes.
 	memoryBytes int
 	feed        feedState
@@ -54,7 +55,7 @@ type shard struct {
 func startShard(server *Server, store shardStore, unapplied []update) *shard {
 	s := &shard{
 		shardStore: store, server: server, ballot: store.observeVersion().Ballot, wakeUp: store.runtime.NewSignal(),
-		headerLock: sched.NewSemaphore(store.runtime, 1), memtable: makeMemtable(0),
+		headerLock: sched.NewSemaphore(store.runtime, 1), memtable: table.MakeMemtable(0),
 		feed: feedState{sessionID: store.runtime.Uint64(), unapplied: unapplied}, log: logState{generation: 1},
 	}
 	s.mutex.Lock()
@@ -83,9 +84,9 @@ func (s *shard) startTaskLocked(task func()) {
 func (s *shard) scheduleTasksLocked() {
 	s.scheduleCommitLocked()
 	s.scheduleSplitLocked()
-	memoryBytes := s.memtable.byteCount + 2*itemOverhead*(len(s.feed.unapplied)+len(s.hints.byName))
+	memoryBytes := s.memtable.ByteCount + 2*table.ItemOverhead*(len(s.feed.unapplied)+len(s.hints.byName))
 	for _, dropped := range s.feed.dropped {
-		memoryBytes += 2 * itemOverhead * len(dropped.entries)
+		memoryBytes += 2 * table.ItemOverhead * len(dropped.entries)
 	}
 	if s.directory != nil {
 		memoryBytes += s.directory.memoryBytes
@@ -122,12 +123,12 @@ func (s *shard) closeLocked(err error) {
 	}
 	// These updates have been compared with every tombstone that the ballot has dropped so far.
 	observed := s.observeVersion()
-	for _, change := range slices.Concat(s.log.uncommitted, s.listHintsLocked("", endOfNames)) {
+	for _, change := range slices.Concat(s.log.uncommitted, s.listHintsLocked("", table.EndOfNames)) {
 		change.Observed = observed
 		s.feed.unapplied = append(s.feed.unapplied, change)
 	}
 	s.hints.byName = nil
-	s.failure, s.directory, s.memtable, s.feed.dropped, s.log.uncommitted = err, nil, makeMemtable(0), nil, nil
+	s.failure, s.directory, s.memtable, s.feed.dropped, s.log.uncommitted = err, nil, table.MakeMemtable(0), nil, nil
 	s.feed.unappliedExpiresAt = s.server.makeDeadline(handoverRetention)
 	s.usageReady.Set()
 	s.ready.Set()
@@ -196,7 +197,7 @@ func (s *shard) loadEntries() error {
 	if s.failure == nil {
 		unapplied := s.feed.unapplied
 		s.directory, s.memtable, s.log.records, s.feed.unapplied = blocks, replayed, records, nil
-		s.log.committedSequence = replayed.sequence
+		s.log.committedSequence = replayed.Sequence
 		s.log.usedSlots.markSlots(true, records.slots...)
 		s.applyHandoverLocked(unapplied)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringstore/internal/domain/listing/table"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -18,6 +19,9 @@ const (
 	congestionDivisor = 4
 	// maxQueuedCount bounds the calls that wait in a shard.
 	maxQueuedCount = 4096
+	// droppedRetention and maxDroppedSetCount bound how long a session remembers dropped tombstones.
+	droppedRetention   = 30 * time.Second
+	maxDroppedSetCount = 4
 )
 
 type feedCall struct {
@@ -43,15 +47,23 @@ type feedState struct {
 	dropped []droppedTombstones
 }
 
+// droppedTombstones holds the tombstones that one compaction has dropped. While its session
+// remembers them, it can still accept updates with an observation below minObserved.
+type droppedTombstones struct {
+	entries     map[string]table.Entry
+	minObserved version.Version
+	expiresAt   time.Time
+}
+
 func validateUpdates(updates []update) error {
 	for _, change := range updates {
-		if err := validateName(change.Name); err != nil {
+		if err := table.ValidateName(change.Name); err != nil {
 			return err
 		}
 		if change.isHint() && len(change.Value) == 0 {
 			continue
 		}
-		if _, err := parseEntry(change.Value); err != nil {
+		if _, err := table.ParseEntry(change.Value); err != nil {
 			return rpc.Errorf(rpc.CodeInvalid, "name=%q: %v", change.Name, err)
 		}
 		if len(change.Value) > maxEntrySize {
@@ -139,7 +151,7 @@ func (s *shard) applyUpdatesLocked(updates []update) {
 			s.addHintLocked(change.Name, change.Proposed)
 		case !s.isDeletedLocked(change):
 			s.endHintLocked(change.Name, change.Value)
-			change.Value = s.memtable.insertEntry(change.Name, change.Value)
+			change.Value = s.memtable.InsertEntry(change.Name, change.Value)
 			if change.Value != nil {
 				s.log.uncommitted = append(s.log.uncommitted, change)
 				s.split.captureChange(change)
@@ -152,7 +164,7 @@ func (s *shard) applyUpdatesLocked(updates []update) {
 // isDeletedLocked reports whether a dropped tombstone is at least as new as change.
 func (s *shard) isDeletedLocked(change update) bool {
 	for index := range s.feed.dropped {
-		if tombstone := s.feed.dropped[index].entries[change.Name]; tombstone != nil && !entry(change.Value).supersedes(tombstone) {
+		if tombstone := s.feed.dropped[index].entries[change.Name]; tombstone != nil && !table.Entry(change.Value).Supersedes(tombstone) {
 			return true
 		}
 	}
@@ -167,7 +179,7 @@ func (s *shard) forgetTombstonesLocked() {
 }
 
 func (s *shard) exceedsLimitsLocked(divisor int) bool {
-	return len(s.feed.unapplied)+len(s.log.uncommitted) >= maxUncommittedCount/divisor || s.memtable.byteCount >= maxMemtableBytes/divisor
+	return len(s.feed.unapplied)+len(s.log.uncommitted) >= maxUncommittedCount/divisor || s.memtable.ByteCount >= maxMemtableBytes/divisor
 }
 
 func (s *shard) checkCapacityLocked() error {
@@ -176,7 +188,7 @@ func (s *shard) checkCapacityLocked() error {
 		return s.failure
 	}
 	return rpc.Errorf(rpc.CodeOverloaded, "%v has queued_count=%d uncommitted_count=%d memtable_bytes=%d",
-		s.key, queuedCount, len(s.feed.unapplied)+len(s.log.uncommitted), s.memtable.byteCount)
+		s.key, queuedCount, len(s.feed.unapplied)+len(s.log.uncommitted), s.memtable.ByteCount)
 }
 
 // resumeAccepting answers the deferred calls. Its caller has loaded the header or ended the session.

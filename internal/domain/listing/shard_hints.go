@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/listing/table"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
@@ -64,8 +65,8 @@ func (s *shard) addHintLocked(name string, proposed version.Version) {
 	}
 }
 
-func (s *shard) endHintLocked(name string, applied entry) {
-	if held, exists := s.hints.byName[name]; exists && !applied.source().Less(held.version) {
+func (s *shard) endHintLocked(name string, applied table.Entry) {
+	if held, exists := s.hints.byName[name]; exists && !applied.Source().Less(held.version) {
 		delete(s.hints.byName, name)
 	}
 }
@@ -87,10 +88,10 @@ func (s *shard) expireHints() {
 		s.ended.Wait(s.runtime, s.server.makeDeadline(hintCheckInterval))
 		now := s.runtime.Now()
 		s.mutex.Lock()
-		for _, listed := range s.listHintsLocked("", endOfNames) {
+		for _, listed := range s.listHintsLocked("", table.EndOfNames) {
 			s.expireHintLocked(listed.Name, now)
 		}
-		unread := slices.DeleteFunc(s.listHintsLocked("", endOfNames), func(listed update) bool {
+		unread := slices.DeleteFunc(s.listHintsLocked("", table.EndOfNames), func(listed update) bool {
 			held := s.hints.byName[listed.Name]
 			if held.isRead || now.Sub(held.receivedAt) < hintReadAge {
 				return true

@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/listing/table"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
@@ -19,10 +20,10 @@ import (
 type overwriteMachine struct{}
 
 func (overwriteMachine) Apply(input register.Input) (register.Outcome, error) {
-	if input.Current.IsTombstone && entry(input.Command).isTombstone() {
+	if input.Current.IsTombstone && table.Entry(input.Command).IsTombstone() {
 		return register.Outcome{}, nil
 	}
-	return register.Outcome{Next: &register.State{Value: input.Command, IsTombstone: entry(input.Command).isTombstone()}}, nil
+	return register.Outcome{Next: &register.State{Value: input.Command, IsTombstone: table.Entry(input.Command).IsTombstone()}}, nil
 }
 
 // registerCluster runs the index on the production register.
@@ -71,7 +72,7 @@ func (c registerCluster) checkAgainstRecords() error {
 			}
 			for _, record := range records {
 				if record.Record.IsLive() {
-					sizes[record.Key.Name()] = entry(record.Record.State.Value).size()
+					sizes[record.Key.Name()] = table.Entry(record.Record.State.Value).Size()
 				}
 			}
 		}

@@ -1,0 +1,211 @@
+package listing
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/listing/table"
+	"ringstore/internal/replication/quorum"
+	"ringstore/internal/transport/rpc"
+)
+
+// A coordinator also changes without a failure, for example after a false suspicion. Its session may then
+// hold acknowledged updates that are not in the log. The next session collects them before it serves a scan.
+
+// handoverRetention is the minimum time for which an ended session with uncommitted updates is exempt from eviction.
+const handoverRetention = time.Minute
+
+var handoverBackoff = sched.Backoff{Initial: 2 * time.Millisecond, Max: 50 * time.Millisecond}
+
+// handoverProgress is guarded by the mutex of the shard.
+type handoverProgress struct {
+	knownDevices []ring.DeviceID
+	// unsettledCount counts the knownDevices for which usageReady still waits.
+	unsettledCount int
+}
+
+// collectHandovers asks the other primaries, and those that moves have taken off the list.
+func (s *shard) collectHandovers() error {
+	placement, err := s.server.Maps.Current().Locate(s.key.makeHeaderKey())
+	if err != nil {
+		return err
+	}
+	progress := &handoverProgress{}
+	devices := s.addHandoverDevices(progress, slices.Concat(placement.Primaries(), s.coordinator.FormerPrimaries()))
+	return s.collectFromDevices(placement, progress, devices)
+}
+
+// addHandoverDevices adds those of candidates to progress that it lacks, and returns them.
+func (s *shard) addHandoverDevices(progress *handoverProgress, candidates []ring.DeviceID) (added []ring.DeviceID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, device := range candidates {
+		if !slices.Contains(progress.knownDevices, device) {
+			progress.knownDevices, added = append(progress.knownDevices, device), append(added, device)
+		}
+	}
+	progress.unsettledCount += len(added)
+	return added
+}
+
+// collectFromDevices asks each of devices, and then the further former primaries that its last reply names.
+func (s *shard) collectFromDevices(placement ring.Placement, progress *handoverProgress, devices []ring.DeviceID) error {
+	return sched.TryEach(s.runtime, len(devices), len(devices), func(index int) error {
+		releaseUsageReads := sync.OnceFunc(func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			progress.unsettledCount--
+			if progress.unsettledCount == 0 {
+				s.usageReady.Set()
+			}
+		})
+		var reply handoverReply
+		for offset := 0; devices[index] != s.ballot.Device; offset += len(reply.Updates) {
+			reply = s.fetchHandover(placement, devices[index], offset, releaseUsageReads)
+			if len(reply.Updates) == 0 {
+				break
+			}
+			if err := validateUpdates(reply.Updates); err != nil {
+				return err
+			}
+			s.mutex.Lock()
+			if s.failure == nil {
+				s.applyHandoverLocked(reply.Updates)
+			}
+			s.mutex.Unlock()
+		}
+		added := s.addHandoverDevices(progress, reply.FormerPrimaries)
+		releaseUsageReads()
+		return s.collectFromDevices(placement, progress, added)
+	})
+}
+
+// applyHandoverLocked applies updates that an earlier session has acknowledged. An entry whose observation is below minObserved
+// becomes a hint, because only its record shows whether it is still current.
+func (s *shard) applyHandoverLocked(updates []update) {
+	updates = slices.Clone(updates)
+	for index, change := range updates {
+		if !change.isHint() && change.Observed.Less(s.feed.minObserved) {
+			updates[index] = update{Name: change.Name, Proposed: table.Entry(change.Value).Source()}
+		}
+	}
+	s.applyUpdatesLocked(updates)
+}
+
+// fetchHandover returns no updates if device is down, or has been silent for maxClientDelay. The Feeders then send them again.
+// A refused connection counts as silence, because the transport also reports one while it dials again after a reset.
+// An overloaded device or relay is not silence.
+// onUnreachable follows each request that fails while device is suspected.
+func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, offset int, onUnreachable func()) handoverReply {
+	deadline := s.server.makeDeadline(maxClientDelay)
+	if s.server.hasSilenceTimedOut(silenceKey{placement.Partition, device}) {
+		deadline = s.runtime.Now()
+	}
+	// The last attempt starts after deadline, because device may have returned while an earlier one waited for a lost request.
+	for retryCount, isExpired := 0, false; !isExpired; retryCount++ {
+		isExpired = !s.runtime.Now().Before(deadline)
+		if !s.coordinator.IsCurrent() {
+			s.closeWithError(rpc.Errorf(rpc.CodeNotLeader, "ballot=%v of %v has ended", s.ballot, s.key))
+		}
+		m := s.server.Maps.Current()
+		if s.server.IsKnownDown(m, device) || s.getFailure() != nil {
+			if retryCount > 0 && s.getFailure() != nil {
+				s.startSilenceProbes(placement, device)
+			}
+			break
+		}
+		request := &handoverRequest{shardAddress{m.MakeRoute(placement, device), s.key.bucket, s.key.id}, s.ballot, offset}
+		relayDeadline := deadline
+		if isExpired {
+			relayDeadline = s.server.makeDeadline(callTimeout)
+		}
+		reply, err := s.requestHandover(placement, request, retryCount, relayDeadline, onUnreachable)
+		if err == nil {
+			return *reply
+		}
+		if rpc.GetCode(err) == rpc.CodeOverloaded {
+			deadline, isExpired = s.server.makeDeadline(maxClientDelay), false
+		}
+		handoverBackoff.Sleep(s.runtime, retryCount)
+	}
+	return handoverReply{}
+}
+
+// requestHandover sends request directly and, if that fails while its device is suspected, through a relay until relayDeadline.
+func (s *shard) requestHandover(
+	placement ring.Placement, request *handoverRequest, retryCount int, relayDeadline time.Time, onUnreachable func(),
+) (*handoverReply, error) {
+	route := request.Address.Route
+	reply, err := quorum.CallDevice(s.server.Environment, handoverMethod, route, request, s.server.makeDeadline(attemptTimeout))
+	if err != nil && !s.server.IsReachable(s.server.Maps.Current(), route.Device) {
+		onUnreachable()
+		reply, err = s.relayHandover(placement, request, retryCount, sched.Earliest(s.server.makeDeadline(attemptTimeout), relayDeadline))
+	}
+	return reply, err
+}
+
+// handleHandover ends a session of a lower ballot, so that it acknowledges nothing that the reply lacks.
+// No further session of that ballot accepts an update, because its read of the header fails.
+func (s *Server) handleHandover(peer rpc.Peer, request *handoverRequest) (*handoverReply, error) {
+	key := request.Address.shardKey()
+	if request.Offset < 0 {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "offset=%d is negative", request.Offset)
+	}
+	route := request.Address.Route
+	s.LearnFromRoute(peer, route)
+	reply := &handoverReply{FormerPrimaries: s.coordinators.ListFormerPrimaries(route.Device, route.Partition)}
+	previous := s.findSession(key)
+	if previous == nil || !previous.ballot.Less(request.Ballot) {
+		return reply, nil
+	}
+	previous.mutex.Lock()
+	defer previous.mutex.Unlock()
+	previous.closeLocked(rpc.Errorf(rpc.CodeNotLeader, "ballot=%v has taken over %v", request.Ballot, key))
+	updates := previous.getUnappliedLocked()
+	updates = updates[min(request.Offset, len(updates)):]
+	// A session requests the final, empty page only after it has applied the others.
+	previous.feed.isHandedOver = previous.feed.isHandedOver || len(updates) == 0
+	reply.Updates = updates[:countUpdateBatch(updates)]
+	return reply, nil
+}
+
+// closeForEviction ends a session that has no task, and reports whether it may be forgotten. A handover may still need its updates.
+func (s *shard) closeForEviction() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.taskCount > 0 {
+		return false
+	}
+	s.closeLocked(rpc.Errorf(rpc.CodeUnavailable, "%v was evicted", s.key))
+	isExpired := s.runtime.Now().After(s.feed.unappliedExpiresAt)
+	if len(s.feed.unapplied) > 0 && isExpired && !s.feed.isHandedOver {
+		s.feed.unappliedExpiresAt = s.server.makeDeadline(handoverRetention)
+		// This is no task of the session, because the next session of its ballot would wait for it.
+		s.runtime.Go(s.openNextSession)
+	}
+	return len(s.getUnappliedLocked()) == 0 || isExpired && s.feed.isHandedOver
+}
+
+// openNextSession sends the shard a scan of no names, which succeeds only after a later session has collected its handovers.
+func (s *shard) openNextSession() {
+	_, err := callShard(s.server.caller, scanMethod, s.key, s.server.makeDeadline(callTimeout),
+		func(_ *catalog.Map, address shardAddress) (*scanRequest, error) {
+			return &scanRequest{Address: address, From: table.EndOfNames, Limit: 1}, nil
+		})
+	// These codes mean that the shard or its bucket is gone, or that the index needs a rebuild.
+	code := rpc.GetCode(err)
+	if err == nil || code == rpc.CodeNotFound || code == rpc.CodeCorrupt || s.server.Maps.Current().FindBucket(s.key.bucket) == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.feed.isHandedOver, s.feed.unappliedExpiresAt = true, time.Time{}
+	}
+}
+
+// getUnappliedLocked returns the uncommitted updates of an ended session.
+func (s *shard) getUnappliedLocked() []update {
+	return s.feed.unapplied[:len(s.feed.unapplied):len(s.feed.unapplied)]
+}
