@@ -47,7 +47,7 @@ type Device struct {
 	Weight uint32
 	// Incarnation is the latest one that the controller has issued.
 	Incarnation Incarnation
-	// LostIncarnation is the latest incarnation that started with an old or empty disk, or 0.
+	// LostIncarnation is the latest incarnation that started with an old or empty disk or that a declaration of loss issued, or 0.
 	LostIncarnation Incarnation
 	// UncleanIncarnation is the latest incarnation whose disk did not show that the previous process had stopped on it, or
 	// 0. That disk may be a copy, and that process may still run. UncleanRevision is the revision that issued it.
@@ -69,6 +69,9 @@ type Device struct {
 	OfflineSince int64
 	// ReturnedDisk is nil unless the latest start with a loss was that of a disk that had been replaced.
 	ReturnedDisk *ReturnedDisk `msg:",omitempty"`
+	// IsDeclaredLost means that an administrator has declared the disk lost, so no recovery waits for it. Incarnation is then
+	// LostIncarnation and belongs to no process, and IsOffline is set. The next start clears it. It needs rpc.GateTrustedQuorum.
+	IsDeclaredLost bool `msg:",omitempty"`
 }
 
 // ReturnedDisk describes a disk that lacks only what its replacements have acknowledged. It needs cluster version 3.

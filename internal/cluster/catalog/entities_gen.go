@@ -473,15 +473,19 @@ func (z BucketState) Msgsize() (s int) {
 func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.ReturnedDisk == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.IsDeclaredLost == false {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -547,6 +551,11 @@ func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "IsDeclaredLost"
+			o = append(o, 0xae, 0x49, 0x73, 0x44, 0x65, 0x63, 0x6c, 0x61, 0x72, 0x65, 0x64, 0x4c, 0x6f, 0x73, 0x74)
+			o = msgp.AppendBool(o, z.IsDeclaredLost)
 		}
 	}
 	return
@@ -687,6 +696,12 @@ func (z *Device) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "IsDeclaredLost":
+			z.IsDeclaredLost, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsDeclaredLost")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -701,12 +716,13 @@ func (z *Device) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Device) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 12 + msgp.Uint32Size + 16 + msgp.Uint32Size + 19 + msgp.Uint32Size + 16 + msgp.Uint64Size + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.BoolSize + 13 + msgp.Int64Size + 13
+	s = 3 + 3 + z.ID.Msgsize() + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 12 + msgp.Uint32Size + 16 + msgp.Uint32Size + 19 + msgp.Uint32Size + 16 + msgp.Uint64Size + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.BoolSize + 13 + msgp.Int64Size + 13
 	if z.ReturnedDisk == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.ReturnedDisk.Msgsize()
 	}
+	s += 15 + msgp.BoolSize
 	return
 }
 

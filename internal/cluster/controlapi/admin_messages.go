@@ -46,6 +46,9 @@ type AdminChange struct {
 	// StepClusterTime advances cluster time by at most this much, and never past reference time.
 	StepClusterTime time.Duration   `msg:",omitempty"`
 	OrderRebuild    *RebuildRequest `msg:",omitempty"`
+
+	// DeclareLost needs rpc.GateTrustedQuorum.
+	DeclareLost *LossDeclaration `msg:",omitempty"`
 }
 
 // ClusterSpec describes a new cluster.
@@ -199,4 +202,12 @@ type RebuildRequest struct {
 	Partitions []PartitionEpoch
 	// Reason is required. It is kept in the catalog.
 	Reason string
+}
+
+// LossDeclaration sets catalog.Device.IsDeclaredLost for all of Devices, or for none.
+type LossDeclaration struct {
+	Devices []ring.DeviceID
+	// LostIncarnationSum is catalog.Map.SumLostIncarnations from before the caller checked that the other voters are intact.
+	// The declaration fails with rpc.CodeConflict if a device has lost data since.
+	LostIncarnationSum uint64
 }

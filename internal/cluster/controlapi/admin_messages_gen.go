@@ -19,8 +19,8 @@ const (
 func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.AuthorityProof == nil {
 		zb0001Len--
@@ -93,6 +93,10 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.OrderRebuild == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.DeclareLost == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -350,6 +354,28 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Reason"
 				o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
 				o = msgp.AppendString(o, z.OrderRebuild.Reason)
+			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "DeclareLost"
+			o = append(o, 0xab, 0x44, 0x65, 0x63, 0x6c, 0x61, 0x72, 0x65, 0x4c, 0x6f, 0x73, 0x74)
+			if z.DeclareLost == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Devices"
+				o = append(o, 0x82, 0xa7, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.DeclareLost.Devices)))
+				for za0004 := range z.DeclareLost.Devices {
+					o, err = z.DeclareLost.Devices[za0004].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "DeclareLost", "Devices", za0004)
+						return
+					}
+				}
+				// string "LostIncarnationSum"
+				o = append(o, 0xb2, 0x4c, 0x6f, 0x73, 0x74, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x53, 0x75, 0x6d)
+				o = msgp.AppendUint64(o, z.DeclareLost.LostIncarnationSum)
 			}
 		}
 	}
@@ -918,6 +944,73 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "DeclareLost":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.DeclareLost = nil
+			} else {
+				if z.DeclareLost == nil {
+					z.DeclareLost = new(LossDeclaration)
+				}
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DeclareLost")
+					return
+				}
+				if zb0013 > z10c84a7elimitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0013 > 0 {
+					zb0013--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "DeclareLost")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Devices":
+						var zb0014 uint32
+						zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "DeclareLost", "Devices")
+							return
+						}
+						if zb0014 > z10c84a7elimitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.DeclareLost.Devices) >= int(zb0014) {
+							z.DeclareLost.Devices = (z.DeclareLost.Devices)[:zb0014]
+						} else {
+							z.DeclareLost.Devices = make([]ring.DeviceID, zb0014)
+						}
+						for za0004 := range z.DeclareLost.Devices {
+							bts, err = z.DeclareLost.Devices[za0004].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "DeclareLost", "Devices", za0004)
+								return
+							}
+						}
+					case "LostIncarnationSum":
+						z.DeclareLost.LostIncarnationSum, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "DeclareLost", "LostIncarnationSum")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "DeclareLost")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1002,6 +1095,16 @@ func (z *AdminChange) Msgsize() (s int) {
 			s += z.OrderRebuild.Partitions[za0003].Msgsize()
 		}
 		s += 7 + msgp.StringPrefixSize + len(z.OrderRebuild.Reason)
+	}
+	s += 12
+	if z.DeclareLost == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 8 + msgp.ArrayHeaderSize
+		for za0004 := range z.DeclareLost.Devices {
+			s += z.DeclareLost.Devices[za0004].Msgsize()
+		}
+		s += 19 + msgp.Uint64Size
 	}
 	return
 }
@@ -1556,6 +1659,99 @@ func (z *DeviceWeight) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeviceWeight) Msgsize() (s int) {
 	s = 1 + 9 + 1 + 5 + msgp.StringPrefixSize + len(z.Selector.Node) + 7 + msgp.StringPrefixSize + len(z.Selector.Device) + 7 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LossDeclaration) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Devices"
+	o = append(o, 0x82, 0xa7, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
+	for za0001 := range z.Devices {
+		o, err = z.Devices[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Devices", za0001)
+			return
+		}
+	}
+	// string "LostIncarnationSum"
+	o = append(o, 0xb2, 0x4c, 0x6f, 0x73, 0x74, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x53, 0x75, 0x6d)
+	o = msgp.AppendUint64(o, z.LostIncarnationSum)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LossDeclaration) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > z10c84a7elimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Devices":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Devices")
+				return
+			}
+			if zb0002 > z10c84a7elimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Devices) >= int(zb0002) {
+				z.Devices = (z.Devices)[:zb0002]
+			} else {
+				z.Devices = make([]ring.DeviceID, zb0002)
+			}
+			for za0001 := range z.Devices {
+				bts, err = z.Devices[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Devices", za0001)
+					return
+				}
+			}
+		case "LostIncarnationSum":
+			z.LostIncarnationSum, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostIncarnationSum")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LossDeclaration) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Devices {
+		s += z.Devices[za0001].Msgsize()
+	}
+	s += 19 + msgp.Uint64Size
 	return
 }
 

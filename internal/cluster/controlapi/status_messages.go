@@ -102,6 +102,8 @@ type DeviceStatus struct {
 	IsOut       bool                `json:"out"`
 	IsRemoved   bool                `json:"removed"`
 	IsDrained   bool                `json:"drained"`
+	// IsDeclaredLost is that of catalog.Device.
+	IsDeclaredLost bool `json:"declared_lost" msg:",omitempty"`
 	// PartitionCount is the number of placements that list the device.
 	PartitionCount int   `json:"partitions"`
 	UsedBytes      int64 `json:"used_bytes"`

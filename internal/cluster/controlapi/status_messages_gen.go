@@ -118,57 +118,75 @@ func (z *ControllerStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeviceStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
-	// string "ID"
-	o = append(o, 0x8e, 0xa2, 0x49, 0x44)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
+	_ = zb0001Mask
+	if z.IsDeclaredLost == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
-	// string "Name"
-	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Weight"
-	o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
-	o = msgp.AppendUint32(o, z.Weight)
-	// string "Incarnation"
-	o = append(o, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
-	o, err = z.Incarnation.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Incarnation")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Weight"
+		o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
+		o = msgp.AppendUint32(o, z.Weight)
+		// string "Incarnation"
+		o = append(o, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+		o, err = z.Incarnation.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		// string "IsOffline"
+		o = append(o, 0xa9, 0x49, 0x73, 0x4f, 0x66, 0x66, 0x6c, 0x69, 0x6e, 0x65)
+		o = msgp.AppendBool(o, z.IsOffline)
+		// string "IsOut"
+		o = append(o, 0xa5, 0x49, 0x73, 0x4f, 0x75, 0x74)
+		o = msgp.AppendBool(o, z.IsOut)
+		// string "IsRemoved"
+		o = append(o, 0xa9, 0x49, 0x73, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.IsRemoved)
+		// string "IsDrained"
+		o = append(o, 0xa9, 0x49, 0x73, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.IsDrained)
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "IsDeclaredLost"
+			o = append(o, 0xae, 0x49, 0x73, 0x44, 0x65, 0x63, 0x6c, 0x61, 0x72, 0x65, 0x64, 0x4c, 0x6f, 0x73, 0x74)
+			o = msgp.AppendBool(o, z.IsDeclaredLost)
+		}
+		// string "PartitionCount"
+		o = append(o, 0xae, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.PartitionCount)
+		// string "UsedBytes"
+		o = append(o, 0xa9, 0x55, 0x73, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.UsedBytes)
+		// string "CapacityBytes"
+		o = append(o, 0xad, 0x43, 0x61, 0x70, 0x61, 0x63, 0x69, 0x74, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.CapacityBytes)
+		// string "CorruptCopyCount"
+		o = append(o, 0xb0, 0x43, 0x6f, 0x72, 0x72, 0x75, 0x70, 0x74, 0x43, 0x6f, 0x70, 0x79, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt64(o, z.CorruptCopyCount)
+		// string "AuditedAt"
+		o = append(o, 0xa9, 0x41, 0x75, 0x64, 0x69, 0x74, 0x65, 0x64, 0x41, 0x74)
+		o = msgp.AppendInt64(o, z.AuditedAt)
+		// string "IsAuditOverdue"
+		o = append(o, 0xae, 0x49, 0x73, 0x41, 0x75, 0x64, 0x69, 0x74, 0x4f, 0x76, 0x65, 0x72, 0x64, 0x75, 0x65)
+		o = msgp.AppendBool(o, z.IsAuditOverdue)
 	}
-	// string "IsOffline"
-	o = append(o, 0xa9, 0x49, 0x73, 0x4f, 0x66, 0x66, 0x6c, 0x69, 0x6e, 0x65)
-	o = msgp.AppendBool(o, z.IsOffline)
-	// string "IsOut"
-	o = append(o, 0xa5, 0x49, 0x73, 0x4f, 0x75, 0x74)
-	o = msgp.AppendBool(o, z.IsOut)
-	// string "IsRemoved"
-	o = append(o, 0xa9, 0x49, 0x73, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.IsRemoved)
-	// string "IsDrained"
-	o = append(o, 0xa9, 0x49, 0x73, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.IsDrained)
-	// string "PartitionCount"
-	o = append(o, 0xae, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.PartitionCount)
-	// string "UsedBytes"
-	o = append(o, 0xa9, 0x55, 0x73, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.UsedBytes)
-	// string "CapacityBytes"
-	o = append(o, 0xad, 0x43, 0x61, 0x70, 0x61, 0x63, 0x69, 0x74, 0x79, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.CapacityBytes)
-	// string "CorruptCopyCount"
-	o = append(o, 0xb0, 0x43, 0x6f, 0x72, 0x72, 0x75, 0x70, 0x74, 0x43, 0x6f, 0x70, 0x79, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.CorruptCopyCount)
-	// string "AuditedAt"
-	o = append(o, 0xa9, 0x41, 0x75, 0x64, 0x69, 0x74, 0x65, 0x64, 0x41, 0x74)
-	o = msgp.AppendInt64(o, z.AuditedAt)
-	// string "IsAuditOverdue"
-	o = append(o, 0xae, 0x49, 0x73, 0x41, 0x75, 0x64, 0x69, 0x74, 0x4f, 0x76, 0x65, 0x72, 0x64, 0x75, 0x65)
-	o = msgp.AppendBool(o, z.IsAuditOverdue)
 	return
 }
 
@@ -242,6 +260,12 @@ func (z *DeviceStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsDrained")
 				return
 			}
+		case "IsDeclaredLost":
+			z.IsDeclaredLost, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsDeclaredLost")
+				return
+			}
 		case "PartitionCount":
 			z.PartitionCount, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -292,7 +316,7 @@ func (z *DeviceStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeviceStatus) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 12 + z.Incarnation.Msgsize() + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.IntSize + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 17 + msgp.Int64Size + 10 + msgp.Int64Size + 15 + msgp.BoolSize
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 12 + z.Incarnation.Msgsize() + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.BoolSize + 15 + msgp.IntSize + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 17 + msgp.Int64Size + 10 + msgp.Int64Size + 15 + msgp.BoolSize
 	return
 }
 

@@ -8,12 +8,13 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/transport/rpc"
 )
 
 const maxLoggedChangeSize = 2048
 
 // logAdminChange records an administrator's request and its outcome, without secret keys.
-func logAdminChange(logger *slog.Logger, change *controlapi.AdminChange, revision catalog.Revision, outcome error) {
+func logAdminChange(logger *slog.Logger, caller rpc.Peer, change *controlapi.AdminChange, revision catalog.Revision, outcome error) {
 	redacted := *change
 	if creation := change.CreateTenant; creation != nil {
 		redacted.CreateTenant = &controlapi.TenantCreation{Name: creation.Name, AccessKey: catalog.AccessKey{ID: creation.AccessKey.ID}}
@@ -26,8 +27,8 @@ func logAdminChange(logger *slog.Logger, change *controlapi.AdminChange, revisio
 	var text strings.Builder
 	encoded, _ := redacted.MarshalMsg(nil)
 	_, _ = msgp.UnmarshalAsJSON(&text, encoded)
-	logger.Info("administrative change", "change", text.String()[:min(text.Len(), maxLoggedChangeSize)], "revision",
-		revision, "error", outcome)
+	logger.Info("administrative change", "caller", caller.String(), "change", text.String()[:min(text.Len(), maxLoggedChangeSize)],
+		"revision", revision, "error", outcome)
 }
 
 // logDelta records the changes of delta that concern an operator.
@@ -40,6 +41,8 @@ func logDelta(logger *slog.Logger, previous *catalog.Map, delta *catalog.Delta) 
 	for _, device := range delta.Devices {
 		switch before := previous.FindDevice(device.ID); {
 		case before == nil:
+		case device.IsDeclaredLost && !before.IsDeclaredLost:
+			logger.Warn("device declared lost", "node", previous.Nodes[device.Node].Name, "device", device.Name)
 		case before.LostIncarnation != device.LostIncarnation:
 			logger.Warn("device started with an old or empty disk", "node", previous.Nodes[device.Node].Name, "device",
 				device.Name, "incarnation", device.Incarnation)

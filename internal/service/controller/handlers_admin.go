@@ -52,7 +52,7 @@ func (l *leader) administer(caller rpc.Peer, change *controlapi.AdminChange) (*c
 		propose = l.proposeWithoutPermits
 	}
 	result, err := propose(command)
-	logAdminChange(l.logger, change, result.Revision, err)
+	logAdminChange(l.logger, caller, change, result.Revision, err)
 	if err == nil && (change.Initialize != nil || change.ChangeMembership != nil || change.AbortMoves != nil || change.ResumeMoves) {
 		err = l.waitForPlan(result.Revision)
 		result.Revision = l.machine.getMap().Revision

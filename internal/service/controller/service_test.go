@@ -261,7 +261,7 @@ func TestAuditLogOmitsSecrets(t *testing.T) {
 	change := &controlapi.AdminChange{
 		CreateTenant: &controlapi.TenantCreation{Name: "studio", AccessKey: accessKey}, CreateAccessKey: &accessKey,
 	}
-	logAdminChange(slog.New(slog.NewTextHandler(&output, nil)), change, 1, nil)
+	logAdminChange(slog.New(slog.NewTextHandler(&output, nil)), rpc.Peer{Role: rpc.RoleAdmin, ID: 7}, change, 1, nil)
 	if text := output.String(); strings.Contains(text, accessKey.Secret) || !strings.Contains(text, accessKey.ID) {
 		t.Errorf("log = %q, expected the key ID without the secret", text)
 	}

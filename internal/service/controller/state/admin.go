@@ -55,6 +55,7 @@ func (t *transaction) administer(change *controlapi.AdminChange) error {
 		bindOperation(change.CancelPurge, t.cancelPurge),
 		bindOperation(change.StepClusterTime, t.stepClusterTime),
 		bindOperation(change.OrderRebuild, t.orderRebuild),
+		bindOperation(change.DeclareLost, t.declareLost),
 	)
 }
 

@@ -61,7 +61,8 @@ func (t *transaction) startDevices(start *Start) error {
 	for _, found := range start.Found {
 		device := *e.Devices[found.Device]
 		started := t.issueIncarnation(&device, found.Position)
-		isDamaged := slices.Contains(start.Damaged, device.ID)
+		isDamaged := slices.Contains(start.Damaged, device.ID) || device.IsDeclaredLost
+		device.IsDeclaredLost = false
 		started.HasLostData = started.HasLostData || !started.IsFirst && isDamaged
 		device.Incarnation, device.IsOffline, device.OfflineSince = started.Incarnation, false, 0
 		// Positions are reported once a second, so only a recorded stop shows that the disk has all that it acknowledged.

@@ -39,6 +39,7 @@ func (s *State) mergeStarts(device *catalog.Device, branches []*catalog.Map, rev
 			merged.LostIncarnation = max(merged.LostIncarnation, other.Incarnation)
 		}
 	}
+	mergeDeclaredLoss(&merged, device, branches)
 	if merged != *device {
 		merged.UncleanIncarnation, merged.UncleanRevision = merged.Incarnation, revision
 	}

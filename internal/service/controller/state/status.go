@@ -58,5 +58,6 @@ func (s *State) describeDevice(device *catalog.Device) controlapi.DeviceStatus {
 	return controlapi.DeviceStatus{
 		ID: device.ID, Name: device.Name, Weight: device.Weight, Incarnation: device.Incarnation, IsOffline: device.IsOffline,
 		IsOut: device.IsOut, IsRemoved: device.IsRemoved, IsDrained: device.IsDrained, PartitionCount: s.placementCounts[device.ID],
+		IsDeclaredLost: device.IsDeclaredLost,
 	}
 }

@@ -74,7 +74,7 @@ func (e *membershipEditor) markNodes(ids []ring.NodeID, observed liveness) {
 
 func (e *membershipEditor) markDevices(ids []ring.DeviceID, isOffline bool) {
 	for _, id := range ids {
-		if device := *e.Devices[id]; device.IsOffline != isOffline {
+		if device := *e.Devices[id]; device.IsOffline != isOffline && !device.IsDeclaredLost {
 			device.IsOffline, device.OfflineSince = isOffline, e.getMarkTime(isOffline)
 			e.Devices[id] = &device
 		}
