@@ -2,7 +2,7 @@ package mutation_test
 
 var proposalGroups = []mutationGroup{
 	{[]string{"internal/domain/object", "internal/replication/register", "internal/domain/removal"}, []mutation{
-		{"internal-update-has-intent", "replication/register", "usesIntents", "m.ClusterVersion >= rpc.ClusterVersion3", "false"},
+		{"internal-update-has-intent", "replication/register", "proposeIntent", "!slices.ContainsFunc(updates, (*queuedUpdate).isInternal) {", "true {"},
 		{"activation-stores-skipped-key", "replication/register", "activate", "r.addSkippedKeysLocked(batch, request.SkippedKeys)", ""},
 		{"disk-image-stores-skipped-key", "replication/register", "mayHaveLostData",
 			" || mayBeDiskImage(c.server.environment.Maps.Current(), status.Device, status.Reply)", ""},
@@ -61,7 +61,7 @@ var proposalGroups = []mutationGroup{
 		{"resolve-returns-no-intent", "replication/register", "findChosen", " || record.isIntent()", ""},
 		{"voters-check-revision-of-removal", "replication/register", "addInternalChange", "!slices.Contains(d.accesses, access)", "false"},
 		{"voters-refuse-late-execution", "replication/register", "checkExecutionAge", "age > writeTimeout.Milliseconds()", "false"},
-		{"read-rule-5", "replication/register", "settleIfRequired", "|| required <= a.settledRevision ||", "|| true ||"},
+		{"read-rule-5", "replication/register", "settleIfRequired", "if required <= a.settledRevision ||", "if true ||"},
 		{"read-rule-5-covers-all-tenants", "replication/register", "settleIfRequired", "m.LatestTenantRevision()", "catalog.Revision(0)"},
 		{"merge-covers-all-primaries", "replication/register", "finishMerge",
 			"containsAllPrimaries(c.placement, members.Contains) && ", ""},

@@ -15,7 +15,7 @@ const feedCheckInterval = 64
 // after an error with an unknown outcome the Client would end the ballot.
 func (c *coordinator) makeFeedCallback(updates []*queuedUpdate) func(isOverloaded bool) {
 	return func(isOverloaded bool) {
-		if isOverloaded && c.server.environment.Maps.Current().ClusterVersion >= rpc.ClusterVersion3 {
+		if isOverloaded {
 			for _, update := range updates {
 				update.reply.Status = cmp.Or(update.reply.Status, statusUnlisted)
 			}

@@ -48,15 +48,12 @@ func (r *Record) descendsFrom(other *Record) bool {
 
 // markRepeated precedes the proposal of record under a new version.
 func (c *coordinator) markRepeated(record *Record) {
-	if c.server.environment.Maps.Current().ClusterVersion >= rpc.ClusterVersion3 {
-		record.ContentVersion = new(record.getContentVersion())
-	}
+	record.ContentVersion = new(record.getContentVersion())
 }
 
 // mayLackWrites is false once a checkpoint of the ballot has compared all primaries.
 func (c *coordinator) mayLackWrites() bool {
-	return c.replica.visible.Load().markers.CompleteThrough.Ballot != c.ballot &&
-		c.server.environment.Maps.Current().ClusterVersion >= rpc.ClusterVersion3
+	return c.replica.visible.Load().markers.CompleteThrough.Ballot != c.ballot
 }
 
 // mayReinstateWrites is also false while no voter has ever started uncleanly.

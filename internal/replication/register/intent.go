@@ -21,7 +21,7 @@ func (u *queuedUpdate) isInternal() bool { return u.Access == catalog.Access{} }
 
 // proposeIntent replaces current, the chosen record of key, with an intent if an internal one of updates would change it.
 func (c *coordinator) proposeIntent(key catalog.Key, current *view, updates []*queuedUpdate) error {
-	if !slices.ContainsFunc(updates, (*queuedUpdate).isInternal) || !usesIntents(c.server.environment.Maps.Current()) {
+	if !slices.ContainsFunc(updates, (*queuedUpdate).isInternal) {
 		return nil
 	}
 	trial := c.newDraft(*current)
@@ -41,16 +41,12 @@ func (c *coordinator) proposeIntent(key catalog.Key, current *view, updates []*q
 	return c.proposeAll([]proposal{p}, true, true)
 }
 
-func usesIntents(m *catalog.Map) bool { return m.ClusterVersion >= rpc.ClusterVersion3 }
-
 // addInternalChange precedes the change of an internal update that was evaluated under m.
 func (d *draft) addInternalChange(m *catalog.Map) error {
-	if usesIntents(m) {
-		if !d.hasIntent {
-			return rpc.Errorf(rpc.CodeOverloaded, "the update became applicable at revision=%d, and has no intent yet", m.Revision)
-		}
-		d.record.Stage = StageExecution
+	if !d.hasIntent {
+		return rpc.Errorf(rpc.CodeOverloaded, "the update became applicable at revision=%d, and has no intent yet", m.Revision)
 	}
+	d.record.Stage = StageExecution
 	// Voters that know a later change of the bucket refuse the proposal, as they do that of a client.
 	if access := (catalog.Access{Revision: m.Revision}); !slices.Contains(d.accesses, access) {
 		d.accesses = append(d.accesses, access)

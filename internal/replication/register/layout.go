@@ -47,9 +47,9 @@ type replicaState struct {
 	// RepairedThrough is a checkpoint that the replica was entitled to commit, or zero. A change of Floor or
 	// CompleteThrough clears it.
 	RepairedThrough version.Version
-	// ObsoleteRanges is empty below cluster version 3. Its elements never change.
+	// The elements of ObsoleteRanges never change.
 	ObsoleteRanges []versionRange
-	// SkippedKeys is empty below cluster version 3. Its elements never change, and are above the floor.
+	// The elements of SkippedKeys never change, and are above the floor.
 	SkippedKeys []skippedKey
 }
 

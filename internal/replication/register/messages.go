@@ -179,7 +179,7 @@ type proposal struct {
 	// Blobs holds the copies that Record.Attached names.
 	Blobs []*blob.Copy
 	// Predecessor is the version of the chosen record that Record changes, which is zero for an absent key. It is nil
-	// for a re-proposal, for the listing index, and below cluster version 3.
+	// for a re-proposal and for the listing index.
 	Predecessor *version.Version
 }
 
@@ -362,7 +362,7 @@ const (
 	statusMissingCopies
 	// statusForgotten is not definite: the record no longer shows whether an earlier attempt applied.
 	statusForgotten
-	// statusUnlisted, from rpc.ClusterVersion3, is not definite: the command was evaluated, but a listing may not show its record.
+	// statusUnlisted is not definite: the command was evaluated, but a listing may not show its record.
 	statusUnlisted
 )
 
@@ -403,7 +403,6 @@ type fenceRequest struct {
 	Origin blob.Origin
 }
 
-// fenceReply is empty from a node below rpc.ClusterVersion3, which also ignores its field.
 type fenceReply struct{ WasAlreadyRaised bool }
 
 type rewriteRequest struct {

@@ -7,7 +7,6 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
-	"ringstore/internal/transport/rpc"
 )
 
 // An undecided key cannot be copied, but need not keep a voter from recovering. A voter that may have lost it stores a skippedKey.
@@ -18,9 +17,6 @@ func (c *coordinator) mayHaveLostData(status quorum.Vote[*statusReply]) bool {
 
 // listBlockedKeys returns the undecided proposals that a recovery may skip.
 func (c *coordinator) listBlockedKeys() map[catalog.Key]version.Version {
-	if c.server.environment.Maps.Current().ClusterVersion < rpc.ClusterVersion3 {
-		return nil
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return maps.Clone(c.undecided)

@@ -35,11 +35,11 @@ type Record struct {
 	Revision catalog.Revision
 	// History is nil in a record that was read without it.
 	History *History
-	// Stage is zero below cluster version 3.
+	// Stage is zero in a record from before cluster version 3.
 	Stage Stage
-	// ContentVersion is the version whose contents this record repeats, or nil for a new change. It is nil below cluster version 3.
+	// ContentVersion is the version whose contents this record repeats, or nil for a new change. It is nil in a record from before cluster version 3.
 	ContentVersion *version.Version
-	// ReplacesAbsentKey means that the key was absent before the proposal of Version. It is false below cluster version 3.
+	// ReplacesAbsentKey means that the key was absent before the proposal of Version. It is false in a record from before cluster version 3.
 	ReplacesAbsentKey bool
 }
 

@@ -24,9 +24,6 @@ func (r *replica) makePredecessorKey(proposed version.Version) []byte {
 
 // makePredecessorVersion returns the proposal.Predecessor of a change to chosen, which is nil for an absent key.
 func (c *coordinator) makePredecessorVersion(chosen *Record) *version.Version {
-	if c.server.environment.Maps.Current().ClusterVersion < rpc.ClusterVersion3 {
-		return nil
-	}
 	return new(chosen.GetVersion())
 }
 
@@ -119,7 +116,7 @@ func (c *coordinator) fetchRetainedPredecessor(key catalog.Key, v view, polled p
 	m := environment.Maps.Current()
 	isFound = v.record.ReplacesAbsentKey
 	for _, vote := range polled.votes {
-		if isFound || m.ClusterVersion < rpc.ClusterVersion3 || vote.Reply.Records[0].Version != v.record.Version {
+		if isFound || vote.Reply.Records[0].Version != v.record.Version {
 			continue
 		}
 		request := &predecessorRequest{Route: m.MakeRoute(c.placement, vote.Device), Proposed: v.record.Version}

@@ -64,17 +64,6 @@ func TestPredecessorIsRemovedOnceItsSuccessorIsChosen(t *testing.T) {
 	c.requirePredecessorCount(0)
 }
 
-func TestNoPredecessorIsRetainedBelowClusterVersion3(t *testing.T) {
-	c := newScriptedCluster(t, swapMachine{})
-	m := catalogtest.Apply(c.Map(), catalog.Delta{})
-	m.ClusterVersion = rpc.ClusterVersion3 - 1
-	c.Publisher.Publish(m)
-	c.World.RunFor(time.Second)
-	c.writeValue(firstKey, 1)
-	c.writeValue(firstKey, 2)
-	c.requirePredecessorCount(0)
-}
-
 func TestCrashedWriteIsReplacedByItsRetainedPredecessor(t *testing.T) {
 	for name, previous := range map[string]uint64{"absent key": 0, "overwrite": 2} {
 		t.Run(name, func(t *testing.T) {

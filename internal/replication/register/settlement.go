@@ -127,7 +127,7 @@ func (a *readAttempt) settleIfRequired(key catalog.Key, replies quorum.Votes[*re
 	if containsAllPrimaries(a.placement, replies.Contains) {
 		required = min(required, findLatestCrash(m, a.placement))
 	}
-	if m.ClusterVersion < rpc.ClusterVersion3 || required <= a.settledRevision ||
+	if required <= a.settledRevision ||
 		slices.ContainsFunc(replies, func(v quorum.Vote[*readReply]) bool { return required <= v.Reply.SettledRevision }) {
 		return false, nil
 	}
@@ -171,9 +171,8 @@ func (r *replica) raiseSettledRevisionLocked(revision catalog.Revision) {
 // getSettledRevisionLocked returns 0 while earlier ballots are not settled. A higher ballot, of which c knows nothing, may
 // have made proposals since confirmedRevision.
 func (c *coordinator) getSettledRevisionLocked() catalog.Revision {
-	m := c.server.environment.Maps.Current()
 	switch {
-	case m.ClusterVersion < rpc.ClusterVersion3 || !c.coversAllPrimaries || len(c.uncertain) > 0 || c.isEnded.Load():
+	case !c.coversAllPrimaries || len(c.uncertain) > 0 || c.isEnded.Load():
 		return 0
 	case len(c.rounds) > 0:
 		return min(c.confirmedRevision, c.rounds[0].revision)
