@@ -62,6 +62,7 @@ func (m *Map) applyProperties(delta *Delta) {
 		m.ClusterID, m.Region, m.HashSecret = identity.ClusterID, identity.Region, identity.HashSecret
 	}
 	m.ClusterVersion = max(m.ClusterVersion, rpc.ClusterVersion(delta.ClusterVersion))
+	m.BarrierRevision = max(m.BarrierRevision, Revision(delta.BarrierRevision))
 	m.LastDroppedBucket = max(m.LastDroppedBucket, BucketID(delta.LastDroppedBucket))
 	m.NodeIDFloor = max(m.NodeIDFloor, ring.NodeID(delta.NodeIDFloor))
 	m.SkippedEpochs = append(slices.Clip(m.SkippedEpochs), delta.SkippedEpochs...)

@@ -46,6 +46,8 @@ type Delta struct {
 	RevokedAccessKeys []string     `msg:",omitempty"`
 	Buckets           []*Bucket    `msg:",omitempty"`
 
+	// BarrierRevision is a Revision, or 0 if it does not change.
+	BarrierRevision uint64 `msg:",omitempty"`
 	// LastDroppedBucket is a BucketID, or 0 if it does not change. msgp would not omit the named type.
 	LastDroppedBucket uint64 `msg:",omitempty"`
 	// NodeIDFloor is a ring.NodeID, or 0 if it does not change.
@@ -122,6 +124,7 @@ func (m *Map) Snapshot() *Delta {
 		Revision:          m.Revision,
 		Hashes:            m.hashes.Values(),
 		ClusterVersion:    uint8(m.ClusterVersion),
+		BarrierRevision:   uint64(m.BarrierRevision),
 		Identity:          &Identity{m.ClusterID, m.Region, m.HashSecret},
 		Epoch:             m.Epoch,
 		NewRings:          slices.Collect(iterateSlice(m.Rings[:])),

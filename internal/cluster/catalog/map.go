@@ -21,6 +21,9 @@ type Map struct {
 	Region    string
 	// ClusterVersion is the active one, or 0 for a catalog of format 1.
 	ClusterVersion rpc.ClusterVersion
+	// BarrierRevision is 0 until every partition has been settled under rpc.GateSettlementBarrier. It then is a revision
+	// through which they are, and every later restricting change settles them before it returns.
+	BarrierRevision Revision
 	// HashSecret keys the hash from keys to partitions.
 	HashSecret [2]uint64
 	// Epoch is the ring epoch.
