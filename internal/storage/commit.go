@@ -297,6 +297,7 @@ func (c *committer) commitGroup(group []queuedBatch) {
 	c.mutex.Unlock()
 
 	if err = c.life.getFailure(); err == nil && needsFrame {
+		c.options.ObserveSequence(header.sequence)
 		err = c.applier.applyFrame(&header, frame.data)
 	}
 	c.space.reservedBytes.Add(-int64(groupBytes + blobFileBytes))

@@ -148,6 +148,7 @@ func (d *Device) load() error {
 	if err := recovery.run(stored); err != nil {
 		return err
 	}
+	d.options.ObserveSequence(d.index.sequence.Load())
 	if !d.options.ReadOnly {
 		d.preserveSuspects()
 		if err := d.blobFiles.load(d.applier.appliedState.maxBlobFileID); err != nil {

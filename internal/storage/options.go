@@ -35,6 +35,9 @@ type Options struct {
 	Logger *slog.Logger
 	// ObserveCommit, if set, receives the time to write and sync each group of batches, and its size.
 	ObserveCommit func(duration time.Duration, byteCount int)
+	// ObserveSequence, if set, receives Status.Sequence once during Open, and then that of each durable group of batches
+	// before the group is visible. Calls are ordered.
+	ObserveSequence func(sequence uint64)
 	// ObserveProgress, if set, is called as Open completes disk operations, which tells a slow disk from a hung one.
 	// Calls may be concurrent.
 	ObserveProgress func()
@@ -84,6 +87,9 @@ func newEnvironment(options Options) *environment {
 	options.tuning = cmp.Or(options.tuning, defaultTuning)
 	if options.ObserveProgress == nil {
 		options.ObserveProgress = func() {}
+	}
+	if options.ObserveSequence == nil {
+		options.ObserveSequence = func(uint64) {}
 	}
 	if options.MustWait == nil {
 		options.MustWait = func() bool { return false }
