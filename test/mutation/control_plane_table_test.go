@@ -21,7 +21,6 @@ var controlPlaneGroups = []mutationGroup{
 			", max(0, l.leaseLimit.Sub(l.options.readBootClock())))", ")"},
 		{"deposed-leader-stops-serving", "service/controller", "AppendEntries", "t.deposedTerm.Store(request.Term)", ""},
 		{"stalled-leader-is-silent", "service/controller", "AppendEntries", "if t.isDiskStalled() {", "if false {"},
-		{"full-disk-is-awaited", "service/controller", "appendFrames", "storageerr.IsOutOfSpace(err)", "storageerr.IsOutOfSpace(nil)"},
 		{"entries-follow-snapshot", "service/controller", "forwardCalls", "\tt.matchSnapshot(call)\n", ""},
 		{"heartbeats-use-main-loop", "service/controller", "SetHeartbeatHandler",
 			"(func(raft.RPC)) {\n", "(handle func(raft.RPC)) {\n\tdefer t.NetworkTransport.SetHeartbeatHandler(handle)\n"},

@@ -1,6 +1,20 @@
 package mutation_test
 
 var controllerGroups = []mutationGroup{
+	{[]string{"internal/service/controller/raftstore"}, []mutation{
+		{"full-disk-is-awaited", "service/controller/raftstore", "appendFrames",
+			"storageerr.IsOutOfSpace(err)", "storageerr.IsOutOfSpace(nil)"},
+		{"sync-raft-frames", "service/controller/raftstore", "commitFrames", "l.syncFile(l.file); err != nil", "error(nil); err != nil"},
+		{"sync-raft-header", "service/controller/raftstore", "commitFrames",
+			"l.commitSize(l.file, l.size+int64(len(frames)))", "error(nil)"},
+		{"sync-raft-directory", "service/controller/raftstore", "replaceContents",
+			"Dir(l.path), l.syncFile)", "Dir(l.path), func(*os.File) error { return nil })"},
+		{"raft-frame-checksum", "service/controller/raftstore", "readFrame",
+			"err == nil && (len(body) == 0 ||", "false && (len(body) == 0 ||"},
+		{"raft-snapshot-metadata", "service/controller/raftstore", "openVerified",
+			"!isMetadataConsistent(meta, id, info.Size())", "info == nil"},
+		{"data-directory-is-pinned", "service/controller/raftstore", "Open", "s.pinnedDirectory, err =", "_, err ="},
+	}},
 	{[]string{"internal/service/controller/state"}, []mutation{
 		{"permit-epoch", "service/controller/state", "checkPermit", "request.Epoch != s.current.Epoch", "false"},
 		{"permit-lease", "service/controller/state", "checkPermit", "s.CheckLease(request.Lease)", "error(nil)"},
@@ -46,12 +60,6 @@ var controllerGroups = []mutationGroup{
 	{[]string{"internal/service/controller"}, []mutation{
 		{"epoch-awaits-permits", "service/controller", "advanceRings", "l.proposeWithoutPermits(", "l.propose("},
 		{"restriction-awaits-quorums", "service/controller", "waitForNodes", "result.IsRestricting &&", "false &&"},
-		{"sync-raft-frames", "service/controller", "commitFrames", "l.syncFile(l.file); err != nil", "error(nil); err != nil"},
-		{"sync-raft-header", "service/controller", "commitFrames", "l.commitSize(l.file, l.size+int64(len(frames)))", "error(nil)"},
-		{"sync-raft-directory", "service/controller", "replaceContents",
-			"Dir(l.path), l.syncFile)", "Dir(l.path), func(*os.File) error { return nil })"},
-		{"raft-frame-checksum", "service/controller", "readFrame", "err == nil && (len(body) == 0 ||", "false && (len(body) == 0 ||"},
-		{"raft-snapshot-metadata", "service/controller", "openVerified", "!isMetadataConsistent(meta, id, info.Size())", "info == nil"},
 		{"raft-group-identity", "service/controller", "areInDifferentGroups", "own.GroupID != peer.GroupID", "false"},
 		{"state-digests-differ", "service/controller", "judgeDigest", "len(counts) > 1", "false"},
 		{"dispute-stops-changes", "service/controller", "checkTrusted", "if l.isStateDisputed() {", "if false {"},

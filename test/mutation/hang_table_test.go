@@ -33,7 +33,6 @@ var hangGroups = []mutationGroup{
 		{"state-failure-ends-heartbeats", "cluster/controlapi", "RunHeartbeat", "for f.hasStateFailed.Load() {", "for false {"},
 	}},
 	{[]string{"internal/service/controller"}, []mutation{
-		{"data-directory-is-pinned", "service/controller", "openRaftStore", "s.pinnedDirectory, err =", "_, err ="},
 	}},
 	{[]string{"internal/domain/repair"}, []mutation{
 		{"hang-spares-progress", "domain/repair", "commitToDisks", "p.runtime.Now().Add(laggingDiskTimeout)", "time.Time{}"},

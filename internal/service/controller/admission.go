@@ -9,12 +9,11 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/controller/raftstore"
 	"ringstore/internal/transport/rpc"
 )
 
 const (
-	// bootstrapIndex is that of the first log entry, which holds the Raft membership.
-	bootstrapIndex = 1
 	// omissionDelayFactor, times the election timeout, is how long a controller without a leader waits
 	// for all others before it takes part in an election without some of them.
 	omissionDelayFactor = 3
@@ -43,7 +42,7 @@ func (a *admission) advance(own *probeReply, peers map[uint32]*probeReply) error
 	if !own.HasLostData && hasLostData(own, peers) {
 		a.logger.Warn("the data directory is empty or an old copy; catching up as a non-voter", "last_index", own.Log.Index)
 		a.transport.gate.Store(&gate{minTerm: a.transport.gate.Load().minTerm})
-		return a.store.SetUint64([]byte(dataLossKey), 1)
+		return a.store.MarkDataLoss()
 	}
 	next := *a.transport.gate.Load()
 	if next.minTerm == 0 {
@@ -57,9 +56,9 @@ func (a *admission) advance(own *probeReply, peers map[uint32]*probeReply) error
 		a.transport.gate.Store(&gate{minTerm: next.minTerm, mayVote: true})
 		a.isAdmitted.Store(true)
 		a.logger.Info("caught up; voting", "applied_index", own.AppliedIndex)
-		return a.store.SetUint64([]byte(dataLossKey), 0)
+		return a.store.ClearDataLoss()
 	case a.requiredIndex == 0 && a.confirmLeader(peers, &next):
-		if err := a.store.joinGroup(a.leaderGroupID); err != nil {
+		if err := a.store.JoinGroup(a.leaderGroupID); err != nil {
 			return err
 		}
 	case own.Log.Index == 0 && !own.HasLostData && len(peers) == a.controllerCount()-1:
@@ -77,7 +76,7 @@ func (a *admission) advance(own *probeReply, peers map[uint32]*probeReply) error
 
 func hasLostData(own *probeReply, peers map[uint32]*probeReply) bool {
 	for _, peer := range peers {
-		if peer.CallerAppliedIndex > own.Log.Index || own.Log.Index == 0 && peer.Log.Index > bootstrapIndex {
+		if peer.CallerAppliedIndex > own.Log.Index || own.Log.Index == 0 && peer.Log.Index > raftstore.BootstrapIndex {
 			return true
 		}
 	}
@@ -117,28 +116,20 @@ func (a *admission) confirmLeader(peers map[uint32]*probeReply, next *gate) bool
 	return false
 }
 
-func makeRaftConfiguration(controllerCount int) (configuration raft.Configuration) {
-	for index := range controllerCount {
-		id := formatServerID(uint32(index + 1))
-		configuration.Servers = append(configuration.Servers, raft.Server{ID: id, Address: raft.ServerAddress(id)})
-	}
-	return configuration
-}
-
 // bootstrap requires that every controller has answered, and that none has more than the first entry.
 // The first controller chooses the identity of the group, unless another one has it already.
 func (a *admission) bootstrap(peers map[uint32]*probeReply) error {
-	groupID := a.store.getGroupID()
+	groupID := a.store.GroupID()
 	for _, peer := range peers {
 		groupID = cmp.Or(groupID, peer.GroupID)
 	}
 	if groupID == 0 && a.id != 1 {
 		return nil
 	}
-	if err := a.store.joinGroup(cmp.Or(groupID, generateGroupID())); err != nil {
+	if err := a.store.JoinGroup(cmp.Or(groupID, generateGroupID())); err != nil {
 		return err
 	}
-	if err := a.raft.BootstrapCluster(makeRaftConfiguration(a.controllerCount())).Error(); !errors.Is(err, raft.ErrCantBootstrap) {
+	if err := a.raft.BootstrapCluster(raftstore.MakeConfiguration(a.controllerCount())).Error(); !errors.Is(err, raft.ErrCantBootstrap) {
 		return err
 	}
 	// An earlier attempt stored a term but no entry. The entry arrives from the first leader.

@@ -17,16 +17,16 @@ const (
 // limitLogSize runs until ctx ends.
 func (c *controller) limitLogSize(ctx context.Context) {
 	for baseSize := int64(0); sched.SleepContext(ctx, c.options.ElectionTimeout); {
-		baseSize = min(baseSize, c.store.getSize())
-		if c.store.getSize() < baseSize+maxLogGrowth || !c.isAdmitted.Load() {
+		baseSize = min(baseSize, c.store.Size())
+		if c.store.Size() < baseSize+maxLogGrowth || !c.isAdmitted.Load() {
 			continue
 		}
 		normal := c.raft.ReloadableConfig()
 		reduced := normal
 		reduced.TrailingLogs = minTrailingEntryCount
 		if err := cmp.Or(c.raft.ReloadConfig(reduced), c.raft.Snapshot().Error(), c.raft.ReloadConfig(normal)); err != nil {
-			c.logger.Warn("could not compact the Raft log", "size", c.store.getSize(), "error", err)
+			c.logger.Warn("could not compact the Raft log", "size", c.store.Size(), "error", err)
 		}
-		baseSize = c.store.getSize()
+		baseSize = c.store.Size()
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/controller/raftstore"
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/transport/rpc"
 )
@@ -105,7 +106,7 @@ func (c *controller) computeDigests(ctx context.Context) {
 }
 
 func (c *controller) listDigests(rpc.Peer, *rpc.Empty) (*digestList, error) {
-	return &digestList{GroupID: c.store.getGroupID(), Digests: c.digests.get(c.id)}, nil
+	return &digestList{GroupID: c.store.GroupID(), Digests: c.digests.get(c.id)}, nil
 }
 
 // requestDigests does not wait for the replies, so a paused controller delays no verdict.
@@ -116,17 +117,17 @@ func (c *controller) requestDigests() {
 		}
 		deadline := time.Now().Add(probeTimeout)
 		listDigestsMethod.Send(c.endpoint, controlapi.ControllerPeer(id), &rpc.Empty{}, deadline, func(reply *digestList, err error) {
-			if err == nil && reply.GroupID == c.store.getGroupID() {
+			if err == nil && reply.GroupID == c.store.GroupID() {
 				c.digests.set(id, reply.Digests)
 			}
 		})
 	}
 }
 
-// checkNotOutvoted returns an errLostDisk if a majority agrees on another state.
+// checkNotOutvoted returns an raftstore.ErrLostDisk if a majority agrees on another state.
 func (c *controller) checkNotOutvoted() error {
 	if verdict, index := c.digests.findVerdict(c.id, c.controllerCount()); verdict == verdictOutvoted {
-		return fmt.Errorf("%w: a majority of the controllers have another state at log_index=%d", errLostDisk, index)
+		return fmt.Errorf("%w: a majority of the controllers have another state at log_index=%d", raftstore.ErrLostDisk, index)
 	}
 	return nil
 }

@@ -18,7 +18,7 @@ import (
 func (c *testCluster) alterRule(id uint32) {
 	store := openStore(c.makeOptions(id))
 	defer store.Close()
-	for index := store.firstIndex; index <= store.lastIndex; index++ {
+	for index := testutil.MustSucceed(store.FirstIndex()); index <= testutil.MustSucceed(store.LastIndex()); index++ {
 		var entry raft.Log
 		testutil.RequireNoError(c.t, store.GetLog(index, &entry))
 		if altered := bytes.ReplaceAll(entry.Data, []byte("render-2019/"), []byte("render-2018/")); !bytes.Equal(altered, entry.Data) {

@@ -35,7 +35,7 @@ func (w *writeTimer) startWrite() (finishWrite func()) {
 
 // isDiskStalled reports whether the controller must give up its role until a write completes. It takes no lock.
 func (c *controller) isDiskStalled() bool {
-	startedAt := c.store.writes.startedAt.Load()
+	startedAt := c.writes.startedAt.Load()
 	return startedAt != nil && time.Since(*startedAt) >= c.options.stallTimeout
 }
 

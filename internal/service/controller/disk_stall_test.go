@@ -11,6 +11,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"ringstore/internal/service/controller/raftstore"
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/testing/testutil"
 )
@@ -73,7 +74,7 @@ func TestRepeatedEntriesAfterInstalledSnapshotAreAccepted(t *testing.T) {
 	term, index, snapshot := probe.Term+10, probe.Log.Index+1000, state.New().Snapshot().Encode()
 	testutil.RequireNoError(t, transport.InstallSnapshot("1", "1", &raft.InstallSnapshotRequest{
 		RPCHeader: header, SnapshotVersion: raft.SnapshotVersionMax, Term: term, LastLogIndex: index, LastLogTerm: term,
-		Configuration: raft.EncodeConfiguration(makeRaftConfiguration(3)), ConfigurationIndex: bootstrapIndex, Size: int64(len(snapshot)),
+		Configuration: raft.EncodeConfiguration(raftstore.MakeConfiguration(3)), ConfigurationIndex: raftstore.BootstrapIndex, Size: int64(len(snapshot)),
 	}, new(raft.InstallSnapshotResponse), bytes.NewReader(snapshot)))
 	request := &raft.AppendEntriesRequest{
 		RPCHeader: header, Term: term, PrevLogEntry: index, PrevLogTerm: term, Entries: []*raft.Log{{Index: index + 1, Term: term}},

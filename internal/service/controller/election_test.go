@@ -7,15 +7,16 @@ import (
 	"github.com/hashicorp/raft"
 
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/controller/raftstore"
 	"ringstore/internal/testing/testutil"
 )
 
 // newRaftTransport returns an ungated transport with the credentials of the stopped controller id, and the header of its requests.
 func (c *testCluster) newRaftTransport(id uint32, groupID uint64) (*raft.NetworkTransport, raft.RPCHeader) {
 	endpoint, getGroupID := c.newEndpoint(controlapi.ControllerPeer(id)), func() uint64 { return groupID }
-	transport := newGatedTransport(c.t.Context(), endpoint, &net.TCPAddr{}, getGroupID, newRaftLogger(c.logger))
+	transport := newGatedTransport(c.t.Context(), endpoint, &net.TCPAddr{}, getGroupID, raftstore.NewLogger(c.logger))
 	c.t.Cleanup(func() { _ = transport.Close() })
-	serverID := []byte(formatServerID(id))
+	serverID := []byte(raftstore.FormatServerID(id))
 	return transport.NetworkTransport, raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: serverID, Addr: serverID}
 }
 
@@ -30,7 +31,7 @@ func TestCandidateVotesAfterHeartbeatOfStoppedLeader(t *testing.T) {
 	probeTarget := func() *probeReply {
 		return c.waitForProbe(voterID, targetID, func(reply *probeReply) bool { return !reply.IsLeader })
 	}
-	groupID, serverID := probeTarget().GroupID, formatServerID(targetID)
+	groupID, serverID := probeTarget().GroupID, raftstore.FormatServerID(targetID)
 	address := raft.ServerAddress(serverID)
 
 	transport, header := c.newRaftTransport(leaderID, groupID)

@@ -10,21 +10,12 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/service/controller/raftstore"
 )
 
 // A Raft group has a random identity, because its terms and indexes mean nothing in the group that a restore forms
 // later. A controller takes the identity at the bootstrap or from the first leader that it follows, and exchanges
 // Raft messages only within that group. 0 is no group.
-
-func (s *raftStore) getGroupID() uint64 { return s.getCounter(groupKey) }
-
-// joinGroup has no effect on a controller that has a group.
-func (s *raftStore) joinGroup(id uint64) error {
-	if s.getGroupID() != 0 {
-		return nil
-	}
-	return s.SetUint64([]byte(groupKey), id)
-}
 
 func generateGroupID() uint64 { return sched.System{}.Uint64() | 1<<63 }
 
@@ -32,7 +23,7 @@ func areInDifferentGroups(own, peer *probeReply) bool {
 	return own.GroupID != 0 && peer.GroupID != 0 && own.GroupID != peer.GroupID
 }
 
-// selectGroupMembers returns the peers that are not in another group. It fails with errLostDisk once another group
+// selectGroupMembers returns the peers that are not in another group. It fails with raftstore.ErrLostDisk once another group
 // has replaced that of this controller. Until the nodes confirm that, this controller may hold the newer state.
 func selectGroupMembers(own *probeReply, peers map[uint32]*probeReply) (map[uint32]*probeReply, error) {
 	members := map[uint32]*probeReply{}
@@ -40,8 +31,8 @@ func selectGroupMembers(own *probeReply, peers map[uint32]*probeReply) (map[uint
 		switch {
 		case !areInDifferentGroups(own, peer):
 			members[id] = peer
-		case peer.IsFollowed || peer.IsLeader && own.Log.Index <= bootstrapIndex:
-			return nil, fmt.Errorf("%w: it belongs to group_id=%x, which group_id=%x has replaced", errLostDisk, own.GroupID, peer.GroupID)
+		case peer.IsFollowed || peer.IsLeader && own.Log.Index <= raftstore.BootstrapIndex:
+			return nil, fmt.Errorf("%w: it belongs to group_id=%x, which group_id=%x has replaced", raftstore.ErrLostDisk, own.GroupID, peer.GroupID)
 		}
 	}
 	return members, nil

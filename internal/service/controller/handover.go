@@ -9,6 +9,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/service/controller/raftstore"
 )
 
 // transferTimeoutFactor, times the election timeout, is the time after which a transfer of leadership makes no further attempt.
@@ -24,7 +25,7 @@ func (c *controller) transferLeadership(ctx context.Context, isEligible func(id 
 	defer cancel()
 	backoff := sched.Backoff{Initial: maxWaitInterval, Max: replicationRetryDelay}
 	for retryCount, attemptCount := 0, 0; ; retryCount++ {
-		if _, leaderID := c.raft.LeaderWithID(); leaderID != "" && leaderID != formatServerID(c.id) {
+		if _, leaderID := c.raft.LeaderWithID(); leaderID != "" && leaderID != raftstore.FormatServerID(c.id) {
 			c.logger.Info("transferred leadership", "controller_id", leaderID)
 			return
 		}
@@ -56,7 +57,7 @@ func (c *controller) listCandidates(isEligible func(id uint32) bool) (ids []raft
 	for _, wasVoter := range []bool{true, false} {
 		for index, candidate := range probed {
 			if candidate.IsVoter && previous[index].IsVoter == wasVoter {
-				ids = append(ids, formatServerID(candidate.ID))
+				ids = append(ids, raftstore.FormatServerID(candidate.ID))
 			}
 		}
 	}

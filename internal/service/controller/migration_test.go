@@ -17,6 +17,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/controller/raftstore"
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/pki"
@@ -41,11 +42,11 @@ func loadFormat1Log() []format1Entry {
 // writeFormat1Directory stores entries from log index 2 on. Unless snapshotPosition is 0, a snapshot replaces those up to it.
 func (c *testCluster) writeFormat1Directory(id uint32, entries []format1Entry, snapshotPosition int) {
 	t, directory := c.t.(*testing.T), c.getDirectory(controlapi.ControllerPeer(id))
-	snapshots := testutil.MustSucceed(raft.NewFileSnapshotStore(directory, retainedSnapshotCount, io.Discard))
+	snapshots := testutil.MustSucceed(raft.NewFileSnapshotStore(directory, 2, io.Discard))
 	database := testutil.MustSucceed(raftboltdb.NewBoltStore(filepath.Join(directory, format1LogName)))
 	defer database.Close()
-	membership := raft.EncodeConfiguration(makeRaftConfiguration(3))
-	logs := []*raft.Log{{Index: bootstrapIndex, Term: 1, Type: raft.LogConfiguration, Data: membership}}
+	membership := raft.EncodeConfiguration(raftstore.MakeConfiguration(3))
+	logs := []*raft.Log{{Index: raftstore.BootstrapIndex, Term: 1, Type: raft.LogConfiguration, Data: membership}}
 	for position, entry := range entries {
 		logs = append(logs, &raft.Log{Index: uint64(position + 2), Term: entry.Term, Data: entry.Data})
 	}
@@ -55,8 +56,8 @@ func (c *testCluster) writeFormat1Directory(id uint32, entries []format1Entry, s
 	}
 	testutil.RequireNoError(t, database.StoreLogs(logs))
 	testutil.RequireNoError(t, database.SetUint64([]byte("CurrentTerm"), 2))
-	identity := formatIdentity(1, c.issueCredentials(controlapi.ControllerPeer(id)))
-	testutil.RequireNoError(t, pki.WriteSecretFile(filepath.Join(directory, identityFileName), []byte(identity)))
+	identity := fmt.Sprintf("format_version=1 cluster_id=%s controller_id=%d\n", c.makeOptions(id).Credentials.ClusterID(), id)
+	testutil.RequireNoError(t, pki.WriteSecretFile(filepath.Join(directory, "identity"), []byte(identity)))
 }
 
 func requireSameTenants(t *testing.T, actual, expected *catalog.Map) {

@@ -13,6 +13,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/service/controller/monitor"
+	"ringstore/internal/service/controller/raftstore"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -86,7 +87,7 @@ func (c *controller) describeControllers() (controllers []controlapi.ControllerS
 	for index, address := range c.options.ControllerAddresses {
 		id := uint32(index + 1)
 		entry := c.peers.entries[id]
-		isForeign := entry.isReachable && entry.reply.GroupID != 0 && entry.reply.GroupID != c.store.getGroupID()
+		isForeign := entry.isReachable && entry.reply.GroupID != 0 && entry.reply.GroupID != c.store.GroupID()
 		controllers = append(controllers, controlapi.ControllerStatus{
 			ID: id, Address: address, IsReachable: entry.isReachable, IsVoter: entry.isReachable && entry.reply.IsAdmitted && !isForeign,
 			HasClockSkew: entry.isReachable && median != 0 && !entry.isSynchronized(median), IsForeign: isForeign,
@@ -109,11 +110,11 @@ func (c *controller) answerProbe(caller rpc.Peer, _ *rpc.Empty) (*probeReply, er
 	l := c.leader.Load()
 	return &probeReply{
 		WallClock: c.readWallClock().UnixMilli(), Term: getStatistic("term"), Log: log, AppliedIndex: getStatistic("applied_index"),
-		CallerAppliedIndex: c.store.getCounter(makeAppliedIndexKey(caller.ID)), IsLeader: l != nil,
+		CallerAppliedIndex: c.store.PeerAppliedIndex(caller.ID), IsLeader: l != nil,
 		IsAdmitted:  c.isAdmitted.Load() && !c.isDiskStalled(),
-		HasLostData: c.store.getCounter(dataLossKey) != 0, GroupID: c.store.getGroupID(),
+		HasLostData: c.store.HasLostData(), GroupID: c.store.GroupID(),
 		IsFollowed:  l != nil && l.followers.isMajority(c.machine.getMap()) && l.checkTrusted() == nil,
-		HasFastDisk: c.store.writes.isFast(), HasVeryFastDisk: c.store.writes.isVeryFast(),
+		HasFastDisk: c.writes.isFast(), HasVeryFastDisk: c.writes.isVeryFast(),
 	}, nil
 }
 
@@ -137,7 +138,7 @@ func (c *controller) probePeers() (map[uint32]*probeReply, error) {
 				"address", c.options.ControllerAddresses[index], "is_reachable", results[index] != nil, "error", err)
 		}
 	})
-	replies, groupID := map[uint32]*probeReply{}, c.store.getGroupID()
+	replies, groupID := map[uint32]*probeReply{}, c.store.GroupID()
 	for index, reply := range results {
 		// Only a cluster version that this release lacks makes a controller refuse another.
 		if rpc.GetCode(failures[index]) == rpc.CodeForbidden {
@@ -149,7 +150,7 @@ func (c *controller) probePeers() (map[uint32]*probeReply, error) {
 		id := uint32(index + 1)
 		replies[id] = reply
 		if reply.GroupID == groupID {
-			if err := c.store.raiseCounter(makeAppliedIndexKey(id), reply.AppliedIndex); err != nil {
+			if err := c.store.RaisePeerAppliedIndex(id, reply.AppliedIndex); err != nil {
 				return nil, fmt.Errorf("access data_directory=%q: %w", c.options.DataDirectory, err)
 			}
 		}
@@ -161,13 +162,13 @@ func (c *controller) probePeers() (map[uint32]*probeReply, error) {
 func (c *controller) watchPeers(ctx context.Context) error {
 	admission := admission{controller: c, startedAt: time.Now()}
 	for interval := time.Duration(0); sched.SleepContext(ctx, interval); {
-		if err := c.store.checkDirectory(); err != nil {
+		if err := c.store.CheckDirectory(); err != nil {
 			return err
 		}
 		c.requestDigests()
 		peers, probeErr := c.probePeers()
 		own, err := c.answerProbe(c.endpoint.Peer(), nil)
-		if err := cmp.Or(probeErr, err, c.store.checkIntact(), c.machine.checkVersion(), c.checkNotOutvoted()); err != nil {
+		if err := cmp.Or(probeErr, err, c.store.CheckIntact(), c.machine.checkVersion(), c.checkNotOutvoted()); err != nil {
 			return err
 		}
 		c.peers.record(c.id, own)
@@ -192,4 +193,6 @@ func (c *controller) watchPeers(ctx context.Context) error {
 }
 
 // hasState reports whether a controller holds, or has held, more than the first entry.
-func hasState(probe *probeReply) bool { return probe.Log.Index > bootstrapIndex || probe.HasLostData }
+func hasState(probe *probeReply) bool {
+	return probe.Log.Index > raftstore.BootstrapIndex || probe.HasLostData
+}

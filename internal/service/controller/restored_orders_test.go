@@ -40,7 +40,7 @@ func startWithRestoredOrder(t *testing.T, supportedVersion rpc.ClusterVersion) *
 	c.stopControllers(1)
 	store := openStore(c.makeOptions(1))
 	var last raft.Log
-	testutil.RequireNoError(t, store.GetLog(store.lastIndex, &last))
+	testutil.RequireNoError(t, store.GetLog(testutil.MustSucceed(store.LastIndex()), &last))
 	command := state.Command{Term: last.Term, Restore: encodeRestoreWithOpenOrder(t, backup)}
 	testutil.RequireNoError(t, store.StoreLog(&raft.Log{Index: last.Index + 1, Term: last.Term, Data: testutil.MustSucceed(command.Encode())}))
 	testutil.RequireNoError(t, store.Close())

@@ -16,6 +16,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/base/telemetry"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/controller/raftstore"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -26,7 +27,8 @@ type controller struct {
 	id        uint32
 	logger    *slog.Logger
 	endpoint  *rpc.Endpoint
-	store     *raftStore
+	store     *raftstore.Store
+	writes    writeTimer
 	transport *gatedTransport
 	machine   *stateMachine
 	raft      *raft.Raft
@@ -66,21 +68,20 @@ func Run(ctx context.Context, options Options) error {
 // serveDirectory returns early, after it has emptied the data directory, if the state there proves unusable.
 func serveDirectory(ctx context.Context, options Options, listener net.Listener) (isQuarantined bool, err error) {
 	defer listener.Close()
-	store, err := openRaftStore(options, options.Logger)
+	c := &controller{
+		options: options, id: options.Credentials.Peer().ID, logger: options.Logger, machine: newStateMachine(options.supportedVersion),
+	}
+	c.store, err = options.openStore(&c.writes)
 	if err != nil {
 		return false, err
-	}
-	c := &controller{
-		options: options, id: options.Credentials.Peer().ID, logger: options.Logger, store: store,
-		machine: newStateMachine(options.supportedVersion),
 	}
 	err = c.serveUnlessStalled(ctx, listener)
 	if errors.Is(err, errDiskStalled) {
 		return false, err
 	}
-	defer store.Close()
-	if errors.Is(err, errLostDisk) {
-		return true, store.quarantine(err)
+	defer c.store.Close()
+	if errors.Is(err, raftstore.ErrLostDisk) {
+		return true, c.store.Quarantine(err)
 	}
 	return false, err
 }
@@ -126,6 +127,13 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 	return cmp.Or(err, c.raft.Shutdown().Error())
 }
 
+func (o *Options) openStore(writes *writeTimer) (*raftstore.Store, error) {
+	return raftstore.Open(raftstore.Options{
+		Credentials: o.Credentials, ControllerCount: len(o.ControllerAddresses), DataDirectory: o.DataDirectory, AllowEmpty: o.AllowEmpty,
+		StartWrite: writes.startWrite, SyncFile: o.syncFile,
+	}, o.Logger)
+}
+
 func (o *Options) listen() (net.Listener, error) {
 	peer, count := o.Credentials.Peer(), len(o.ControllerAddresses)
 	address, found := controlapi.ResolveController(o.ControllerAddresses, peer)
@@ -144,16 +152,16 @@ func (c *controller) controllerCount() int { return len(c.options.ControllerAddr
 
 func (c *controller) startRaft(ctx context.Context, address net.Addr) (err error) {
 	config := raft.DefaultConfig()
-	config.LocalID, config.Logger = formatServerID(c.id), newRaftLogger(c.logger)
+	config.LocalID, config.Logger = raftstore.FormatServerID(c.id), raftstore.NewLogger(c.logger)
 	timeout := c.options.ElectionTimeout
 	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout, config.CommitTimeout = timeout, timeout, timeout, timeout/4
 	config.SnapshotInterval = cmp.Or(c.options.snapshotInterval, 30*time.Second)
 	config.SnapshotThreshold = cmp.Or(c.options.snapshotThreshold, 4096)
 	config.TrailingLogs = config.SnapshotThreshold / 2
 	config.BatchApplyCh = true
-	c.transport = newGatedTransport(ctx, c.endpoint, address, c.store.getGroupID, config.Logger)
+	c.transport = newGatedTransport(ctx, c.endpoint, address, c.store.GroupID, config.Logger)
 	c.transport.isDiskStalled = c.isDiskStalled
-	c.raft, err = raft.NewRaft(config, c.machine, c.store, c.store, c.store.snapshots, c.transport)
+	c.raft, err = raft.NewRaft(config, c.machine, c.store, c.store, c.store.Snapshots(), c.transport)
 	c.transport.owner.Store(c.raft)
 	return err
 }

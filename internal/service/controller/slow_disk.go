@@ -9,6 +9,7 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/controller/raftstore"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -70,7 +71,7 @@ func (w *writeTimer) isSlowerThan(peer *probeReply) bool {
 // watchSlowDisk transfers the leadership while the disk is slow, and a majority with fast disks can elect another leader.
 func (c *controller) watchSlowDisk(ctx context.Context) {
 	for attemptCount := 0; sched.SleepContext(ctx, transferTimeoutFactor*c.options.ElectionTimeout); {
-		if c.raft.State() != raft.Leader || !c.store.writes.fast.isReachedRepeatedly() {
+		if c.raft.State() != raft.Leader || !c.writes.fast.isReachedRepeatedly() {
 			continue
 		}
 		if ids := c.listFastVoters(); len(ids) > c.controllerCount()/2 {
@@ -91,8 +92,8 @@ func (c *controller) listFastVoters() (ids []raft.ServerID) {
 			continue
 		}
 		reply, err := probeMethod.Call(sched.System{}, c.endpoint, controlapi.ControllerPeer(id), &rpc.Empty{}, time.Now().Add(probeTimeout))
-		if err == nil && c.store.writes.isSlowerThan(reply) && reply.IsAdmitted && reply.GroupID == c.store.getGroupID() {
-			ids = append(ids, formatServerID(id))
+		if err == nil && c.writes.isSlowerThan(reply) && reply.IsAdmitted && reply.GroupID == c.store.GroupID() {
+			ids = append(ids, raftstore.FormatServerID(id))
 		}
 	}
 	return ids

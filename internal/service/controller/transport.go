@@ -23,10 +23,8 @@ const (
 
 var errNotVoter = errors.New("the controller has not caught up since it started")
 
-// formatServerID returns both the Raft ID and the Raft address of a controller. Network addresses
+// raftstore.FormatServerID returns both the Raft ID and the Raft address of a controller. Network addresses
 // come from the configuration file, so that the Raft membership never changes.
-func formatServerID(id uint32) raft.ServerID { return raft.ServerID(strconv.Itoa(int(id))) }
-
 // parseServerID returns 0 for the empty ID.
 func parseServerID(text string) uint32 {
 	id, _ := strconv.ParseUint(text, 10, 32)

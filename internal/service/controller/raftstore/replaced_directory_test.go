@@ -1,4 +1,4 @@
-package controller
+package raftstore
 
 import (
 	"errors"
@@ -19,7 +19,7 @@ func TestReplacedDataDirectoryLosesNoEntry(t *testing.T) {
 	store, directory := openStore(options), options.DataDirectory
 	testutil.RequireNoError(t, errors.Join(os.Rename(directory, moved), os.Mkdir(directory, 0o700)))
 	_, transport := raft.NewInmemTransport("")
-	_, snapshotErr := store.snapshots.Create(raft.SnapshotVersionMax, 6, 2, makeRaftConfiguration(3), bootstrapIndex, transport)
+	_, snapshotErr := store.snapshots.Create(raft.SnapshotVersionMax, 6, 2, MakeConfiguration(3), BootstrapIndex, transport)
 	if compactionErr := store.DeleteRange(1, 4); snapshotErr == nil || compactionErr == nil {
 		t.Errorf("snapshot_error=%v compaction_error=%v, expected two errors", snapshotErr, compactionErr)
 	}

@@ -1,4 +1,4 @@
-package controller
+package raftstore
 
 import (
 	"cmp"
@@ -30,8 +30,8 @@ type snapshotStore struct {
 
 // snapshotName is the name of a snapshot's directory, which repeats its position.
 type snapshotName struct {
-	logPosition
-	createdAt int64
+	Term, Index uint64
+	createdAt   int64
 }
 
 func (n snapshotName) String() string { return fmt.Sprintf("%d-%d-%d", n.Term, n.Index, n.createdAt) }
@@ -43,7 +43,8 @@ func (s *snapshotStore) findNewest() (newest snapshotName, err error) {
 		var name snapshotName
 		_, parseErr := fmt.Sscanf(entry.Name(), "%d-%d-%d", &name.Term, &name.Index, &name.createdAt)
 		isComplete := parseErr == nil && !strings.HasSuffix(entry.Name(), ".tmp")
-		if isComplete && cmp.Or(name.compare(newest.logPosition), cmp.Compare(name.createdAt, newest.createdAt)) > 0 {
+		order := cmp.Or(cmp.Compare(name.Term, newest.Term), cmp.Compare(name.Index, newest.Index), cmp.Compare(name.createdAt, newest.createdAt))
+		if isComplete && order > 0 {
 			newest = name
 		}
 	}
@@ -62,13 +63,13 @@ func (s *snapshotStore) verifyNewest() (uint64, error) {
 	}
 	_, reader, err := s.openVerified(name.String())
 	if errors.Is(err, fs.ErrNotExist) {
-		return 0, fmt.Errorf("%w: %w", errLostDisk, err)
+		return 0, fmt.Errorf("%w: %w", ErrLostDisk, err)
 	}
 	if err != nil {
 		return 0, err
 	}
 	if len(listed) == 0 || listed[0].ID != name.String() {
-		err = fmt.Errorf("%w: the metadata of an older snapshot in directory=%q is corrupt", errLostDisk, s.directory)
+		err = fmt.Errorf("%w: the metadata of an older snapshot in directory=%q is corrupt", ErrLostDisk, s.directory)
 	}
 	return name.Index, errors.Join(err, reader.Close())
 }
@@ -110,7 +111,7 @@ func (s *snapshotStore) openVerified(id string) (*raft.SnapshotMeta, io.ReadClos
 		err = errors.Join(errors.New("the metadata is inconsistent"), reader.Close())
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w: snapshot=%q in directory=%q: %w", errLostDisk, id, s.directory, err)
+		return nil, nil, fmt.Errorf("%w: snapshot=%q in directory=%q: %w", ErrLostDisk, id, s.directory, err)
 	}
 	return meta, reader, nil
 }
@@ -119,6 +120,6 @@ func (s *snapshotStore) openVerified(id string) (*raft.SnapshotMeta, io.ReadClos
 func isMetadataConsistent(meta *raft.SnapshotMeta, id string, size int64) bool {
 	serverCount := len(meta.Configuration.Servers)
 	return meta.Version == raft.SnapshotVersionMax && meta.ID == id && strings.HasPrefix(id, fmt.Sprintf("%d-%d-", meta.Term, meta.Index)) &&
-		meta.Size == size && meta.ConfigurationIndex == bootstrapIndex &&
-		serverCount%2 == 1 && reflect.DeepEqual(meta.Configuration, makeRaftConfiguration(serverCount))
+		meta.Size == size && meta.ConfigurationIndex == BootstrapIndex &&
+		serverCount%2 == 1 && reflect.DeepEqual(meta.Configuration, MakeConfiguration(serverCount))
 }

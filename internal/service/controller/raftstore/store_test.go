@@ -1,4 +1,4 @@
-package controller
+package raftstore
 
 import (
 	"bytes"
@@ -20,16 +20,16 @@ import (
 
 func makeStoreOptions(t *testing.T) Options {
 	credentials := testutil.MustSucceed(testutil.MustSucceed(pki.NewAuthority(pki.NewClusterID())).Issue(controlapi.ControllerPeer(1)))
-	return Options{Credentials: credentials, ControllerAddresses: make([]string, 3), DataDirectory: t.TempDir(), AllowEmpty: true}
+	return Options{Credentials: credentials, ControllerCount: 3, DataDirectory: t.TempDir(), AllowEmpty: true}
 }
 
-func openStore(options Options) *raftStore {
-	return testutil.MustSucceed(openRaftStore(options, slog.New(slog.DiscardHandler)))
+func openStore(options Options) *Store {
+	return testutil.MustSucceed(Open(options, slog.New(slog.DiscardHandler)))
 }
 
 func writeSnapshot(t *testing.T, store raft.SnapshotStore, term, index uint64, data []byte) {
 	_, transport := raft.NewInmemTransport("")
-	sink := testutil.MustSucceed(store.Create(raft.SnapshotVersionMax, index, term, makeRaftConfiguration(3), bootstrapIndex, transport))
+	sink := testutil.MustSucceed(store.Create(raft.SnapshotVersionMax, index, term, MakeConfiguration(3), BootstrapIndex, transport))
 	testutil.MustSucceed(sink.Write(data))
 	testutil.RequireNoError(t, sink.Close())
 }
@@ -49,7 +49,7 @@ func fillStore(t *testing.T, options Options) {
 }
 
 // describeStore returns all that Raft reads at a start.
-func describeStore(store *raftStore) (contents []any) {
+func describeStore(store *Store) (contents []any) {
 	for index := testutil.MustSucceed(store.FirstIndex()); index <= testutil.MustSucceed(store.LastIndex()); index++ {
 		var entry raft.Log
 		contents = append(contents, store.GetLog(index, &entry), entry)
@@ -77,11 +77,11 @@ func TestEveryFlippedByteIsDetectedOrHarmless(t *testing.T) {
 			damaged := bytes.Clone(intact)
 			damaged[offset] ^= 1 << (offset % 3)
 			testutil.RequireNoError(t, os.WriteFile(path, damaged, 0o600))
-			store := &raftStore{logFile: newLogFile(store.path), snapshots: store.snapshots}
+			store := &Store{logFile: newLogFile(store.path), snapshots: store.snapshots}
 			store.syncFile = func(*os.File) error { return nil }
 			err := store.loadAndVerify()
 			isHarmless := err == nil && path != store.path && reflect.DeepEqual(describeStore(store), expected)
-			if !isHarmless && !errors.Is(err, errLostDisk) {
+			if !isHarmless && !errors.Is(err, ErrLostDisk) {
 				t.Fatalf("path=%q offset=%d: error=%v, expected a lost disk or unchanged contents", path, offset, err)
 			}
 			store.close()
@@ -110,8 +110,8 @@ func TestReadOfCorruptEntryEndsTheUseOfTheLog(t *testing.T) {
 	store := openStore(options)
 	defer store.Close()
 	testutil.MustSucceed(store.file.WriteAt([]byte("E"), store.offsets[5]+frameHeaderSize+entryHeaderSize))
-	if err := store.GetLog(5, new(raft.Log)); !errors.Is(err, errLostDisk) || !errors.Is(store.checkIntact(), errLostDisk) {
-		t.Errorf("GetLog = %v and checkIntact = %v, expected a lost disk", err, store.checkIntact())
+	if err := store.GetLog(5, new(raft.Log)); !errors.Is(err, ErrLostDisk) || !errors.Is(store.CheckIntact(), ErrLostDisk) {
+		t.Errorf("GetLog = %v and CheckIntact = %v, expected a lost disk", err, store.CheckIntact())
 	}
 }
 

@@ -1,4 +1,5 @@
-package controller
+// Package raftstore keeps a controller's data directory: the Raft log and snapshots, with a checksum over every byte.
+package raftstore
 
 import (
 	"errors"
@@ -23,14 +24,25 @@ const (
 	identityFileName        = "identity"
 	quarantineDirectoryName = "quarantine"
 	storeFormatVersion      = 2
-
-	dataLossKey = "ringstore/has_lost_data"
-	groupKey    = "ringstore/group_id"
 )
 
-// raftStore is a controller's data directory: the Raft log and snapshots, and the evidence from which
+// Options configures a Store.
+type Options struct {
+	// Credentials names the cluster and the controller that own DataDirectory.
+	Credentials     *pki.Credentials
+	ControllerCount int
+	DataDirectory   string
+	// AllowEmpty permits a DataDirectory without a Raft log, which is otherwise a missing mount.
+	AllowEmpty bool
+	// StartWrite, if set, is called before each write to the log, and its result afterwards.
+	StartWrite func() (finishWrite func())
+	// SyncFile, if set, replaces os.File.Sync for the log.
+	SyncFile func(*os.File) error
+}
+
+// Store is a controller's data directory: the Raft log and snapshots, and the evidence from which
 // an old disk is detected.
-type raftStore struct {
+type Store struct {
 	*logFile
 	snapshots *snapshotStore
 	// directory holds the lock.
@@ -38,8 +50,8 @@ type raftStore struct {
 	logger    *slog.Logger
 }
 
-// openRaftStore verifies all state. If it is corrupt, the result is empty and has lost data.
-func openRaftStore(options Options, logger *slog.Logger) (*raftStore, error) {
+// Open verifies all state. If it is corrupt, the result is empty and has lost data.
+func Open(options Options, logger *slog.Logger) (*Store, error) {
 	path := options.DataDirectory
 	_, err := os.Stat(filepath.Join(path, logFileName))
 	if err != nil && !isPresent(filepath.Join(path, format1LogName)) && !options.AllowEmpty {
@@ -51,16 +63,19 @@ func openRaftStore(options Options, logger *slog.Logger) (*raftStore, error) {
 	if err := os.MkdirAll(snapshotPath, 0o700); err != nil {
 		return nil, err
 	}
-	s := &raftStore{logFile: newLogFile(filepath.Join(path, logFileName)), logger: logger}
-	if options.syncFile != nil {
-		s.syncFile = options.syncFile
+	s := &Store{logFile: newLogFile(filepath.Join(path, logFileName)), logger: logger}
+	if options.SyncFile != nil {
+		s.syncFile = options.SyncFile
 	}
-	s.snapshots = &snapshotStore{directory: snapshotPath, recordCorruption: s.recordCorruption, checkDirectory: s.checkDirectory}
+	if options.StartWrite != nil {
+		s.startWrite = options.StartWrite
+	}
+	s.snapshots = &snapshotStore{directory: snapshotPath, recordCorruption: s.recordCorruption, checkDirectory: s.CheckDirectory}
 	s.directory, err = lockDirectory(path)
 	if err != nil {
 		return nil, err
 	}
-	s.snapshots.FileSnapshotStore, err = raft.NewFileSnapshotStoreWithLogger(path, retainedSnapshotCount, newRaftLogger(logger))
+	s.snapshots.FileSnapshotStore, err = raft.NewFileSnapshotStoreWithLogger(path, retainedSnapshotCount, NewLogger(logger))
 	if err == nil {
 		s.pinnedDirectory, err = s.directory.Stat()
 	}
@@ -70,8 +85,8 @@ func openRaftStore(options Options, logger *slog.Logger) (*raftStore, error) {
 	if err == nil {
 		err = s.loadAndVerify()
 	}
-	if errors.Is(err, errLostDisk) {
-		err = s.quarantine(err)
+	if errors.Is(err, ErrLostDisk) {
+		err = s.Quarantine(err)
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -99,13 +114,16 @@ func lockDirectory(path string) (*os.File, error) {
 	return directory, nil
 }
 
+// Snapshots returns the store of the snapshots.
+func (s *Store) Snapshots() raft.SnapshotStore { return s.snapshots }
+
 // Close releases the directory.
-func (s *raftStore) Close() error {
+func (s *Store) Close() error {
 	s.close()
 	return s.directory.Close()
 }
 
-func (s *raftStore) getPath(names ...string) string {
+func (s *Store) getPath(names ...string) string {
 	return filepath.Join(s.directory.Name(), filepath.Join(names...))
 }
 
@@ -115,7 +133,7 @@ func formatIdentity(version int, credentials *pki.Credentials) string {
 
 // claimDirectory checks the identity file, and migrates a directory of format 1. The new identity commits the
 // migration, and makes the earlier release refuse the directory.
-func (s *raftStore) claimDirectory(options Options) error {
+func (s *Store) claimDirectory(options Options) error {
 	path, expected := s.getPath(identityFileName), formatIdentity(storeFormatVersion, options.Credentials)
 	stored, err := os.ReadFile(path)
 	switch isFormat1 := string(stored) == formatIdentity(1, options.Credentials); {
@@ -126,7 +144,7 @@ func (s *raftStore) claimDirectory(options Options) error {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
 	case isPresent(s.getPath(format1LogName)) && (isFormat1 || !isPresent(s.path)):
-		if err := copyFormat1Log(s.getPath(format1LogName), s.logFile, len(options.ControllerAddresses)); err != nil {
+		if err := copyFormat1Log(s.getPath(format1LogName), s.logFile, options.ControllerCount); err != nil {
 			return fmt.Errorf("migrate data_directory=%q from format_version=1: %w", options.DataDirectory, err)
 		}
 		s.logger.Info("migrated the Raft log", "format_version", storeFormatVersion, "last_index", s.lastIndex)
@@ -138,13 +156,13 @@ func (s *raftStore) claimDirectory(options Options) error {
 }
 
 // loadAndVerify checks that the newest snapshot and the entries after it are intact and complete.
-func (s *raftStore) loadAndVerify() error {
+func (s *Store) loadAndVerify() error {
 	snapshotIndex, err := s.snapshots.verifyNewest()
 	switch {
 	case err != nil:
 		return err
 	case !isPresent(s.path) && snapshotIndex > 0:
-		return fmt.Errorf("%w: path=%q is missing", errLostDisk, s.path)
+		return fmt.Errorf("%w: path=%q is missing", ErrLostDisk, s.path)
 	case !isPresent(s.path):
 		return s.replaceContents(nil, noEntries)
 	}
@@ -154,16 +172,16 @@ func (s *raftStore) loadAndVerify() error {
 	}
 	for index := snapshotIndex + 1; index <= s.lastIndex; index++ {
 		if _, found := s.offsets[index]; !found {
-			return fmt.Errorf("%w: log_index=%d is neither in path=%q nor in a snapshot", errLostDisk, index, s.path)
+			return fmt.Errorf("%w: log_index=%d is neither in path=%q nor in a snapshot", ErrLostDisk, index, s.path)
 		}
 	}
 	return nil
 }
 
-// quarantine moves the state to a subdirectory, in place of any earlier one, and leaves an empty log that has lost
+// Quarantine moves the state to a subdirectory, in place of any earlier one, and leaves an empty log that has lost
 // data. Raft is not running. The log never disappears, so a crash meanwhile is not taken for a missing mount.
-func (s *raftStore) quarantine(reason error) error {
-	if err := s.checkDirectory(); err != nil {
+func (s *Store) Quarantine(reason error) error {
+	if err := s.CheckDirectory(); err != nil {
 		return err
 	}
 	target := s.getPath(quarantineDirectoryName)
@@ -185,14 +203,9 @@ func (s *raftStore) quarantine(reason error) error {
 	return s.replaceContents(map[string][]byte{dataLossKey: encodeCounter(1)}, noEntries)
 }
 
-// makeAppliedIndexKey names the highest log index that another controller has reported as applied.
-func makeAppliedIndexKey(controllerID uint32) string {
-	return fmt.Sprintf("ringstore/applied_index/%d", controllerID)
-}
-
-// newRaftLogger forwards Raft's warnings at a bounded rate, because Raft repeats them for as long as
+// NewLogger forwards Raft's warnings at a bounded rate, because Raft repeats them for as long as
 // a controller is down.
-func newRaftLogger(logger *slog.Logger) hclog.Logger {
+func NewLogger(logger *slog.Logger) hclog.Logger {
 	limiter := rate.NewLimiter(rate.Every(30*time.Second), 10)
 	return hclog.New(&hclog.LoggerOptions{
 		Name: "raft", Level: hclog.Warn, DisableTime: true,

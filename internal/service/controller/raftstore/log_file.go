@@ -1,4 +1,4 @@
-package controller
+package raftstore
 
 import (
 	"cmp"
@@ -38,8 +38,10 @@ const (
 	valueFrame = 2
 )
 
-// errLostDisk means that the data directory must not be used, although it may be readable.
-var errLostDisk = errors.New("the controller's state is unusable")
+const outOfSpaceRetryDelay = 100 * time.Millisecond
+
+// ErrLostDisk means that the data directory must not be used, although it may be readable.
+var ErrLostDisk = errors.New("the controller's state is unusable")
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -49,11 +51,11 @@ type logFile struct {
 	// pinnedDirectory, unless it is nil, is the directory that must hold path.
 	pinnedDirectory os.FileInfo
 	// syncFile is replaced in tests.
-	syncFile func(*os.File) error
+	syncFile   func(*os.File) error
+	startWrite func() (finishWrite func())
 
 	// writeMutex orders changes, and precedes mutex.
 	writeMutex sync.Mutex
-	writes     writeTimer
 	// mutex guards the fields below. Only a holder of writeMutex changes logContents.
 	mutex sync.RWMutex
 	logContents
@@ -71,10 +73,11 @@ type logContents struct {
 }
 
 func newLogFile(path string) *logFile {
-	return &logFile{path: path, syncFile: (*os.File).Sync}
+	return &logFile{path: path, syncFile: (*os.File).Sync, startWrite: func() func() { return func() {} }}
 }
 
-func (l *logFile) checkDirectory() error {
+// CheckDirectory fails if the path of the data directory leads to another directory than at the start.
+func (l *logFile) CheckDirectory() error {
 	return atomicfile.CheckSameDirectory(filepath.Dir(l.path), l.pinnedDirectory)
 }
 
@@ -117,12 +120,12 @@ func makeLogContents(file *os.File) logContents {
 func (c *logContents) readAt(offset, size, limit int64) ([]byte, error) {
 	if offset+size > limit {
 		return nil, fmt.Errorf("%w: path=%q has size=%d at offset=%d, beyond committed_size=%d",
-			errLostDisk, c.file.Name(), size, offset, limit)
+			ErrLostDisk, c.file.Name(), size, offset, limit)
 	}
 	data := make([]byte, size)
 	_, err := c.file.ReadAt(data, offset)
 	if errors.Is(err, io.EOF) {
-		err = fmt.Errorf("%w: path=%q ends before offset=%d", errLostDisk, c.file.Name(), offset+size)
+		err = fmt.Errorf("%w: path=%q ends before offset=%d", ErrLostDisk, c.file.Name(), offset+size)
 	}
 	return data, err
 }
@@ -134,7 +137,7 @@ func (c *logContents) readFrame(offset, limit int64) ([]byte, error) {
 	}
 	body, err := c.readAt(offset+frameHeaderSize, int64(binary.LittleEndian.Uint32(header)), limit)
 	if err == nil && (len(body) == 0 || crc32.Update(uint32(offset), castagnoliTable, body) != binary.LittleEndian.Uint32(header[4:])) {
-		err = fmt.Errorf("%w: path=%q has a checksum mismatch at offset=%d", errLostDisk, c.file.Name(), offset)
+		err = fmt.Errorf("%w: path=%q has a checksum mismatch at offset=%d", ErrLostDisk, c.file.Name(), offset)
 	}
 	return body, err
 }
@@ -151,7 +154,7 @@ func (l *logFile) load() error {
 		return err
 	}
 	if crc32.Checksum(header[:8], castagnoliTable) != binary.LittleEndian.Uint32(header[8:]) {
-		return fmt.Errorf("%w: path=%q has a checksum mismatch in its header", errLostDisk, l.path)
+		return fmt.Errorf("%w: path=%q has a checksum mismatch in its header", ErrLostDisk, l.path)
 	}
 	for committedSize := int64(binary.LittleEndian.Uint64(header)); l.size < committedSize; {
 		body, err := l.readFrame(l.size, committedSize)
@@ -191,7 +194,7 @@ func (l *logFile) commitFrames(frames []byte) error {
 func (l *logFile) appendFrames(bodies ...[]byte) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	defer l.writes.startWrite()()
+	defer l.startWrite()()
 	var frames []byte
 	for _, body := range bodies {
 		frames = appendFrame(frames, l.size+int64(len(frames)), body)
@@ -199,7 +202,7 @@ func (l *logFile) appendFrames(bodies ...[]byte) error {
 	// Raft panics if it cannot store a term, so a full filesystem is treated as a disk that hangs.
 	err := l.commitFrames(frames)
 	for storageerr.IsOutOfSpace(err) {
-		time.Sleep(stallPollInterval)
+		time.Sleep(outOfSpaceRetryDelay)
 		err = l.commitFrames(frames)
 	}
 	if err != nil {
@@ -216,8 +219,8 @@ func (l *logFile) appendFrames(bodies ...[]byte) error {
 // replaceContents syncs a new file with values and entries, renames it, then syncs the directory. The caller holds
 // writeMutex, or is the only user of l.
 func (l *logFile) replaceContents(values map[string][]byte, entries iter.Seq2[*raft.Log, error]) error {
-	defer l.writes.startWrite()()
-	if err := l.checkDirectory(); err != nil {
+	defer l.startWrite()()
+	if err := l.CheckDirectory(); err != nil {
 		return err
 	}
 	var contents logContents
@@ -235,7 +238,7 @@ func (l *logFile) replaceContents(values map[string][]byte, entries iter.Seq2[*r
 	l.close()
 	l.logContents = contents
 	l.mutex.Unlock()
-	if err := cmp.Or(atomicfile.SyncDirectory(filepath.Dir(l.path), l.syncFile), l.checkDirectory()); err != nil {
+	if err := cmp.Or(atomicfile.SyncDirectory(filepath.Dir(l.path), l.syncFile), l.CheckDirectory()); err != nil {
 		// A later append would be acknowledged in a file that a power loss may unlink, or a mount may hide.
 		return errors.Join(err, file.Close())
 	}
@@ -285,23 +288,24 @@ func (l *logFile) close() {
 	}
 }
 
-// recordCorruption keeps err for checkIntact if it is an errLostDisk.
+// recordCorruption keeps err for CheckIntact if it is an ErrLostDisk.
 func (l *logFile) recordCorruption(err error) {
-	if errors.Is(err, errLostDisk) {
+	if errors.Is(err, ErrLostDisk) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.corruption = err
 	}
 }
 
-// checkIntact returns an errLostDisk once a read has found corruption.
-func (l *logFile) checkIntact() error {
+// CheckIntact returns an ErrLostDisk once a read has found corruption.
+func (l *logFile) CheckIntact() error {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	return l.corruption
 }
 
-func (l *logFile) getSize() int64 {
+// Size returns the size of the log file in bytes.
+func (l *logFile) Size() int64 {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	return l.size
