@@ -63,7 +63,7 @@ var proposalGroups = []mutationGroup{
 		{"voters-refuse-late-execution", "replication/register", "checkExecutionAge", "age > writeTimeout.Milliseconds()", "false"},
 		{"read-rule-5", "replication/register", "settleIfRequired", "if required <= a.settledRevision ||", "if true ||"},
 		{"read-rule-5-covers-all-tenants", "replication/register", "settleIfRequired", "m.LatestTenantRevision()", "catalog.Revision(0)"},
-		{"merge-covers-all-primaries", "replication/register", "finishMerge",
+		{"merge-covers-all-primaries", "replication/register", "finishComparison",
 			"containsAllPrimaries(c.placement, members.Contains) && ", ""},
 		{"obsolete-proposal-is-not-completed", "replication/register", "selectDropPolicy",
 			"return dropObsolete, nil", "return dropNever, nil"},

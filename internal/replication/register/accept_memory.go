@@ -19,6 +19,7 @@ func newAcceptRequest() rpc.Message {
 		request   acceptRequest
 		proposals [1]proposal
 		accesses  [1]catalog.Access
+		spans     [1]versionSpan
 		record    Record
 		probeBlob blob.ID
 		attached  [1]blob.ID
@@ -26,7 +27,7 @@ func newAcceptRequest() rpc.Message {
 	}{}
 	a.record = Record{State: State{ProbeBlob: &a.probeBlob}, Attached: a.attached[:0]}
 	a.proposals[0] = proposal{Record: &a.record, Blobs: a.blobs[:0]}
-	a.request = acceptRequest{Proposals: a.proposals[:0], Accesses: a.accesses[:0]}
+	a.request = acceptRequest{Proposals: a.proposals[:0], Accesses: a.accesses[:0], Spans: a.spans[:0]}
 	return &a.request
 }
 
@@ -43,7 +44,7 @@ var acceptBatchPool = sync.Pool{New: func() any {
 
 func newAcceptBatch(request *acceptRequest) *replicaBatch {
 	batch := acceptBatchPool.Get().(*replicaBatch)
-	batch.UsesReserve, batch.blobBuffer = request.UsesReserve, request.Owner
+	batch.UsesReserve, batch.blobBuffer, batch.acceptedSpans = request.UsesReserve, request.Owner, request.Spans
 	return batch
 }
 

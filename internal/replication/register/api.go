@@ -183,8 +183,8 @@ type Coordinator interface {
 	// nil. On success every result is chosen and the ballot is confirmed, also without keys.
 	// mayUseReserve lets new records use the reserve of a full device, as all other changes do.
 	Modify(keys []catalog.Key, mayUseReserve bool, deadline time.Time, modify func(index int, current *Record) *State) error
-	// Confirm waits until the local replica holds every record chosen so far, and confirms the
-	// ballot with a quorum. An Iterate that follows misses no update that completed before Confirm.
+	// Confirm waits until the local replica holds every record of the listing index chosen so far, and confirms the
+	// ballot with a quorum. An Iterate that follows misses no update of that index that completed before Confirm.
 	Confirm(deadline time.Time) error
 	// Iterate visits local records in [lower, upper), which may include proposals in progress. visit
 	// returns whether to continue and, optionally, a key to skip to. It must not block, and

@@ -261,27 +261,15 @@ func TestCheckpointFeedsMoreDroppedChangesThanTheFeedHolds(t *testing.T) {
 	c.requireIndexLength(keyCount)
 }
 
-// Only the checkpoint feeds the dropped changes of a quiet partition again, so its deferral would delay the listings.
-func TestCheckpointIsNotDeferredAfterDroppedChange(t *testing.T) {
-	for _, testCase := range []struct {
-		name               string
-		capacity, keyCount int
-		expected           bool
-	}{
-		{name: "nothing dropped", capacity: 1000, keyCount: 100, expected: true},
-		{name: "dropped", keyCount: 1},
-		{name: "dropped again in the background", keyCount: 64},
-	} {
-		c := newFedCluster(t, testCase.capacity)
-		c.writeKeys(0, testCase.keyCount)
+func TestDroppedChangesAreFedWithoutCheckpoint(t *testing.T) {
+	for _, keyCount := range []int{1, 64, 3*register.MaxBatchSize + 1} {
+		c := newFedCluster(t, 0)
+		c.writeKeys(0, keyCount)
 		c.World.RunFor(time.Second)
-		var work []register.Work
-		c.requireNoError(c.runTask(c.daemon, func() (err error) {
-			work, err = c.daemon.Records.ListWork(1)
-			return err
-		}))
-		if len(work) != 1 || work[0].CanDefer != testCase.expected {
-			t.Errorf("%s: work=%+v, expected can_defer=%v", testCase.name, work, testCase.expected)
+		c.capacity = register.MaxBatchSize
+		c.World.RunFor(5 * time.Second)
+		if len(c.index) != keyCount {
+			t.Errorf("the index has key_count=%d, expected %d", len(c.index), keyCount)
 		}
 	}
 }

@@ -60,7 +60,7 @@ func (s *Server) handleListWork(rpc.Peer, *rpc.Empty) (*workReply, error) {
 			work.CanCheckpoint = work.CanCheckpoint && !c.isCheckpointDelayed(m)
 			// The checkpoint also settles earlier ballots, hands the partition back, and lets tombstones be reclaimed.
 			work.CanDefer = work.IsSparse && !isRequested && !work.Confirmed.Through.IsZero() && !c.hasMissedProposal(checkpoint) &&
-				!c.hasDroppedChange(checkpoint) && r.device.ID == placement.Primaries()[0] && !r.device.Store.Status().IsUnderDiskPressure
+				r.device.ID == placement.Primaries()[0] && !r.device.Store.Status().IsUnderDiskPressure
 			reply.Work = append(reply.Work, work)
 		}
 	}

@@ -39,8 +39,8 @@ type coordinator struct {
 
 	// isClosed means that the ballot starts no further proposal. isEnded implies it.
 	isClosed, isEnded atomic.Bool
-	// mergeFinished is set when the merge has succeeded or the ballot has closed.
-	mergeFinished sched.Event
+	// mergeEvents holds an event for each mergeStage, which is set when the merge has reached that or the ballot has closed.
+	mergeEvents [stageMerged]sched.Event
 	// changeCount is the number of proposals since the last attempt of a checkpoint.
 	changeCount atomic.Int64
 	// uncheckedCount is the number of proposals since scheduleFeedCheck last set isCheckingFeed.
@@ -54,7 +54,11 @@ type coordinator struct {
 	rounds []*round
 	// failedRounds holds the rounds whose outcome is unknown.
 	failedRounds []*round
-	isMerged     bool
+	// lastSequence is that of the latest round. unsentSpans holds the spans of the rounds since then that no device has received.
+	lastSequence uint64
+	unsentSpans  spanSet
+	mergeStage   mergeStage
+	catchUp      catchUp
 	// coversAllPrimaries means that every unchosen proposal of an earlier ballot on a primary is superseded, belongs to an
 	// uncertain key, or lies in an obsolete range that a quorum has stored.
 	coversAllPrimaries bool
@@ -85,6 +89,9 @@ type round struct {
 	first, last uint64
 	// chosenSequence is below every round of the ballot that was in progress when this one began.
 	chosenSequence uint64
+	// spans becomes acceptRequest.Spans. firstSpan is its memory unless it includes coordinator.unsentSpans.
+	spans     []versionSpan
+	firstSpan [1]versionSpan
 	// revision is at or below that of the Map under which the local replica has accepted the proposals.
 	revision catalog.Revision
 	finished sched.Event
@@ -152,7 +159,7 @@ func (c *coordinator) findRound(v version.Version) *round {
 func (c *coordinator) findUncertain(key catalog.Key) (isMerged bool, highest version.Version) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.isMerged, c.uncertain[key]
+	return c.isKeyMergedLocked(key), c.uncertain[key]
 }
 
 // isKnownChosen judges a version of key that the local replica has held.

@@ -55,7 +55,7 @@ func (c *coordinator) Modify(
 
 // Confirm implements Coordinator.
 func (c *coordinator) Confirm(deadline time.Time) error {
-	if err := c.resolveUncertainExcept(c.mayAwaitSilentVoter, deadline); err != nil {
+	if err := c.resolveUncertainExcept(stageIndexCopied, c.mayAwaitSilentVoter, deadline); err != nil {
 		return err
 	}
 	if err := c.confirmBallot(); err != nil {

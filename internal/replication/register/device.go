@@ -96,6 +96,9 @@ func openDevice(runtime sched.Runtime, disk Disk, m *catalog.Map) (*device, erro
 	if err := d.loadLoss(deviceLoss{Incarnation: d.lostIncarnation, Partitions: partitions}); err != nil {
 		return nil, fmt.Errorf("load the last data loss: device=%d: %w", disk.ID, err)
 	}
+	if err := d.loadProgress(); err != nil {
+		return nil, fmt.Errorf("load the progress of replicas: device=%d: %w", disk.ID, err)
+	}
 	return d, nil
 }
 

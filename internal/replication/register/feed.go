@@ -2,6 +2,7 @@ package register
 
 import (
 	"cmp"
+	"slices"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/version"
@@ -10,6 +11,9 @@ import (
 
 // feedCheckInterval is the number of proposals between two attempts to raise progress.FedThrough.
 const feedCheckInterval = 64
+
+// maxFeedPageSize bounds the dropped changes that one partition feeds again at a time.
+const maxFeedPageSize = 32 * MaxBatchSize
 
 // makeFeedCallback returns the done of Feed.PublishRecord that answers updates. An overload is a status, because
 // after an error with an unknown outcome the Client would end the ballot.
@@ -42,18 +46,11 @@ func (c *coordinator) scheduleFeedCheck(proposalCount int) {
 	})
 }
 
-// feedDroppedChanges repeats the changes that the Feed has dropped in joint partitions. In the others a checkpoint does so.
+// feedDroppedChanges repeats the changes that the Feed has dropped, so that listings wait for no checkpoint.
 func (s *Server) feedDroppedChanges(m *catalog.Map) {
 	for _, r := range s.listReplicas(holdsBallot) {
 		placement, _ := m.FindPlacement(r.partition)
-		c := r.findCoordinator(placement)
-		if c == nil || !placement.IsJoint() {
-			continue
-		}
-		r.mutex.Lock()
-		fedThrough := r.progress.FedThrough
-		r.mutex.Unlock()
-		if c.hasDroppedChange(fedThrough) {
+		if c := r.findCoordinator(placement); c != nil && c.hasDroppedChange() {
 			c.scheduleFeedCheck(feedCheckInterval)
 		}
 	}
@@ -74,36 +71,39 @@ func (c *coordinator) waitUntilFed() error {
 	if isFed, _ := c.waitForPublished(); !isFed {
 		return c.makeUnfedError()
 	}
-	cursor := c.getFedThrough()
-	for end := version.Min(through, r.droppedThrough); cursor.Less(end); c.raiseFedThrough(cursor) {
-		cursor, err = c.feedPage(cursor, end)
-		if err != nil {
-			return err
-		}
+	if err := c.feedChanges(versionSpan{c.getFedThrough(), version.Min(through, r.droppedThrough)}); err != nil {
+		return err
 	}
 	c.raiseFedThrough(through)
 	return nil
 }
 
-// feedPage feeds the first page of the local changes in (after, through] again, and returns its end.
-// One page at a time keeps the Feed from dropping the same changes on every attempt.
-func (c *coordinator) feedPage(after, through version.Version) (version.Version, error) {
-	page, err := c.replica.listChanges(after, through, MaxBatchSize)
-	if err != nil {
-		return after, err
+// feedChanges feeds the local changes in span again, and raises progress.FedThrough after each page. A page waits for a commit of
+// the listing index, so pages grow until the Feed drops a change.
+func (c *coordinator) feedChanges(span versionSpan) error {
+	for pageSize := MaxBatchSize; span.After.Less(span.Through); {
+		page, err := c.replica.listChanges(span.After, span.Through, pageSize)
+		if err != nil {
+			return err
+		}
+		// A proposal that hides a key from the page publishes that key once it is chosen.
+		if err := c.waitForRounds(); err != nil {
+			return err
+		}
+		c.server.feed.PublishKeys(c.placement.Partition, slices.Sorted(slices.Values(listKeys(page.Changes))))
+		switch isFed, hasDropped := c.waitForPublished(); {
+		case !isFed || hasDropped && pageSize == MaxBatchSize:
+			return c.makeUnfedError()
+		case hasDropped:
+			pageSize = MaxBatchSize
+		case page.HasMore:
+			span.After, pageSize = page.Changes[len(page.Changes)-1].Version, min(2*pageSize, maxFeedPageSize)
+		default:
+			span.After = span.Through
+		}
+		c.raiseFedThrough(span.After)
 	}
-	// A proposal that hides a key from the page publishes that key once it is chosen.
-	if err := c.waitForRounds(); err != nil {
-		return after, err
-	}
-	c.server.feed.PublishKeys(c.placement.Partition, listKeys(page.Changes))
-	if isFed, hasDropped := c.waitForPublished(); !isFed || hasDropped {
-		return after, c.makeUnfedError()
-	}
-	if page.HasMore {
-		return page.Changes[len(page.Changes)-1].Version, nil
-	}
-	return through, nil
+	return nil
 }
 
 // waitForPublished is Feed.WaitUntilFed, and maintains droppedThrough. The caller holds feedLock.
@@ -119,15 +119,15 @@ func (c *coordinator) waitForPublished() (isFed, hasDropped bool) {
 	return isFed, hasDropped
 }
 
-// hasDroppedChange reports whether the listing index may lack a change above checkpoint until the next checkpoint feeds it again.
-func (c *coordinator) hasDroppedChange(checkpoint version.Version) bool {
+// hasDroppedChange reports whether the listing index may lack a change until waitUntilFed feeds it again.
+func (c *coordinator) hasDroppedChange() bool {
 	r := c.replica
 	if c.server.feed.HasDropped(r.partition) {
 		return true
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return checkpoint.Less(r.droppedThrough)
+	return r.progress.FedThrough.Less(r.droppedThrough)
 }
 
 func (c *coordinator) raiseFedThrough(through version.Version) {

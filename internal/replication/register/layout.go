@@ -16,12 +16,13 @@ import (
 )
 
 //go:generate go tool msgp -file layout.go -io=false -tests=false -unexported
-//msgp:vartuple replicaState deviceLoss
+//msgp:vartuple storedProgress replicaState deviceLoss
 
 // The key-value space of a device holds, with big-endian integers:
 //
 //	'n' 'l'                       format(1) deviceLoss
 //	'n' 'e'                       incarnation(4)
+//	'n' 'p' partition(4)          format(1) storedProgress
 //	'p' partition(4)              format(1) replicaState
 //	'r' partition(4) key          format(1) Record History
 //	'c' partition(4) version(20)  format(1) tombstone_time(8) key
@@ -51,6 +52,13 @@ type replicaState struct {
 	ObsoleteRanges []versionRange
 	// The elements of SkippedKeys never change, and are above the floor.
 	SkippedKeys []skippedKey
+}
+
+// storedProgress is a recent copy of replica.progress and replica.accepted, which Incarnation of the device has written.
+type storedProgress struct {
+	Incarnation catalog.Incarnation
+	Progress    progress
+	Accepted    []versionSpan
 }
 
 // deviceLoss lists the partitions in which a device was a voter when it last started with an old or empty disk.

@@ -373,3 +373,96 @@ func (z *replicaState) Msgsize() (s int) {
 	}
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *storedProgress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Incarnation.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
+	o, err = z.Progress.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Progress")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Accepted)))
+	for za0001 := range z.Accepted {
+		o, err = z.Accepted[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Accepted", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *storedProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Incarnation.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Progress.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Progress")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Accepted")
+			return
+		}
+		if cap(z.Accepted) >= int(zb0002) {
+			z.Accepted = (z.Accepted)[:zb0002]
+		} else {
+			z.Accepted = make([]versionSpan, zb0002)
+		}
+		for za0001 := range z.Accepted {
+			bts, err = z.Accepted[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Accepted", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *storedProgress) Msgsize() (s int) {
+	s = 1 + z.Incarnation.Msgsize() + z.Progress.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Accepted {
+		s += z.Accepted[za0001].Msgsize()
+	}
+	return
+}

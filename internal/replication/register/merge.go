@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -34,6 +35,8 @@ type survey struct {
 	hasChanges bool
 	// skippedKeys holds the undecided proposals whose keys a recovery does not copy.
 	skippedKeys map[catalog.Key]version.Version
+	// omitted holds chosen proposals that scanChanges does not visit.
+	omitted spanSet
 }
 
 // makeSurvey also applies read rule 1. The survey is filled in even if that fails.
@@ -97,33 +100,52 @@ func stripHolders(held []heldChange) []change {
 
 // scanChanges visits, page by page, the changes in (after, through] of all members that are above their checkpoint.
 func (c *coordinator) scanChanges(surveyed survey, after, through version.Version, visit func([]heldChange) error) error {
-	for cursor := version.Max(after, surveyed.checkpoint); surveyed.hasChanges && cursor.Less(through); {
-		replies, err := callDevices(c, changesMethod, surveyed.members, func(h header) *changesRequest {
-			return &changesRequest{surveyed.addIncarnation(h), cursor, through}
-		})
-		if err != nil {
-			return err
-		}
-		end := through
-		for _, v := range replies {
-			if surveyed.checkpoint.Less(v.Reply.Markers.Floor) {
-				return rpc.Errorf(rpc.CodeConflict, "device=%d has passed checkpoint=%v", v.Device, surveyed.checkpoint)
-			}
-			if v.Reply.HasMore {
-				end = version.Min(end, v.Reply.Changes[len(v.Reply.Changes)-1].Version)
-			}
-		}
-		page := addSkippedChanges(combineChanges(replies, end), replies, end)
+	spans := selectSpans(versionSpan{version.Max(after, surveyed.checkpoint), through}, []spanSet{surveyed.omitted},
+		func(v version.Version) bool { return !surveyed.omitted.containsVersion(v) })
+	return c.scanSpans(surveyed, spans, func(page []heldChange, _ versionSpan) error {
 		// Only a checkpoint scans through version.Highest.
 		if err := c.reinstateScanned(surveyed, page, through == version.Highest); err != nil {
 			return err
 		}
-		if err := visit(page); err != nil {
-			return err
+		return visit(page)
+	})
+}
+
+// scanSpans visits the changes of all members in spans. Each page holds all those of its own span.
+func (c *coordinator) scanSpans(surveyed survey, spans spanSet, visit func([]heldChange, versionSpan) error) error {
+	for _, span := range spans {
+		for surveyed.hasChanges && span.After.Less(span.Through) {
+			page, end, err := c.fetchChangePage(surveyed, span)
+			if err == nil {
+				err = visit(page, versionSpan{span.After, end})
+			}
+			if err != nil {
+				return err
+			}
+			span.After = end
 		}
-		cursor = end
 	}
 	return nil
+}
+
+// fetchChangePage returns the changes of all members in (span.After, end].
+func (c *coordinator) fetchChangePage(surveyed survey, span versionSpan) (_ []heldChange, end version.Version, _ error) {
+	replies, err := callDevices(c, changesMethod, surveyed.members, func(h header) *changesRequest {
+		return &changesRequest{surveyed.addIncarnation(h), span.After, span.Through}
+	})
+	if err != nil {
+		return nil, end, err
+	}
+	end = span.Through
+	for _, v := range replies {
+		if surveyed.checkpoint.Less(v.Reply.Markers.Floor) {
+			return nil, end, rpc.Errorf(rpc.CodeConflict, "device=%d has passed checkpoint=%v", v.Device, surveyed.checkpoint)
+		}
+		if v.Reply.HasMore {
+			end = version.Min(end, v.Reply.Changes[len(v.Reply.Changes)-1].Version)
+		}
+	}
+	return addSkippedChanges(combineChanges(replies, end), replies, end), end, nil
 }
 
 func combineChanges(replies quorum.Votes[*changesReply], through version.Version) (changes []heldChange) {
@@ -150,14 +172,20 @@ func (c *coordinator) startMerge(promises quorum.Votes[*statusReply]) {
 	if surveyed, err := makeSurvey(promises); err == nil && local != nil &&
 		local.Reply.Markers.CompleteThrough == surveyed.checkpoint {
 		if c.mergeWithoutScan(promises, surveyed) {
-			c.mergeFinished.Set()
+			c.enterMergeStage(stageMerged)
 			return
 		}
 	}
 	runtime := c.server.environment.Runtime
 	runtime.Go(func() {
-		defer c.mergeFinished.Set()
+		defer c.wakeMergeWaiters(stageMerged)
 		for retryCount := 0; c.IsCurrent() && c.mergeChanges(promises) != nil; retryCount++ {
+			if c.getCatchUp().members != nil {
+				// Another quorum needs another ballot, which the monitor starts.
+				c.replica.setNeedsCheckpoint(true)
+				c.retire()
+				return
+			}
 			promises = nil
 			mergeBackoff.Sleep(runtime, retryCount)
 		}
@@ -171,7 +199,7 @@ func (c *coordinator) mergeWithoutScan(promises quorum.Votes[*statusReply], surv
 		c.mutex.Lock()
 		c.confirmations.isFirst = true
 		c.mutex.Unlock()
-		c.finishMerge(nil, promises, nil)
+		c.finishComparison(nil, promises, nil, nil)
 		return true
 	}
 	inherited := c.replica.lastMerged.Load()
@@ -180,7 +208,7 @@ func (c *coordinator) mergeWithoutScan(promises quorum.Votes[*statusReply], surv
 		return false
 	}
 	c.replica.learnProgress(promises)
-	c.finishMerge(uncertain, promises, inherited)
+	c.finishComparison(uncertain, promises, inherited, nil)
 	return true
 }
 
@@ -207,7 +235,14 @@ func (c *coordinator) mergeChanges(statuses quorum.Votes[*statusReply]) (err err
 	inherited := c.replica.lastMerged.Load()
 	settledThrough, uncertain := inherited.exportMerge()
 	known := c.replica.learnProgress(statuses)
-	err = c.scanChanges(surveyed, settledThrough, version.Version{Ballot: c.ballot}, func(changes []heldChange) error {
+	bounds := versionSpan{version.Max(settledThrough, surveyed.checkpoint), version.Version{Ballot: c.ballot}}
+	chosen, accepted, fed := c.listSkippableSpans(known), spanSet(statuses.Find(self).Reply.Accepted), spanSet{{Through: known.FedThrough}}
+	sets := []spanSet{chosen, accepted, fed}
+	missed := selectSpans(bounds, sets, func(v version.Version) bool { return chosen.containsVersion(v) && !accepted.containsVersion(v) })
+	surveyed.omitted = selectSpans(bounds, sets, func(v version.Version) bool {
+		return missed.containsVersion(v) || chosen.containsVersion(v) && fed.containsVersion(v)
+	})
+	err = c.scanChanges(surveyed, bounds.After, bounds.Through, func(changes []heldChange) error {
 		if !c.IsCurrent() {
 			return c.makeEndedError()
 		}
@@ -216,35 +251,27 @@ func (c *coordinator) mergeChanges(statuses quorum.Votes[*statusReply]) (err err
 	if err != nil {
 		return err
 	}
-	c.finishMerge(uncertain, statuses, inherited)
-	return nil
+	c.finishComparison(uncertain, statuses, inherited, missed)
+	c.enterMergeStage(stageCompared)
+	return c.copyMissed(surveyed, missed, known.FedThrough)
 }
 
 // mergePage adds to uncertain the keys of the changes that may not be chosen, or that the local replica
 // lacks and cannot copy.
 func (c *coordinator) mergePage(changes []heldChange, known progress, uncertain map[catalog.Key]version.Version) error {
-	var unfed []catalog.Key
 	var missing, unresolved []heldChange
 	for _, changed := range changes {
-		if known.FedThrough.Less(changed.Version) {
-			unfed = append(unfed, changed.Key)
-		}
 		if changed.holders == nil || !known.isChosen(changed.Version) && !c.placement.HasQuorum(changed.isHeldBy) {
 			unresolved = append(unresolved, changed)
 		} else if !changed.isHeldBy(c.ballot.Device) {
 			missing = append(missing, changed)
 		}
 	}
-	for batch := range slices.Chunk(missing, recordBatchSize) {
-		remaining, err := c.fetchChosen(batch)
-		if err != nil {
-			return err
-		}
-		unresolved = append(unresolved, remaining...)
+	remaining, err := c.fetchChosen(missing, c.replica.device.mergePermits)
+	if err != nil {
+		return err
 	}
-	for _, changed := range unresolved {
-		uncertain[changed.Key] = version.Max(uncertain[changed.Key], changed.Version)
-	}
+	addUncertain(uncertain, append(unresolved, remaining...))
 	if len(uncertain) >= maxUncertainCount {
 		pending := makeChanges(slices.Sorted(maps.Keys(uncertain)))
 		for index := range pending {
@@ -261,20 +288,54 @@ func (c *coordinator) mergePage(changes []heldChange, known progress, uncertain 
 			delete(uncertain, resolved.Key)
 		}
 	}
-	slices.Sort(unfed)
-	c.server.feed.PublishKeys(c.placement.Partition, slices.Compact(unfed))
+	c.publishUnfed(changes, known.FedThrough)
 	return nil
 }
 
-// fetchChosen copies the records of chosen changes from their holders to the local replica. It returns the
-// changes that need a re-proposal instead.
-func (c *coordinator) fetchChosen(changes []heldChange) (remaining []heldChange, err error) {
+func addUncertain(uncertain map[catalog.Key]version.Version, changes []heldChange) {
+	for _, changed := range changes {
+		uncertain[changed.Key] = version.Max(uncertain[changed.Key], changed.Version)
+	}
+}
+
+func (c *coordinator) publishUnfed(changes []heldChange, fedThrough version.Version) {
+	var unfed []catalog.Key
+	for _, changed := range changes {
+		if fedThrough.Less(changed.Version) {
+			unfed = append(unfed, changed.Key)
+		}
+	}
+	slices.Sort(unfed)
+	c.server.feed.PublishKeys(c.placement.Partition, slices.Compact(unfed))
+}
+
+// fetchChosen copies the records of chosen changes from their holders to the local replica, each batch under one of permits.
+// It returns the changes that need a re-proposal instead.
+func (c *coordinator) fetchChosen(changes []heldChange, permits *sched.Semaphore) (remaining []heldChange, err error) {
+	var mutex sync.Mutex
+	err = forEachBatch(c, keepLatestChanges(changes), func(batch []heldChange) error {
+		uncopied, err := c.fetchChosenBatch(batch, permits)
+		mutex.Lock()
+		defer mutex.Unlock()
+		remaining = append(remaining, uncopied...)
+		return err
+	})
+	return remaining, err
+}
+
+func (c *coordinator) fetchChosenBatch(changes []heldChange, permits *sched.Semaphore) (remaining []heldChange, err error) {
 	var entries []Entry
 	var absent []heldChange
 	bySource := map[ring.DeviceID][]heldChange{}
-	for _, changed := range keepLatestChanges(changes) {
-		if local, _, err := c.replica.readLatest(changed.Key); err != nil || local.GetVersion().Less(changed.Version) {
-			absent, bySource[changed.holders[0]] = append(absent, changed), append(bySource[changed.holders[0]], changed)
+	for _, changed := range changes {
+		if local, _, err := c.replica.readLatest(changed.Key); err == nil && !local.GetVersion().Less(changed.Version) {
+			continue
+		}
+		absent = append(absent, changed)
+		if changed.holders == nil {
+			remaining = append(remaining, changed)
+		} else {
+			bySource[changed.holders[0]] = append(bySource[changed.holders[0]], changed)
 		}
 	}
 	for _, source := range slices.Sorted(maps.Keys(bySource)) {
@@ -305,7 +366,7 @@ func (c *coordinator) fetchChosen(changes []heldChange) (remaining []heldChange,
 		var d destination
 		d, err = c.server.checkEntries(m.DevicePeer(c.ballot.Device), m.MakeRoute(c.placement, c.ballot.Device), entries)
 		if err == nil {
-			err = d.device.runCopy(d.device.mergePermits, func() error { return d.storeCopies(entries, true) })
+			err = d.device.runCopy(permits, func() error { return d.storeCopies(entries, true) })
 		}
 	}
 	// Unlike a copy, a re-proposal may use the reserve of a full device.
@@ -315,14 +376,18 @@ func (c *coordinator) fetchChosen(changes []heldChange) (remaining []heldChange,
 	return remaining, err
 }
 
-// finishMerge follows a comparison with members, which has skipped the changes that inherited had settled.
-func (c *coordinator) finishMerge(uncertain map[catalog.Key]version.Version, members quorum.Votes[*statusReply], inherited *coordinator) {
+// finishComparison follows a comparison with members, which has skipped missed and the changes that inherited had settled.
+func (c *coordinator) finishComparison(
+	uncertain map[catalog.Key]version.Version, members quorum.Votes[*statusReply], inherited *coordinator, missed spanSet,
+) {
 	isCrashSettled := findLatestCrash(c.server.environment.Maps.Current(), c.placement) <= catalog.Revision(c.replica.settledRevision.Load())
 	coversAllPrimaries := containsAllPrimaries(c.placement, members.Contains) && isCrashSettled && inherited.hasCoveredAllPrimaries()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isMerged, c.uncertain, c.coversAllPrimaries = true, uncertain, coversAllPrimaries
-	c.replica.lastMerged.Store(c)
+	c.uncertain, c.coversAllPrimaries = uncertain, coversAllPrimaries
+	if missed != nil {
+		c.catchUp = catchUp{members: members.ListDevices(), missed: missed}
+	}
 }
 
 // exportMerge returns what a later ballot of the same replica need not find out again: this process

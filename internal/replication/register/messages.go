@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
 //msgp:limit arrays:1048576 maps:64
-//msgp:vartuple header markers deviceIncarnation progress statusReply prepareRequest proposal acceptRequest
+//msgp:vartuple header versionSpan markers deviceIncarnation progress statusReply prepareRequest proposal acceptRequest
 //msgp:vartuple scanRequest changesRequest change changesReply
 //msgp:vartuple copyRequest checkpointRequest stageRequest switchRequest observeRequest observeReply partitionBallot
 //msgp:vartuple updateRequest updateReply resolveRequest resolveReply fenceRequest fenceReply rewriteRequest
@@ -101,7 +101,7 @@ type deviceIncarnation struct {
 }
 
 // progress is what a replica has learned from coordinators about the changes above its checkpoint. Each
-// fact stays true forever, and is only kept in memory: without it, a new coordinator does more work.
+// fact stays true forever. Without it, a new coordinator does more work.
 type progress struct {
 	// ChosenThrough holds one version for each of some ballots, in order. Every proposal of that ballot at
 	// or below it is chosen.
@@ -109,6 +109,9 @@ type progress struct {
 	// FedThrough means that the listing index durably holds every key whose latest chosen record is at or below it.
 	FedThrough version.Version
 }
+
+// versionSpan holds the versions in (After, Through].
+type versionSpan struct{ After, Through version.Version }
 
 type statusReply struct {
 	Markers markers
@@ -127,6 +130,8 @@ type statusReply struct {
 	ActiveIncarnation catalog.Incarnation
 	// LostKeys holds each skippedKey with HasLostData of which the replica has no record at or above its version.
 	LostKeys []change
+	// Accepted is replica.accepted.
+	Accepted []versionSpan
 }
 
 // versionRange excludes both ends.
@@ -203,6 +208,9 @@ type acceptRequest struct {
 	ChosenSequence, FedSequence uint64
 	// SettledRevision is a catalog revision through which the partition is settled, or 0.
 	SettledRevision catalog.Revision
+	// Spans, from rpc.GateStoredProgress, contains Proposals and no other proposal of the partition that a device has received.
+	// The spans of all accepts of a ballot leave no gap.
+	Spans []versionSpan
 	// Payload, unless it is empty, is the Data of the only blob of the only proposal.
 	rpc.Payload `msg:"-"`
 }

@@ -335,8 +335,8 @@ func (z *Work) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *acceptRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Header.Route.MarshalMsg(o)
@@ -377,6 +377,21 @@ func (z *acceptRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "SettledRevision")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
+	for za0003 := range z.Spans {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Spans[za0003].After.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0003, "After")
+			return
+		}
+		o, err = z.Spans[za0003].Through.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0003, "Through")
+			return
+		}
 	}
 	return
 }
@@ -514,6 +529,57 @@ func (z *acceptRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans")
+			return
+		}
+		if zb0005 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Spans) >= int(zb0005) {
+			z.Spans = (z.Spans)[:zb0005]
+		} else {
+			z.Spans = make([]versionSpan, zb0005)
+		}
+		for za0003 := range z.Spans {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spans", za0003)
+				return
+			}
+			for zb0006 > 0 {
+				bts, err = z.Spans[za0003].After.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Spans", za0003, "After")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				bts, err = z.Spans[za0003].Through.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Spans", za0003, "Through")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -536,7 +602,10 @@ func (z *acceptRequest) Msgsize() (s int) {
 	for za0002 := range z.Accesses {
 		s += z.Accesses[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.SettledRevision.Msgsize()
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.SettledRevision.Msgsize() + msgp.ArrayHeaderSize
+	for za0003 := range z.Spans {
+		s += 1 + z.Spans[za0003].After.Msgsize() + z.Spans[za0003].Through.Msgsize()
+	}
 	return
 }
 
@@ -3956,8 +4025,8 @@ func (z *stageRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Markers.Floor.MarshalMsg(o)
@@ -4054,6 +4123,21 @@ func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.LostKeys[za0004].Version.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "LostKeys", za0004, "Version")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Accepted)))
+	for za0005 := range z.Accepted {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Accepted[za0005].After.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Accepted", za0005, "After")
+			return
+		}
+		o, err = z.Accepted[za0005].Through.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Accepted", za0005, "Through")
 			return
 		}
 	}
@@ -4361,6 +4445,57 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Accepted")
+			return
+		}
+		if zb0010 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Accepted) >= int(zb0010) {
+			z.Accepted = (z.Accepted)[:zb0010]
+		} else {
+			z.Accepted = make([]versionSpan, zb0010)
+		}
+		for za0005 := range z.Accepted {
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Accepted", za0005)
+				return
+			}
+			for zb0011 > 0 {
+				bts, err = z.Accepted[za0005].After.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Accepted", za0005, "After")
+					return
+				}
+				if zb0011--; zb0011 == 0 {
+					break
+				}
+				bts, err = z.Accepted[za0005].Through.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Accepted", za0005, "Through")
+					return
+				}
+				if zb0011--; zb0011 == 0 {
+					break
+				}
+				for ; zb0011 > 0; zb0011-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4390,6 +4525,10 @@ func (z *statusReply) Msgsize() (s int) {
 	s += z.ActiveIncarnation.Msgsize() + msgp.ArrayHeaderSize
 	for za0004 := range z.LostKeys {
 		s += 1 + z.LostKeys[za0004].Key.Msgsize() + z.LostKeys[za0004].Version.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Accepted {
+		s += 1 + z.Accepted[za0005].After.Msgsize() + z.Accepted[za0005].Through.Msgsize()
 	}
 	return
 }
@@ -5123,6 +5262,67 @@ func (z *versionRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *versionRange) Msgsize() (s int) {
 	s = 1 + z.After.Msgsize() + z.Before.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.SkippedKeyHashes) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *versionSpan) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	o, err = z.Through.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *versionSpan) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.After.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Through.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *versionSpan) Msgsize() (s int) {
+	s = 1 + z.After.Msgsize() + z.Through.Msgsize()
 	return
 }
 

@@ -91,7 +91,9 @@ func (s *Server) isReportDue(r *replica, m *catalog.Map, now time.Time) bool {
 	held := r.state.Markers
 	interval := min(2*m.Settings.CheckpointInterval, maxReportInterval)
 	isFormerPrimary := !held.CompleteThrough.IsZero() && !slices.Contains(placement.Primaries(), r.device.ID)
-	if hasCoordinator && !r.needsCheckpoint && !isFormerPrimary && held.Floor.Less(r.highest) && !held.Floor.Less(r.awaitedVersion) {
+	// The device of a later ballot may have lost its election. It then knows of no change, and reports none.
+	mayDefer := hasCoordinator && r.highest.Ballot == ballot
+	if mayDefer && !r.needsCheckpoint && !isFormerPrimary && held.Floor.Less(r.highest) && !held.Floor.Less(r.awaitedVersion) {
 		interval += 2 * m.Settings.GetCheckpointDeferral()
 	}
 	isDue := isUrgent || !r.reportAt.IsZero() && now.After(r.reportAt)

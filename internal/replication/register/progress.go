@@ -5,10 +5,11 @@ import (
 
 	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
 )
 
 // maxProgressBallotCount bounds progress.ChosenThrough. Forgetting a ballot only costs re-proposals.
-const maxProgressBallotCount = 64
+const maxProgressBallotCount = 1024
 
 func (p *progress) findBallot(ballot version.Ballot) (index int, found bool) {
 	return slices.BinarySearchFunc(p.ChosenThrough, ballot, func(v version.Version, ballot version.Ballot) int {
@@ -20,6 +21,21 @@ func (p *progress) findBallot(ballot version.Ballot) (index int, found bool) {
 func (p *progress) isChosen(v version.Version) bool {
 	index, found := p.findBallot(v.Ballot)
 	return found && v.Sequence <= p.ChosenThrough[index].Sequence
+}
+
+func (p *progress) listChosenSpans() (spans spanSet) {
+	for _, through := range p.ChosenThrough {
+		spans.addSpan(versionSpan{version.Version{Ballot: through.Ballot}, through})
+	}
+	return spans
+}
+
+// listSkippableSpans returns the proposals that a scan may omit or postpone. The search for forgotten writes needs a scan of all.
+func (c *coordinator) listSkippableSpans(known progress) spanSet {
+	if !c.server.environment.Maps.Current().ClusterVersion.Permits(rpc.GateStoredProgress) {
+		return nil
+	}
+	return known.listChosenSpans()
 }
 
 func (p *progress) raiseChosen(through version.Version) {

@@ -80,6 +80,9 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 	defer c.finishRound(r)
 
 	request.ChosenSequence, request.FedSequence = r.chosenSequence, c.fedSequence.Load()
+	if m.ClusterVersion.Permits(rpc.GateStoredProgress) {
+		request.Spans = r.spans
+	}
 	request.Header, request.SettledRevision = c.makeHeader(m, self), c.replica.getSettledRevision()
 	accepts := c.newAcceptRound(request)
 	defer accepts.recycle()
@@ -87,6 +90,7 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 		if rpc.GetCode(err) == rpc.CodeOverloaded {
 			s.startStallCheck(c.replica.device)
 		}
+		c.recordUnsent(r)
 		return toRefusal(err)
 	}
 	if evidence != nil {
@@ -137,10 +141,21 @@ func (c *coordinator) beginRound(proposals []proposal) (*round, error) {
 		p.Record.Version = version.Version{Ballot: c.ballot, Sequence: r.first + uint64(index)}
 		p.Record.ReplacesAbsentKey = p.Predecessor != nil && p.Predecessor.IsZero()
 	}
+	r.firstSpan[0] = versionSpan{version.Version{Ballot: c.ballot, Sequence: c.lastSequence}, version.Version{Ballot: c.ballot, Sequence: last}}
+	r.spans, c.unsentSpans, c.lastSequence = append(r.firstSpan[:], c.unsentSpans...), nil, last
 	c.rounds = append(c.rounds, r)
 	r.chosenSequence = c.rounds[0].first - 1
 	c.changeCount.Add(int64(len(proposals)))
 	return r, nil
+}
+
+// recordUnsent passes the spans of r to the next round, so that they leave no gap in replica.accepted.
+func (c *coordinator) recordUnsent(r *round) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, span := range r.spans {
+		c.unsentSpans.addSpan(span)
+	}
 }
 
 func (c *coordinator) finishRound(r *round) {

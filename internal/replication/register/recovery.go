@@ -185,7 +185,7 @@ func (s *Server) recoverVoters(d destination) error {
 		defer c.retire()
 	} else if wasMerged && c.participants == nil {
 		// An inherited merge takes two rounds, and saves synchronize a quorum read of each record that it copies.
-		c.mergeFinished.Wait(s.environment.Runtime, s.environment.Runtime.Now().Add(relayTimeout))
+		c.waitForMerge(stageMerged, s.environment.Runtime.Now().Add(relayTimeout))
 	}
 	skippedKeys, err := c.synchronizeRecovering(promises, targets, statuses)
 	if err != nil {

@@ -53,6 +53,10 @@ type replica struct {
 	mutex    sync.Mutex
 	state    replicaState
 	progress progress
+	// accepted holds versions of which the replica has durably accepted every proposal.
+	accepted spanSet
+	// unstoredProposalCount is the number of proposals since the last write of the storedProgress.
+	unstoredProposalCount int
 	// activeEpoch is the placement epoch of the latest activation in this process, and rebuildEpoch that of the
 	// latest rebuild order that the replica has seen. It is recovering while the first is below the second.
 	activeEpoch, rebuildEpoch ring.Epoch
@@ -117,6 +121,8 @@ type replicaBatch struct {
 	isStaging bool
 	// retainedVersions holds the proposals whose predecessors the batch stores.
 	retainedVersions []version.Version
+	// acceptedSpans holds the acceptRequest.Spans of the batch.
+	acceptedSpans []versionSpan
 	// blobBuffer, if not nil, owns the data of a blob of the batch. The batch retains it while it is queued.
 	blobBuffer *buffer.Buffer
 	// firstEntry is the memory of entries[0] if that is a record.
@@ -281,7 +287,7 @@ func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 	if batch.state != nil {
 		r.state = *batch.state
 		r.includeSkippedKeysLocked()
-		r.progress.dropThrough(r.state.Markers.Floor)
+		r.dropCheckpointedProgressLocked()
 		if c := r.coordinator.Load(); c != nil && c.ballot.Less(r.state.Promise) {
 			c.end()
 		}
@@ -309,6 +315,7 @@ func (r *replica) finishCommit(batch *replicaBatch) {
 			delete(r.pending, entry.Key)
 		}
 	}
+	r.recordAcceptedLocked(batch.acceptedSpans)
 	if len(r.pending) == 0 && len(batch.entries) > 1 {
 		r.pending = nil
 	}
@@ -412,6 +419,7 @@ func (r *replica) accept(request *acceptRequest, check func() error, done func(e
 			r.device.Blobs.EvictSmallCopy(r.partition, p.Key.Owner(), heldBlob)
 		}
 	}
+	r.storeProgressLocked(batch, request)
 	return r.commitLocked(batch, done)
 }
 

@@ -74,12 +74,9 @@ func (r *replica) completeCheckpoint(request *checkpointRequest, priority storag
 	return r.pruneChanges(request.Through, priority)
 }
 
-// pruneChanges removes the index entries of live records that the checkpoint through covers.
+// pruneChanges removes the index entries of live records that the checkpoint through covers. Concurrent calls share their progress.
 func (r *replica) pruneChanges(through version.Version, priority storage.Priority) error {
-	r.mutex.Lock()
-	cursor := r.prunedThrough
-	r.mutex.Unlock()
-	for cursor.Less(through) {
+	for cursor := r.raisePrunedThrough(version.Version{}); cursor.Less(through); {
 		batch, end := &storage.Batch{UsesReserve: true}, through
 		err := r.iterateChanges(cursor, through, func(entry change, tombstoneTime int64) bool {
 			if tombstoneTime == 0 {
@@ -96,12 +93,16 @@ func (r *replica) pruneChanges(through version.Version, priority storage.Priorit
 		if err != nil {
 			return err
 		}
-		cursor = end
+		cursor = r.raisePrunedThrough(end)
 	}
+	return nil
+}
+
+func (r *replica) raisePrunedThrough(through version.Version) version.Version {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.prunedThrough = version.Max(r.prunedThrough, through)
-	return nil
+	return r.prunedThrough
 }
 
 // stagedInstall holds the differences between a replica and a source that is complete through a

@@ -96,7 +96,7 @@ func (c *coordinator) loadRemoteViews(changes []change, indexes []int, views []v
 	for position, index := range indexes {
 		keys[position] = changes[index].Key
 	}
-	remoteViews, err := c.readQuorum(keys, nil)
+	remoteViews, err := c.readQuorum(keys, c.getCatchUp().members)
 	if err != nil {
 		return err
 	}
@@ -269,15 +269,15 @@ func forEachBatch[Change any](c *coordinator, changes []Change, process func([]C
 
 // resolveUncertain returns once the local replica holds or has queued the latest record of every key.
 func (c *coordinator) resolveUncertain(deadline time.Time) error {
-	return c.resolveUncertainExcept(func(catalog.Key) bool { return false }, deadline)
+	return c.resolveUncertainExcept(stageMerged, func(catalog.Key) bool { return false }, deadline)
 }
 
-// resolveUncertainExcept is resolveUncertain without the keys for which isSkipped holds.
-func (c *coordinator) resolveUncertainExcept(isSkipped func(catalog.Key) bool, deadline time.Time) error {
+// resolveUncertainExcept is resolveUncertain without the keys for which isSkipped holds. It waits for the merge only until stage.
+func (c *coordinator) resolveUncertainExcept(stage mergeStage, isSkipped func(catalog.Key) bool, deadline time.Time) error {
 	runtime := c.server.environment.Runtime
-	c.mergeFinished.Wait(runtime, deadline)
+	isMerged := c.waitForMerge(stage, deadline)
 	c.mutex.Lock()
-	isMerged, keys := c.isMerged, slices.Collect(maps.Keys(c.uncertain))
+	keys := slices.Collect(maps.Keys(c.uncertain))
 	c.mutex.Unlock()
 	if c.isClosed.Load() {
 		return c.makeEndedError()

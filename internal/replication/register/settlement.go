@@ -253,11 +253,7 @@ func (c *coordinator) listObsoleteRanges(skippedKeys []skippedKey, coveredThroug
 		}
 		addRange(next)
 	}
-	err := c.replica.iterateChanges(previous, end, func(entry change, _ int64) bool {
-		addRanges(entry.Version)
-		return true
-	})
-	if err != nil {
+	if err := c.iterateChangeBounds(known, previous, end, addRanges); err != nil {
 		return nil, err
 	}
 	addRanges(end)

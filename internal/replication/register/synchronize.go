@@ -152,6 +152,7 @@ func (c *coordinator) synchronize(promises, targets, voters quorum.Votes[*status
 	surveyed.skippedKeys = skippedKeys
 	voters, _ = countPromises(c.placement, c.incarnations, voters)
 	surveyed.addMembers(voters)
+	surveyed.omitted = c.selectSynchronized(promises, targets, voters)
 	isNeeded := func(changed heldChange) bool {
 		if !skippedKeys[changed.Key].IsZero() {
 			return false
@@ -180,6 +181,30 @@ func (c *coordinator) synchronize(promises, targets, voters quorum.Votes[*status
 	}
 	// A proposal in progress may have hidden an earlier record of its key from the scan.
 	return c.waitForRounds()
+}
+
+// selectSynchronized returns chosen proposals that synchronize need not examine: those that a quorum or all targets have accepted.
+// In a recovery in which no target may have lost data, the quorum that chose a proposal still holds it.
+func (c *coordinator) selectSynchronized(promises, targets, voters quorum.Votes[*statusReply]) spanSet {
+	statuses := slices.Concat(promises, targets, voters)
+	chosen := c.listSkippableSpans(c.replica.learnProgress(statuses))
+	if voters != nil && !slices.ContainsFunc(targets, c.mayHaveLostData) {
+		return chosen
+	}
+	sets := []spanSet{chosen}
+	for _, status := range statuses {
+		sets = append(sets, status.Reply.Accepted)
+	}
+	return selectSpans(versionSpan{Through: version.Version{Ballot: c.ballot}}, sets, func(v version.Version) bool {
+		hasAccepted := func(device ring.DeviceID) bool {
+			return statuses.Contains(device) && spanSet(statuses.Find(device).Reply.Accepted).containsVersion(v)
+		}
+		isCounted := func(device ring.DeviceID) bool {
+			return hasAccepted(device) && (promises.Contains(device) || !targets.Contains(device))
+		}
+		isMissed := slices.ContainsFunc(targets, func(target quorum.Vote[*statusReply]) bool { return !hasAccepted(target.Device) })
+		return chosen.containsVersion(v) && (!isMissed || c.placement.HasQuorum(isCounted))
+	})
 }
 
 // runMaintenance runs body unless a checkpoint or a move is in progress.

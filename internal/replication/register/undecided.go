@@ -31,7 +31,7 @@ func (c *coordinator) selectUndecided(changes []change) []catalog.Key {
 // resolveDecidable is resolveUncertain without the keys whose proposals are obsolete, or else undecided. It returns the latter.
 // An earlier settlement covers all versions up to coveredThrough.
 func (c *coordinator) resolveDecidable() (skippedKeys []skippedKey, coveredThrough version.Version, err error) {
-	err = c.resolveUncertainExcept(func(key catalog.Key) bool {
+	err = c.resolveUncertainExcept(stageCompared, func(key catalog.Key) bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		uncertain, undecided := c.uncertain[key], c.undecided[key]

@@ -30,6 +30,10 @@ const (
 	// the settlement by readers.
 	GateSettlementBarrier = Gate(ClusterVersion4)
 
+	// GateStoredProgress makes each replica store which changes since its checkpoint are chosen, fed and accepted.
+	// Merges and recoveries then omit those.
+	GateStoredProgress = Gate(ClusterVersion4)
+
 	// GateDurableShardMove makes the move of a listing shard wait until its acknowledged entries are durable. It
 	// replaces the handover from former primaries.
 	GateDurableShardMove = Gate(ClusterVersion4)

@@ -1,0 +1,140 @@
+package register
+
+import (
+	"slices"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
+)
+
+// A primary that takes over after an outage must copy every record that it has missed. Those are known to be chosen, so the merge
+// leaves them until last, and only repair and checkpoints wait for all of them.
+
+// mergeStage states what the local replica of a coordinator holds, apart from its uncertain keys.
+type mergeStage uint8
+
+const (
+	// stageCompared means that it lacks no latest chosen record outside catchUp.missed. A settlement needs it.
+	stageCompared mergeStage = iota + 1
+	// stageIndexCopied means that it also has that of each key of the listing index.
+	stageIndexCopied
+	// stageMerged means that it has that of each key.
+	stageMerged
+)
+
+// maxCatchUpFailureCount is the number of consecutive failures, other than for overload, at which a catch-up ends its ballot.
+const maxCatchUpFailureCount = 8
+
+// catchUp is set from stageCompared until stageMerged. Its elements never change.
+type catchUp struct {
+	// members is the quorum that the merge has compared. Any other voter may hold a proposal that a settlement of
+	// this ballot has made obsolete, so the coordinator reads from no other quorum.
+	members ring.List
+	// missed holds chosen proposals that the local replica is not known to have accepted.
+	missed spanSet
+}
+
+func (c *coordinator) getCatchUp() catchUp {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.catchUp
+}
+
+// isKeyMergedLocked reports whether the merge has copied or marked as uncertain the latest chosen record of key.
+func (c *coordinator) isKeyMergedLocked(key catalog.Key) bool {
+	return c.mergeStage == stageMerged || c.mergeStage == stageIndexCopied && key.Kind() == catalog.KindIndex
+}
+
+func (c *coordinator) enterMergeStage(stage mergeStage) {
+	c.mutex.Lock()
+	c.mergeStage = stage
+	if stage == stageMerged {
+		c.catchUp = catchUp{}
+		c.replica.lastMerged.Store(c)
+	}
+	c.mutex.Unlock()
+	c.wakeMergeWaiters(stage)
+}
+
+func (c *coordinator) wakeMergeWaiters(through mergeStage) {
+	for index := range through {
+		c.mergeEvents[index].Set()
+	}
+}
+
+// waitForMerge reports whether the merge has reached stage. It returns before deadline if the merge ends without that.
+func (c *coordinator) waitForMerge(stage mergeStage, deadline time.Time) bool {
+	c.mergeEvents[stage-1].Wait(c.server.environment.Runtime, deadline)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.mergeStage >= stage
+}
+
+// copyMissed leads from stageCompared to stageMerged. Its first scan feeds the changes above fedThrough and copies the
+// records of the listing index. The second copies those of objects, and visits only the pages that have lacked one.
+func (c *coordinator) copyMissed(surveyed survey, missed spanSet, fedThrough version.Version) error {
+	var incomplete spanSet
+	err := c.scanMissed(surveyed, missed, func(page []heldChange, span versionSpan) error {
+		c.publishUnfed(page, fedThrough)
+		page = slices.DeleteFunc(page, func(changed heldChange) bool {
+			isObject := changed.Key.Kind() != catalog.KindIndex
+			if isObject && !changed.isHeldBy(c.ballot.Device) {
+				incomplete.addSpan(span)
+			}
+			return isObject
+		})
+		return c.copyMissedPage(page, c.replica.device.mergePermits)
+	})
+	if err != nil {
+		return err
+	}
+	c.enterMergeStage(stageIndexCopied)
+	err = c.scanMissed(surveyed, incomplete, func(page []heldChange, _ versionSpan) error {
+		return c.copyMissedPage(page, c.replica.device.copyPermits)
+	})
+	if err == nil {
+		c.enterMergeStage(stageMerged)
+	}
+	return err
+}
+
+// scanMissed is scanSpans, but repeats a page that has failed.
+func (c *coordinator) scanMissed(surveyed survey, spans spanSet, visit func([]heldChange, versionSpan) error) error {
+	environment := c.server.environment
+	var cursor version.Version
+	for failureCount := 0; ; failureCount++ {
+		remaining := selectSpans(versionSpan{cursor, version.Highest}, []spanSet{spans}, spans.containsVersion)
+		err := c.scanSpans(surveyed, remaining, func(page []heldChange, span versionSpan) error {
+			if !c.IsCurrent() {
+				return c.makeEndedError()
+			}
+			if err := visit(page, span); err != nil {
+				return err
+			}
+			cursor, failureCount = span.Through, 0
+			return nil
+		})
+		if err == nil || !c.IsCurrent() || !areAllReachable(environment, environment.Maps.Current(), surveyed.members) ||
+			failureCount >= maxCatchUpFailureCount && rpc.GetCode(err) != rpc.CodeOverloaded {
+			return err
+		}
+		mergeBackoff.Sleep(environment.Runtime, failureCount)
+	}
+}
+
+// copyMissedPage gives the local replica a record at or above each change of page, or else makes its key uncertain.
+func (c *coordinator) copyMissedPage(page []heldChange, permits *sched.Semaphore) error {
+	missing := slices.DeleteFunc(page, func(changed heldChange) bool { return changed.isHeldBy(c.ballot.Device) })
+	remaining, err := c.fetchChosen(missing, permits)
+	if err != nil || len(remaining) == 0 {
+		return err
+	}
+	c.mutex.Lock()
+	addUncertain(c.uncertain, remaining)
+	c.mutex.Unlock()
+	return c.resolveUncertainExcept(stageCompared, c.mayAwaitSilentVoter, c.server.environment.Runtime.Now().Add(callTimeout))
+}
