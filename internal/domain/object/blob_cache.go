@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// maxSmallBlobSize is the limit of a blob that is always read whole, and may be cached.
-	maxSmallBlobSize  = 256 << 10
 	blobCacheCapacity = 16 << 20
 	// recentMissCount is about the number of entries that fit.
 	recentMissCount = 1024

@@ -5,14 +5,13 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object/lifecycle"
-	"ringstore/internal/transport/rpc"
 )
 
 // clock decides whether a lock or an age has ended. The intervals that cluster time has skipped do not count, so
 // neither a wrong wall clock nor its correction ends one early.
 type clock struct {
 	clusterTime time.Time
-	// m was read after clusterTime, and so has every gap below it.
+	// Map was read after ClusterTime, and so has every gap below it.
 	m *catalog.Map
 }
 
@@ -27,7 +26,7 @@ func (u *update) getClock() clock { return clock{clusterTime: u.input.ClusterTim
 // in cluster time, and must not count towards them.
 func (u *update) recordClusterTimeAge() {
 	issued, age := u.result.Timestamp, uint32(max(u.projectedTime.Sub(u.input.ClusterTime), 0)/time.Second)
-	if issued == 0 || u.input.Map.ClusterVersion < rpc.ClusterVersion3 {
+	if issued == 0 {
 		return
 	}
 	for index := range u.value.Versions {

@@ -43,9 +43,9 @@ type command struct {
 	// DeletePaged applies whole or not at all.
 	DeletePaged   []pagedDeletion
 	RepageUploads *repageUploadsCommand
-	// Only a node may issue DropLost, from rpc.ClusterVersion3.
+	// Only a node may issue DropLost.
 	DropLost *dropLostCommand
-	// KeepsPart refuses a PutPart that would change a part. Earlier releases skip it.
+	// KeepsPart refuses a PutPart that would change a part.
 	KeepsPart bool
 }
 
@@ -89,7 +89,7 @@ type pagedDeletion struct {
 type putCommand struct {
 	Version    descriptor
 	Conditions WriteConditions
-	// Source is set for a copy within one key, from rpc.ClusterVersion3.
+	// Source is set for a copy within one key.
 	Source *sourceCondition
 }
 
@@ -166,7 +166,7 @@ type repageCommand struct {
 	Added    *pageRef
 	// Spilled holds the versions of the record that Added contains, as its writer read them.
 	Spilled []descriptor
-	// Following, from rpc.ClusterVersion3, holds the pages after Added into which the one of Replaced is split.
+	// Following holds the pages after Added into which the one of Replaced is split.
 	Following []pageRef
 }
 
@@ -176,7 +176,7 @@ type repageUploadsCommand struct {
 	Replaced *pageRef
 	Spilled  []openUpload
 	Added    blob.Ref
-	// Following, from rpc.ClusterVersion3, is nil or the page after Replaced. Added then holds the uploads of both.
+	// Following is nil or the page after Replaced. Added then holds the uploads of both.
 	Following *pageRef
 }
 

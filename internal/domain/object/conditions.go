@@ -26,7 +26,7 @@ type DeleteConditions struct {
 	Access              *AccessCondition
 }
 
-// AccessCondition, from rpc.ClusterVersion3, requires that the requester may still read the version that the other conditions compare.
+// AccessCondition requires that the requester may still read the version that the other conditions compare.
 type AccessCondition struct {
 	// Authorized holds the tags and the ACL that permitted the read. It is nil if the version was absent or a delete marker.
 	Authorized *Attributes

@@ -123,3 +123,6 @@ func parseUploadID(text string) (catalog.UploadID, error) {
 	}
 	return catalog.UploadID(raw), nil
 }
+
+// maxSmallBlobSize is the limit of a blob that is always read whole, and may be cached.
+const maxSmallBlobSize = 256 << 10

@@ -4,14 +4,13 @@ import (
 	"time"
 
 	"ringstore/internal/domain/object/lifecycle"
-	"ringstore/internal/transport/rpc"
 )
 
-// checkExpiry applies rules to version, which has newerCount newer versions in value. From rpc.ClusterVersion3, DueAt is
+// checkExpiry applies rules to version, which has newerCount newer versions in value. DueAt is
 // no earlier than the end of whatever else has kept the version, so that the breakers do not take that wait for a backlog.
 func (c clock) checkExpiry(rules *lifecycle.Configuration, name string, value *objectValue, version *descriptor, newerCount int) dueCheck {
 	check := c.checkVersionAge(rules, version.makeLifecycleVersion(name, newerCount, value.hasOneVersion()))
-	if !check.isDue || c.m.ClusterVersion < rpc.ClusterVersion3 {
+	if !check.isDue {
 		return check
 	}
 	dueAt := check.DueAt.UnixMilli()

@@ -1,12 +1,9 @@
 package object
 
-import "ringstore/internal/transport/rpc"
-
 // findExpiryStage returns the stage of the expiry of version, which has newerCount newer versions in value.
 func (c clock) findExpiryStage(versioning Versioning, value *objectValue, version *descriptor, newerCount int) ExpiryStage {
 	current := value.findCurrent()
 	switch {
-	case c.m.ClusterVersion < rpc.ClusterVersion3:
 	case newerCount == 0 && !version.IsDeleteMarker && (versioning == VersioningEnabled || versioning != Unversioned && !version.IsNull):
 		return StageAddMarker
 	case newerCount == 0 && (current.MarkerOrigin == markerOriginExpiry || current.MarkerOrigin == markerOriginNullExpiry):

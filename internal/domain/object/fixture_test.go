@@ -36,6 +36,7 @@ type fixture struct {
 	// gateway and node have those roles, and run in the same process.
 	gateway, node *Service
 	nodeRecords   *register.Client
+	stateMachine  *fixtureMachine
 
 	target      Target
 	key         catalog.Key
@@ -58,15 +59,16 @@ func runInCluster(t testing.TB, bucket catalog.BucketID, test func(f *fixture)) 
 	settings := []string{
 		"lifecycle-day=" + lifecycleDay.String(), "trash-retention=" + trashRetention.String(), "orphan-age=" + orphanAge.String(),
 	}
+	stateMachine := &fixtureMachine{}
 	cluster := registertest.NewCluster(registertest.Options{
-		Seed: *seed, Machine: &Machine{}, Catalog: catalogtest.Options{NodeCount: 14, PartitionCount: 4, Settings: settings},
+		Seed: *seed, Machine: stateMachine, Catalog: catalogtest.Options{NodeCount: 14, PartitionCount: 4, Settings: settings},
 	})
 	defer cluster.Close()
 	client := cluster.NewClient(rpc.RoleGateway)
 	nodeEnvironment, _ := sim.NewEnvironment(client.Process, cluster.Network, cluster.Publisher, rpc.NodePeer(999), nil)
 	nodeBlobs := blob.NewClient(nodeEnvironment)
 	f := &fixture{
-		t: t, cluster: cluster, runtime: client.Process, isGarbage: map[blob.ID]bool{},
+		t: t, cluster: cluster, stateMachine: stateMachine, runtime: client.Process, isGarbage: map[blob.ID]bool{},
 		gateway:     NewService(client.Environment, client.Records, client.Blobs),
 		nodeRecords: register.NewClient(nodeEnvironment, nodeBlobs),
 		target:      Target{Bucket: bucket, Name: "a//b", Authorizer: registertest.Authorizer{}},

@@ -38,7 +38,6 @@ func (s *Service) ListPages(key catalog.Key) (pages []PageInfo, err error) {
 
 // DropPages removes all or none of the pages with ids from the record of key, and so everything that they describe, locked or not.
 // deadline is a reference time in Unix milliseconds. Only package removal calls it, with evidence that the pages are lost.
-// It requires rpc.ClusterVersion3.
 func (s *Service) DropPages(key catalog.Key, ids []blob.ID, deadline int64) error {
 	h, err := s.openKey(key)
 	if err == nil {

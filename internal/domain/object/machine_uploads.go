@@ -98,9 +98,8 @@ func (u *update) closeUpload(id catalog.UploadID) (openUpload, error) {
 }
 
 // checkRemovedUploadSize refuses a removal for which the breakers have counted fewer than the partByteCount of its upload.
-// Nodes below cluster version 3 state no size.
 func (u *update) checkRemovedUploadSize(partByteCount int64) error {
-	if request := u.command.Remove; request != nil && request.Size < partByteCount && u.input.Map.ClusterVersion >= rpc.ClusterVersion3 {
+	if request := u.command.Remove; request != nil && request.Size < partByteCount {
 		return newError(CodePreconditionFailed, "the removal for key=%v states size=%d, expected %d", u.input.Key, request.Size, partByteCount)
 	}
 	return nil

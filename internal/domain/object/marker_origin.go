@@ -2,14 +2,12 @@ package object
 
 import (
 	"slices"
-
-	"ringstore/internal/transport/rpc"
 )
 
 // recordMarkerOrigin applies to the delete marker that u has added, if any, and to its trash entry.
 func (u *update) recordMarkerOrigin() {
 	current := u.value.findCurrent()
-	if current == nil || !current.IsDeleteMarker || current.Timestamp != u.result.Timestamp || u.input.Map.ClusterVersion < rpc.ClusterVersion3 {
+	if current == nil || !current.IsDeleteMarker || current.Timestamp != u.result.Timestamp {
 		return
 	}
 	switch {

@@ -6,8 +6,8 @@ import (
 
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/replication/register"
 	"ringstore/internal/testing/testutil"
-	"ringstore/internal/transport/rpc"
 )
 
 // emptyTrashAfterRetention drops all entries of the trash.
@@ -63,7 +63,7 @@ func TestRestoreReportsOldMarkerThatARuleWouldAddAgain(t *testing.T) {
 
 func TestRestoreReportsMarkerOfUnknownOrigin(t *testing.T) {
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
-		f.publishBaseClusterVersion()
+		f.stateMachine.omitsMarkerOrigins = true
 		f.runSteps("enable put expire", new([]VersionID))
 		f.emptyTrashAfterRetention()
 		f.runSteps("expire-noncurrent", nil)
@@ -103,7 +103,7 @@ func TestRepeatedRestoreDoesNotExposeThePredecessorOfADroppedVersion(t *testing.
 // Release b0d198e could give NoncurrentSince the timestamp of a marker that had hidden another version.
 func TestEntryOfMarkerOfUnknownOriginIsNotRetained(t *testing.T) {
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
-		f.publishBaseClusterVersion()
+		f.stateMachine.omitsMarkerOrigins = true
 		f.expireWithStaggeredRetention("enable put")
 		output := testutil.MustSucceed(f.node.Restore(f.key, false, RestoreCondition{}))
 		checkEqual(t, "contents", f.describeContents(), "- 0")
@@ -111,10 +111,26 @@ func TestEntryOfMarkerOfUnknownOriginIsNotRetained(t *testing.T) {
 	})
 }
 
-func (f *fixture) publishBaseClusterVersion() {
-	m := *f.cluster.Map()
-	m.ClusterVersion, m.Revision = rpc.BaseClusterVersion, m.Revision+1
-	f.cluster.Publisher.Publish(&m)
+// fixtureMachine is the production Machine. With omitsMarkerOrigins, it stores records as release b0d198e did.
+type fixtureMachine struct {
+	Machine
+	omitsMarkerOrigins bool
+}
+
+func (m *fixtureMachine) Apply(input register.Input) (register.Outcome, error) {
+	outcome, err := m.Machine.Apply(input)
+	if !m.omitsMarkerOrigins || outcome.Next == nil {
+		return outcome, err
+	}
+	var value objectValue
+	err = value.decodeRecord(&register.Record{State: *outcome.Next})
+	for _, versions := range [][]descriptor{value.Versions, value.Trash} {
+		for index := range versions {
+			versions[index].MarkerOrigin = markerOriginUnknown
+		}
+	}
+	outcome.Next = value.encodeState()
+	return outcome, err
 }
 
 // expireWithStaggeredRetention runs steps, expires the current version and later the noncurrent ones, and

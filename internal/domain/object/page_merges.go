@@ -2,7 +2,6 @@ package object
 
 import (
 	"ringstore/internal/replication/blob"
-	"ringstore/internal/transport/rpc"
 )
 
 // Deletions and concurrent spills leave pages sparse. From mergePageCount pages on, each spill first merges two adjacent
@@ -48,7 +47,7 @@ func (h *objectRequest) mergeUploadPages(value *objectValue) (wasDue bool, err e
 		pages[index] = value.UploadPages[index].Page
 	}
 	index := selectPagePair(pages, func(index int) bool { return index+2 < len(pages) })
-	if index < 0 || h.maps.Current().ClusterVersion < rpc.ClusterVersion3 {
+	if index < 0 {
 		return false, nil
 	}
 	contents, err := h.readAllUploads(&objectValue{UploadPages: value.UploadPages[index : index+2]})

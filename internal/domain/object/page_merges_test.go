@@ -4,9 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
-	"ringstore/internal/transport/rpc"
 )
 
 // Each round leaves a page with one version, as the deletion of all its other versions does.
@@ -29,22 +27,24 @@ func TestSparseVersionPagesAreMerged(t *testing.T) {
 	})
 }
 
-// Each round leaves a page with one upload, as a spill does after conflicts. Before cluster version 3 the key fills up.
+// Each round leaves a page with one upload, as a spill does after conflicts. The first maxPageCount rounds
+// do not merge, and so fill the key as release b0d198e did.
 func TestSparseUploadPagesAreMerged(t *testing.T) {
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		input := CreateUploadInput{Target: f.target}
 		var expected []string
-		current := f.gateway.maps
-		f.gateway.maps = baseVersionSource{current}
 		for round := range maxPageCount + 50 {
 			if round == maxPageCount {
 				checkEqual(t, "page_count", len(f.readValue().UploadPages), maxPageCount)
-				f.gateway.maps = current
 			}
 			upload, err := f.gateway.CreateUpload(input)
 			checkCode(t, err, "")
 			expected = append(expected, upload.UploadID)
-			checkCode(t, f.openRequest().spillUploads(new(f.readValue()), false), "")
+			if round < maxPageCount {
+				checkCode(t, f.openRequest().commitUploadPage(nil, f.readValue().Uploads), "")
+			} else {
+				checkCode(t, f.openRequest().spillUploads(new(f.readValue()), false), "")
+			}
 			if round%8 == 0 {
 				f.uploadPart(upload.UploadID, 1, f.makeData(1))
 			}
@@ -57,13 +57,4 @@ func (f *fixture) openRequest() *objectRequest {
 	h, err := f.gateway.openTarget(f.target)
 	checkCode(f.t, err, "")
 	return &h
-}
-
-// baseVersionSource reports rpc.BaseClusterVersion as active.
-type baseVersionSource struct{ catalog.Source }
-
-func (s baseVersionSource) Current() *catalog.Map {
-	m := *s.Source.Current()
-	m.ClusterVersion = rpc.BaseClusterVersion
-	return &m
 }

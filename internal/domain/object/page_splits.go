@@ -5,7 +5,6 @@ import (
 
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
-	"ringstore/internal/transport/rpc"
 )
 
 // maxEditedPageSize is the size from which a page is split before an edit, because each edit writes its whole page.
@@ -14,7 +13,7 @@ const maxEditedPageSize = 2 * mergedPageSize
 // splitEditedPage replaces value by the result of the split, if one was due.
 func (h *objectRequest) splitEditedPage(value *objectValue, edit *editCommand) error {
 	index := value.findPageIndex(edit.Selector)
-	if index < 0 || value.Pages[index].Blob.Size < maxEditedPageSize || h.maps.Current().ClusterVersion < rpc.ClusterVersion3 {
+	if index < 0 || value.Pages[index].Blob.Size < maxEditedPageSize {
 		return nil
 	}
 	versions, err := h.readPage(value.Pages[index])

@@ -141,3 +141,6 @@ func selectRemaining[T any](ref *pageRef, elements []T) []T {
 	}
 	return remaining
 }
+
+// A spill extends the newest page while that is smaller than mergedPageSize bytes.
+const mergedPageSize = 128 << 10

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// A spill extends the newest page while that is smaller than mergedPageSize bytes.
-	mergedPageSize = 128 << 10
 	// mergeAttemptCount is the attempt from which a spill starts a new page, which no removal can conflict with.
 	mergeAttemptCount = 4
 

@@ -162,14 +162,11 @@ func (s *Service) attemptCopy(input CopyInput) (CopyOutput, error) {
 	}
 	payload := reader.makePayload(cmp.Or(input.ChecksumAlgorithm, source.Checksum.Algorithm, DefaultChecksumAlgorithm))
 	put := &putCommand{Version: descriptor{Attributes: attributes}, Conditions: input.Conditions}
-	var output PutOutput
 	if isSameKey {
 		requested, _ := parseVersionID(input.Source.VersionID) // openCopySource has parsed it.
 		h.copyCondition = &sourceCondition{Requested: requested, Read: source.version.makeSelector(), CopiesTags: !input.ReplacesTags}
-		output, err = h.putSelfCopy(put, &payload, source.version)
-	} else {
-		output, err = h.putVersion(put, &payload)
 	}
+	output, err := h.putVersion(put, &payload)
 	return CopyOutput{output, source.VersionID}, err
 }
 

@@ -2,8 +2,6 @@ package object
 
 import (
 	"slices"
-
-	"ringstore/internal/transport/rpc"
 )
 
 // codeSourceChanged refuses a copy within one key whose source is no longer the version that it read. No client sees it.
@@ -23,51 +21,23 @@ func (s *Service) Copy(input CopyInput) (CopyOutput, error) {
 	return CopyOutput{}, newError(CodeSlowDown, "the source of the copy changed during each of %d attempts", maxCopyAttemptCount)
 }
 
-// putSelfCopy is putVersion for a copy of source within its key. h.copyCondition must be set.
-func (h *objectRequest) putSelfCopy(put *putCommand, payload *Payload, source *descriptor) (PutOutput, error) {
-	if h.maps.Current().ClusterVersion >= rpc.ClusterVersion3 || source.NoncurrentSince != 0 {
-		return h.putVersion(put, payload)
-	}
-	// Earlier coordinators compare only the current ETag. The client's conditions hold for as long as that is the source's.
-	if err := put.Conditions.check(source); err != nil {
-		return PutOutput{}, err
-	}
-	put.Conditions.IfMatch = source.formatETag()
-	output, err := h.putVersion(put, payload)
-	if code := GetCode(err); code == CodePreconditionFailed || code == CodeNoSuchKey {
-		err = &Error{Code: codeSourceChanged}
-	}
-	return output, err
-}
-
 // attachCopyCondition adds h.copyCondition to c just before its commit, with the page of the source if it lies in one.
-// Before rpc.ClusterVersion3, it checks the condition itself.
 func (h *objectRequest) attachCopyCondition(c *command) error {
 	condition := h.copyCondition
 	if condition == nil || c.Put == nil {
 		return nil
 	}
-	isSupported := h.maps.Current().ClusterVersion >= rpc.ClusterVersion3
-	if isSupported {
-		c.Put.Source = condition
-		// The current version and the null version are never in a page.
-		if condition.Requested != condition.Read {
-			return nil
-		}
+	c.Put.Source = condition
+	// The current version and the null version are never in a page.
+	if condition.Requested != condition.Read {
+		return nil
 	}
 	value, err := h.readValue()
 	if err != nil {
 		return err
 	}
-	paged, _, err := h.findPagedVersion(&value, condition.Requested)
-	if err != nil {
-		return err
-	}
-	if isSupported {
-		c.Page = paged
-		return nil
-	}
-	return condition.check(&update{value: value, command: command{Put: c.Put, Page: paged}})
+	c.Page, _, err = h.findPagedVersion(&value, condition.Requested)
+	return err
 }
 
 // check passes a nil c. u has a Put command.

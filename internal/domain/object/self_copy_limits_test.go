@@ -7,9 +7,8 @@ import (
 	"ringstore/internal/testing/testutil"
 )
 
-func TestSelfCopyKeepsConcurrentWriteAtBaseClusterVersion(t *testing.T) {
+func TestSelfCopyKeepsConcurrentWriteOfTheNullVersion(t *testing.T) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
-		f.publishBaseClusterVersion()
 		for _, id := range []VersionID{"", NullVersion} {
 			for _, size := range []int{100, maxBufferedSize + 1} {
 				f.putObject(f.makeData(size))
@@ -25,9 +24,8 @@ func TestSelfCopyKeepsConcurrentWriteAtBaseClusterVersion(t *testing.T) {
 	})
 }
 
-func TestSelfCopyKeepsClientConditionsAtBaseClusterVersion(t *testing.T) {
+func TestSelfCopyKeepsClientConditions(t *testing.T) {
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
-		f.publishBaseClusterVersion()
 		f.putObject(f.makeData(100))
 		etag := f.checkHead("", "").ETag
 		for _, testCase := range []struct {
@@ -44,13 +42,11 @@ func TestSelfCopyKeepsClientConditionsAtBaseClusterVersion(t *testing.T) {
 	})
 }
 
-func TestSelfCopyKeepsChangeWithEqualETagAtBaseClusterVersion(t *testing.T) {
+func TestSelfCopyKeepsChangeWithEqualETag(t *testing.T) {
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
-		f.publishBaseClusterVersion()
 		f.putObject(f.makeData(100))
 		checkCode(t, f.copyOntoSource("", func() { testutil.MustSucceed(f.gateway.PutTags(f.target, "", []Tag{{Key: "newer"}})) }), "")
-		testutil.ExpectFailure(t, "before cluster version 3, a copy onto its source undoes a change of tags during its commit",
-			len(f.checkHead("", "").Tags) == 0)
+		checkEqual(t, "tag_count", len(f.checkHead("", "").Tags), 1)
 	})
 }
 
@@ -92,10 +88,9 @@ func TestSelfCopyFollowsChangesOfPages(t *testing.T) {
 	}
 }
 
-func TestSelfCopyKeepsDeleteDuringItsTransferAtBaseClusterVersion(t *testing.T) {
+func TestSelfCopyKeepsDeleteDuringItsTransfer(t *testing.T) {
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		sourceID := f.putPagedSource(f.makeData(maxBufferedSize + 1))
-		f.publishBaseClusterVersion()
 		checkCode(t, f.copyWithDelayedCall("blob.put", sourceID, func() {}), "")
 		checkCode(t, f.copyWithDelayedCall("blob.put", sourceID, func() { f.deleteVersion(sourceID) }), CodeNoSuchVersion)
 	})
