@@ -28,7 +28,7 @@ var accessGroups = []mutationGroup{
 		{"refusal-outlasts-outage", "cluster/controlapi", "followLeader", "f.isRefused.Load() || ", ""},
 	}},
 	{[]string{"internal/domain/object"}, []mutation{
-		{"version-omits-upload-headers", "domain/object", "makeInfo", "omitUploadHeaders(d.Attributes)", "d.Attributes"},
+		{"version-omits-upload-headers", "domain/object/machine", "MakeInfo", "omitUploadHeaders(d.Attributes)", "d.Attributes"},
 	}},
 	{[]string{"internal/service/s3"}, []mutation{
 		{"reset-keeps-pipelined-uploads", "service/s3/http1", "writeToSocket", "c.exchange.IsResponseOptional &&", "false &&"},

@@ -54,11 +54,11 @@ var controlPlaneGroups = []mutationGroup{
 		{"permit-counts-suspension", "domain/removal", "checkCommit", "(permit, r.Runtime.BootNow())", "(permit, r.Runtime.Now())"},
 	}},
 	{[]string{"internal/domain/object"}, []mutation{
-		{"stamp-uses-projection", "domain/object", "Apply", "m.ProjectClusterTime != nil", "false"},
-		{"age-excludes-missed-gaps", "domain/object", "modifyObject", "u.recordClusterTimeAge()", ""},
+		{"stamp-uses-projection", "domain/object/machine", "Apply", "m.ProjectClusterTime != nil", "false"},
+		{"age-excludes-missed-gaps", "domain/object/machine", "modifyObject", "u.recordClusterTimeAge()", ""},
 		{"plan-states-upload-size", "domain/object", "planUploads", ", Size: upload.PartByteCount", ""},
-		{"removal-checks-upload-size", "domain/object", "checkRemovedUploadSize", "request.Size < partByteCount", "false"},
-		{"permit-uses-projection", "domain/object", "getPermitTime", "permit.ExpiresAt > permit.ClusterTime", "false"},
+		{"removal-checks-upload-size", "domain/object/machine", "checkRemovedUploadSize", "request.Size < partByteCount", "false"},
+		{"permit-uses-projection", "domain/object/machine", "getPermitTime", "permit.ExpiresAt > permit.ClusterTime", "false"},
 	}},
 	{[]string{"internal/cluster/controlapi"}, []mutation{
 		{"stored-time-is-checked", "cluster/controlapi", "loadClusterTime", "; bytes.Equal(", "; true || bytes.Equal("},

@@ -4,7 +4,7 @@ var gatewayGroups = []mutationGroup{
 	{[]string{"internal/service/s3"}, []mutation{
 		{"null-marker-has-position", "domain/listing", "ListVersions",
 			"cmp.Or(last.marker, last.FormatMarker())", "cmp.Or(last.VersionID)"},
-		{"absent-null-marker-is-refused", "domain/object", "findUpperBound",
+		{"absent-null-marker-is-refused", "domain/object/machine", "FindUpperBound",
 			"len(v.Versions) == 0", "findVersionIndex(v.Versions, marker) < 0"},
 		{"closed-upload-marker-has-position", "domain/listing", "selectUploadsAfter",
 			"marker > upperBound", "!slices.Contains(markers, marker)"},
@@ -93,7 +93,7 @@ var gatewayGroups = []mutationGroup{
 		{"trickle-counts-as-stall", "service/s3/admission", "EndClientCall", "p.client.progressBytes >= minProgressBytes", "true"},
 	}},
 	{[]string{"internal/domain/object"}, []mutation{
-		{"machine-keeps-part", "domain/object", "putPart", "u.command.checkKeptPart(&u.input.Current)", "error(nil)"},
+		{"machine-keeps-part", "domain/object/machine", "putPart", "u.command.CheckKeptPart(&u.input.Current)", "error(nil)"},
 		{"edited-page-is-split", "domain/object", "attachPagedVersion", "h.splitEditedPage(value, m.command.Edit)", "error(nil)"},
 	}},
 	{[]string{"internal/replication/blob"}, []mutation{

@@ -75,8 +75,8 @@ var proposalGroups = []mutationGroup{
 		{"proposal-needs-readable-blob", "replication/register", "surveyIntroducedBlobs", "if !hasBlobs ||", "if hasBlobs ||"},
 		{"late-removal-restarts-retention", "replication/register", "postponeExecution", "if !hasPeriods {", "if hasPeriods || true {"},
 		{"restore-needs-seen-state", "domain/object", "attemptRestore", "condition != (RestoreCondition{})", "false"},
-		{"format-1-history-is-complete", "domain/object", "rulesOutDeletion", "return isComplete && ", "return "},
-		{"expiry-keeps-null-version", "domain/object", "addVersion", "keepsNullVersion := ", "keepsNullVersion := false && "},
+		{"format-1-history-is-complete", "domain/object/machine", "rulesOutDeletion", "return isComplete && ", "return "},
+		{"expiry-keeps-null-version", "domain/object/machine", "addVersion", "keepsNullVersion := ", "keepsNullVersion := false && "},
 		{"retry-stamps-tombstone", "replication/register", "applyUpdates", "if d.record.State.IsTombstone {", "if false {"},
 		{"settlement-skips-undecided-key", "replication/register", "dropProposal", "c.recordUndecided(key, v.record.Version)", ""},
 		{"settled-revision-needs-quorum", "replication/register", "getSettledRevisionLocked",
@@ -88,6 +88,6 @@ var proposalGroups = []mutationGroup{
 		{"repeated-complete-checks-numbers", "domain/object", "findCompletedVersion", "a.Number == b.Number", "true"},
 		{"idle-ballot-is-confirmed", "replication/register", "loadForUpdate", " && !c.isIdle()", ""},
 		{"idle-ballot-counts-suspension", "replication/register", "isIdle", "Runtime.BootNow()", "Runtime.Now()"},
-		{"restore-deadline", "domain/object", "restoreVersions", "request.Deadline != 0", "false"},
+		{"restore-deadline", "domain/object/machine", "restoreVersions", "request.Deadline != 0", "false"},
 	}},
 }

@@ -12,18 +12,6 @@ import (
 	"ringstore/internal/replication/version"
 )
 
-// S3's limits.
-const (
-	// MaxPutSize is the limit of one PUT, copy or part, in bytes.
-	MaxPutSize = 5 << 30
-	// MinPartSize is the minimum size of every part but the last.
-	MinPartSize = 5 << 20
-	// MaxPartNumber is the highest part number. The lowest is 1.
-	MaxPartNumber = 10000
-	// MaxPageSize is the limit of parts or versions in one reply.
-	MaxPageSize = 1000
-)
-
 // DefaultChecksumAlgorithm is the checksum that S3 stores if the client names none.
 const DefaultChecksumAlgorithm = checksum.CRC64NVME
 
@@ -36,13 +24,6 @@ type Target struct {
 	// Throttle, if not nil, paces the bodies and copies above 1 MiB.
 	Throttle blob.Throttle
 }
-
-// VersionID is S3's version ID. In an input, "" selects the current version. In an output, "" means
-// that S3 sends no version ID.
-type VersionID string
-
-// NullVersion is the ID of a version that was written while versioning was not enabled.
-const NullVersion VersionID = "null"
 
 // Payload is the body of a request. Service reads it up to io.EOF before it commits, so an error
 // that Reader returns after the last byte also prevents the write.
@@ -72,22 +53,6 @@ type ReadConditions struct {
 // Range is one HTTP byte range: "First-Last", "First-" if Last is negative, or the suffix "-Last"
 // if First is negative.
 type Range struct{ First, Last int64 }
-
-// Info describes one version or delete marker.
-type Info struct {
-	VersionID      VersionID
-	IsLatest       bool
-	IsDeleteMarker bool
-	Size           int64
-	// ETag has no quotes, as in every output of this package.
-	ETag         string
-	LastModified time.Time
-	// Checksum is that of the whole object.
-	Checksum checksum.Value
-	// PartCount is 0 unless a multipart upload created the version.
-	PartCount int
-	Attributes
-}
 
 // PutInput is the input of Put.
 type PutInput struct {
@@ -193,23 +158,6 @@ type CreateUploadInput struct {
 	Attributes        Attributes
 	ChecksumAlgorithm checksum.Algorithm
 	ChecksumType      checksum.Type
-}
-
-// UploadInfo describes an open multipart upload.
-type UploadInfo struct {
-	UploadID          string
-	InitiatedAt       time.Time
-	ChecksumAlgorithm checksum.Algorithm
-	ChecksumType      checksum.Type
-}
-
-// PartInfo describes one part.
-type PartInfo struct {
-	Number       int
-	Size         int64
-	ETag         string
-	LastModified time.Time
-	Checksum     checksum.Value
 }
 
 // UploadPartInput is the input of UploadPart.

@@ -1,9 +1,7 @@
 package object
 
 import (
-	"bytes"
-	"slices"
-
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/register"
 )
 
@@ -33,6 +31,52 @@ func findVersionAuthorizer(authorizer register.Authorizer) VersionAuthorizer {
 	return nil
 }
 
-func (a *Attributes) grantsSameAccess(other *Attributes) bool {
-	return slices.Equal(a.Tags, other.Tags) && bytes.Equal(a.ACL, other.ACL)
+// Cancelable is a register.Authorizer of a request that its client can abandon. The client may then have sent later
+// requests, which a commit would undo.
+type Cancelable interface {
+	// CheckCanceled returns the error that ends an abandoned request. It is safe for concurrent use.
+	CheckCanceled() error
+}
+
+// findCancellationCheck returns the register.Change.CheckCanceled of the request.
+func (h *objectRequest) findCancellationCheck() func() error {
+	if cancelable, found := h.authorizer.(Cancelable); found {
+		return cancelable.CheckCanceled
+	}
+	return nil
+}
+
+// AppendOnlyAuthorizer is a register.Authorizer whose requester may be limited to adding data.
+type AppendOnlyAuthorizer interface {
+	// IsAppendOnly reports whether a part must neither replace another nor belong to a key with a current object.
+	IsAppendOnly() bool
+}
+
+func (h *objectRequest) isAppendOnly() bool {
+	authorizer, found := h.authorizer.(AppendOnlyAuthorizer)
+	return found && authorizer.IsAppendOnly()
+}
+
+// checkAppendedPart refuses a part with which the upload of another requester would overwrite an object.
+func (h *objectRequest) checkAppendedPart() error {
+	if !h.isAppendOnly() {
+		return nil
+	}
+	value, err := h.readValue()
+	if current := value.FindCurrent(); err == nil && current != nil && !current.IsDeleteMarker {
+		return machine.NewError(CodeAccessDenied, "the access key is append-only, and the object exists")
+	}
+	return err
+}
+
+// precheckKeptPart anticipates the Machine's checkKeptPart, so that a refused part adds no usage.
+func (h *objectRequest) precheckKeptPart(m *mutation) error {
+	if !m.command.KeepsPart {
+		return nil
+	}
+	read, err := h.records.Read(m.key, register.ReadOptions{Authorizer: h.authorizer})
+	if err != nil || read.Record == nil {
+		return convertError(err, CodeSlowDown)
+	}
+	return m.command.CheckKeptPart(&read.Record.State)
 }

@@ -12,12 +12,13 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
 )
 
-var benchmarkAttributes = Attributes{Headers: []Header{{"content-type", "application/octet-stream"}}}
+var benchmarkAttributes = Attributes{Headers: []Header{{Name: "content-type", Value: "application/octet-stream"}}}
 
 // replayedRecords answers without a request, so that a benchmark measures only the gateway's side.
 type replayedRecords struct {
@@ -48,7 +49,7 @@ func BenchmarkSmallObject(b *testing.B) {
 		checkCode(b, err, "")
 		read, err := f.nodeRecords.Read(f.key, register.ReadOptions{WithBlob: true})
 		checkCode(b, err, "")
-		service.records = &replayedRecords{read: read, result: encode(&result{})}
+		service.records = &replayedRecords{read: read, result: machine.Encode(&machine.Result{})}
 	})
 	reader := bytes.NewReader(nil)
 	runBenchmark := func(name string, operation func() error) {
@@ -83,7 +84,7 @@ func BenchmarkSmallObject(b *testing.B) {
 func BenchmarkMachineOverwrite(b *testing.B) {
 	f, put := newMachineFixture(b), makePut(1)
 	put.Version.Attributes = benchmarkAttributes
-	f.applyCommand(command{Put: put}, "")
+	f.applyCommand(machine.Command{Put: put}, "")
 	b.ReportAllocs()
 	for b.Loop() {
 		if _, err := f.machine.Apply(f.input); err != nil {
@@ -131,6 +132,39 @@ func BenchmarkCompleteOfMostParts(b *testing.B) {
 					b.ReportMetric(float64(requestCount), "requests/op")
 				})
 			}
+		})
+	}
+}
+
+// An operation includes the work of the gateway, of all nodes, and of the simulated network and disks.
+func BenchmarkRequestPath(b *testing.B) {
+	for name, bucket := range map[string]catalog.BucketID{"hot": catalogtest.HotBucket, "cold": catalogtest.ColdBucket} {
+		runBenchmark := func(operationName string, operation func(f *fixture, data []byte) error) {
+			b.Run(name+"-"+operationName, func(b *testing.B) {
+				runInCluster(b, bucket, func(f *fixture) {
+					data := f.makeData(16 << 10)
+					f.putObject(data)
+					b.ReportAllocs()
+					b.ResetTimer()
+					for range b.N {
+						checkCode(b, operation(f, data), "")
+					}
+					b.StopTimer()
+				})
+			})
+		}
+		runBenchmark("get", func(f *fixture, _ []byte) error {
+			clear(f.gateway.smallBlobs.recentMisses)
+			output, err := f.gateway.Get(GetInput{Target: f.target})
+			if err == nil {
+				output.Body.Close()
+			}
+			return err
+		})
+		runBenchmark("put", func(f *fixture, data []byte) error {
+			payload := Payload{Reader: bytes.NewReader(data), Size: int64(len(data))}
+			_, err := f.gateway.Put(PutInput{Target: f.target, Payload: payload, Attributes: benchmarkAttributes})
+			return err
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/base/buffer"
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 )
 
@@ -23,12 +24,12 @@ type section struct {
 }
 
 // makeSection reads the manifest, if version has one.
-func (h *objectRequest) makeSection(version *descriptor, offset, length int64) (section, error) {
+func (h *objectRequest) makeSection(version *machine.Descriptor, offset, length int64) (section, error) {
 	parts, err := h.readVersionParts(version)
 	return h.selectBytes(parts, offset, length), err
 }
 
-func (h *objectRequest) selectBytes(parts []part, offset, length int64) section {
+func (h *objectRequest) selectBytes(parts []machine.Part, offset, length int64) section {
 	for len(parts) > 0 && offset >= int64(parts[0].Blob.Size) {
 		parts, offset = parts[1:], offset-int64(parts[0].Blob.Size)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/register"
 )
 
@@ -30,8 +31,8 @@ func (s *Service) IsBucketEmpty(bucket catalog.BucketID, revision catalog.Revisi
 			if entry.Key.Kind() != catalog.KindObject {
 				return true, nil
 			}
-			var value objectValue
-			err := value.decodeRecord(entry.Record)
+			var value machine.Value
+			err := value.DecodeRecord(entry.Record)
 			if len(value.Versions) > 0 {
 				hasVersion.Store(true)
 			}

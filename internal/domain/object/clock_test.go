@@ -6,6 +6,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/domain/object/machine"
 )
 
 // stepClusterTime corrects the controllers' clocks to now, and lets cluster time skip to it.
@@ -28,21 +29,21 @@ func TestClockErrorShortensNoLockOrAge(t *testing.T) {
 			rule := lifecycle.Rule{ExpirationDays: 30, NoncurrentDays: 30, AbortUploadDays: 30}
 			f := newMachineFixture(t, setLock(LockConfiguration{DefaultMode: Compliance, DefaultDays: 30}), setRule(rule))
 			f.input.ReferenceTime = f.input.ReferenceTime.Add(testCase.referenceError)
-			f.applyCommand(command{Delete: &deleteCommand{}}, "")
-			marker := f.decodeValue().Versions[0].makeSelector()
+			f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{}}, "")
+			marker := f.decodeValue().Versions[0].MakeSelector()
 			locked, current := f.putVersion(1), f.putVersion(2)
-			f.applyCommand(command{CreateUpload: &openUpload{}}, "")
+			f.applyCommand(machine.Command{CreateUpload: &machine.OpenUpload{}}, "")
 			f.stepClusterTime(f.input.ClusterTime.Add(testCase.step))
 			for _, phase := range []struct {
 				duration                   time.Duration
 				expectedLock, expectedRule Code
 			}{{30*day - time.Second, CodeAccessDenied, CodePreconditionFailed}, {day, "", ""}} {
 				f.advanceTime(phase.duration)
-				f.applyCommand(command{Edit: &editCommand{Selector: locked, SetsRetention: true}}, phase.expectedLock)
-				f.applyCommand(command{Delete: &deleteCommand{Selector: locked}}, phase.expectedLock)
+				f.applyCommand(machine.Command{Edit: &machine.EditCommand{Selector: locked, SetsRetention: true}}, phase.expectedLock)
+				f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{Selector: locked}}, phase.expectedLock)
 				f.applyCommand(f.makeRemoval(ExpireVersion, marker), phase.expectedRule)
 				f.applyCommand(f.makeRemoval(ExpireVersion, current), phase.expectedRule)
-				f.applyCommand(f.makeRemoval(ExpireUpload, selector{}), phase.expectedRule)
+				f.applyCommand(f.makeRemoval(ExpireUpload, machine.Selector{}), phase.expectedRule)
 			}
 		})
 	}
@@ -53,7 +54,7 @@ func TestStepToClocksThatAreAheadShortensNoLock(t *testing.T) {
 	put := makePut(1)
 	put.Version.Attributes.Lock.Retention = Retention{Mode: Compliance, RetainUntil: f.input.ClusterTime.Add(30 * day).UnixMilli()}
 	f.input.ReferenceTime = f.input.ReferenceTime.Add(40 * day)
-	deletion := command{Delete: &deleteCommand{Selector: selector{Timestamp: f.applyCommand(command{Put: put}, "").Timestamp}}}
+	deletion := machine.Command{Delete: &machine.DeleteCommand{Selector: machine.Selector{Timestamp: f.applyCommand(machine.Command{Put: put}, "").Timestamp}}}
 	f.stepClusterTime(f.input.ReferenceTime)
 	f.advanceTime(30*day - time.Second)
 	f.applyCommand(deletion, CodeAccessDenied)
@@ -71,9 +72,9 @@ func TestTrashRetentionExcludesStepsAndStaleClusterTime(t *testing.T) {
 	f.advanceTime(day)
 	f.stepClusterTime(f.input.ClusterTime.Add(40 * day))
 	f.advanceTime(f.input.Map.Settings.TrashRetention - time.Second)
-	f.applyCommand(f.makeRemoval(EmptyTrash, selector{}), CodePreconditionFailed)
+	f.applyCommand(f.makeRemoval(EmptyTrash, machine.Selector{}), CodePreconditionFailed)
 	f.advanceTime(time.Second)
-	f.applyCommand(f.makeRemoval(EmptyTrash, selector{}), "")
+	f.applyCommand(f.makeRemoval(EmptyTrash, machine.Selector{}), "")
 }
 
 func TestMachineChecksWhatBreakersCount(t *testing.T) {
@@ -88,5 +89,50 @@ func TestMachineChecksWhatBreakersCount(t *testing.T) {
 		removal := f.makeRemoval(ExpireVersion, selected)
 		removal.Remove.Size, removal.Remove.DueAt = testCase.size, testCase.dueAt
 		f.applyCommand(removal, testCase.expected)
+	}
+}
+
+func TestCoordinatorWithoutControllersShortensNoLockOrAge(t *testing.T) {
+	const partitionDuration = 10 * day
+	for _, step := range []time.Duration{0, 5 * day, 40 * day} {
+		t.Run("step="+step.String(), func(t *testing.T) {
+			rule := lifecycle.Rule{ExpirationDays: 30, NoncurrentDays: 30, AbortUploadDays: 30}
+			f := newMachineFixture(t, setLock(LockConfiguration{DefaultMode: Compliance, DefaultDays: 30}), setRule(rule))
+			f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{}}, "")
+			marker := f.decodeValue().Versions[0].MakeSelector()
+
+			// The coordinator writes at the end of the partition, with the time of clocks that were behind.
+			f.input.ReferenceTime = f.input.ReferenceTime.Add(-40 * day)
+			f.machine.ProjectClusterTime = func() time.Time { return f.input.ClusterTime.Add(partitionDuration) }
+			locked, current := f.putVersion(1), f.putVersion(2)
+			f.applyCommand(machine.Command{CreateUpload: &machine.OpenUpload{}}, "")
+			f.machine.ProjectClusterTime = nil
+
+			// It then learns that the clocks were corrected at the start of the partition.
+			f.stepClusterTime(f.input.ClusterTime.Add(step))
+			f.advanceTime(partitionDuration)
+			for _, phase := range []struct {
+				duration                   time.Duration
+				expectedLock, expectedRule Code
+			}{{30*day - time.Second, CodeAccessDenied, CodePreconditionFailed}, {day, "", ""}} {
+				f.advanceTime(phase.duration)
+				f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{Selector: locked}}, phase.expectedLock)
+				f.applyCommand(f.makeRemoval(ExpireVersion, marker), phase.expectedRule)
+				f.applyCommand(f.makeRemoval(ExpireVersion, current), phase.expectedRule)
+				f.applyCommand(f.makeRemoval(ExpireUpload, machine.Selector{}), phase.expectedRule)
+			}
+		})
+	}
+}
+
+func TestClocksThatGoBackProlongNoPermit(t *testing.T) {
+	f := newMachineFixture(t, setRule(lifecycle.Rule{ExpirationDays: 1}))
+	selected := f.putVersion(1)
+	f.advanceTime(2 * day)
+	removal := f.makeRemoval(ExpireVersion, selected)
+	f.input.ReferenceTime = f.input.ReferenceTime.Add(-time.Hour)
+	for offset, expected := range []Code{CodePreconditionFailed, ""} {
+		f.machine.ProjectClusterTime = func() time.Time { return time.UnixMilli(removal.Remove.Permit.ExpiresAt - int64(offset)) }
+		f.applyCommand(removal, expected)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 )
@@ -61,21 +62,21 @@ func (s *Service) CompleteUpload(input CompleteUploadInput) (PutOutput, error) {
 	if version.IsNull {
 		return h.makePutOutput(version, ""), nil
 	}
-	return h.makePutOutput(version, version.formatID()), nil
+	return h.makePutOutput(version, version.FormatID()), nil
 }
 
 // waitUntilListed precedes the answer to a repeated completion, because the first may still wait for the listing index.
 // The coordinator refuses a command for the closed upload, and answers once the index has the current record.
 func (h *objectRequest) waitUntilListed(closed catalog.UploadID) error {
-	_, err := h.commitWithPaging(&mutation{key: h.key, command: command{CountPart: &countPartCommand{Upload: closed}}})
+	_, err := h.commitWithPaging(&mutation{key: h.key, command: machine.Command{CountPart: &machine.CountPartCommand{Upload: closed}}})
 	if GetCode(err) == CodeNoSuchUpload {
 		return nil
 	}
 	return err
 }
 
-func (h *objectRequest) findCompletedVersion(value *objectValue, id catalog.UploadID, requested []CompletedPart) (*descriptor, []part, error) {
-	parts := make([]part, len(requested))
+func (h *objectRequest) findCompletedVersion(value *machine.Value, id catalog.UploadID, requested []CompletedPart) (*machine.Descriptor, []machine.Part, error) {
+	parts := make([]machine.Part, len(requested))
 	for index := range requested {
 		parts[index].MD5 = parsePartETag(requested[index].ETag)
 	}
@@ -86,13 +87,13 @@ func (h *objectRequest) findCompletedVersion(value *objectValue, id catalog.Uplo
 			if err != nil {
 				return nil, nil, err
 			}
-			if !slices.EqualFunc(stored, requested, func(a part, b CompletedPart) bool { return a.Number == b.Number }) {
+			if !slices.EqualFunc(stored, requested, func(a machine.Part, b CompletedPart) bool { return a.Number == b.Number }) {
 				break
 			}
 			return version, stored, nil
 		}
 	}
-	return nil, nil, newNoSuchUploadError(id)
+	return nil, nil, machine.NewNoSuchUploadError(id)
 }
 
 // parsePartETag returns the zero digest, which matches no part, for a malformed etag.
@@ -103,7 +104,7 @@ func parsePartETag(etag string) (digest [md5.Size]byte) {
 	return digest
 }
 
-func combineMD5(parts []part) (digest [md5.Size]byte) {
+func combineMD5(parts []machine.Part) (digest [md5.Size]byte) {
 	hasher := md5.New()
 	for index := range parts {
 		hasher.Write(parts[index].MD5[:])
@@ -112,7 +113,7 @@ func combineMD5(parts []part) (digest [md5.Size]byte) {
 	return digest
 }
 
-func (h *objectRequest) completeOpenUpload(upload *openUpload, input *CompleteUploadInput) (PutOutput, error) {
+func (h *objectRequest) completeOpenUpload(upload *machine.OpenUpload, input *CompleteUploadInput) (PutOutput, error) {
 	if err := checkPartOrder(input.Parts); err != nil {
 		return PutOutput{}, err
 	}
@@ -127,14 +128,14 @@ func (h *objectRequest) completeOpenUpload(upload *openUpload, input *CompleteUp
 	}
 	for index := range len(parts) - 1 {
 		if size := parts[index].Blob.Size; size < h.minPartSize {
-			return PutOutput{}, newError(CodeEntityTooSmall, "part_number=%d has size=%d, and the minimum is %d bytes",
+			return PutOutput{}, machine.NewError(CodeEntityTooSmall, "part_number=%d has size=%d, and the minimum is %d bytes",
 				parts[index].Number, size, h.minPartSize)
 		}
 	}
 	// An upload that declared no checksum gets the one that this request states, or else the default.
 	algorithm := cmp.Or(upload.ChecksumAlgorithm, input.Checksum.Algorithm)
 	checksumType := cmp.Or(upload.ChecksumType, input.ChecksumType, input.Checksum.Type())
-	lacksDefault := func(stored part) bool { return stored.findDigest(DefaultChecksumAlgorithm) == nil }
+	lacksDefault := func(stored machine.Part) bool { return stored.FindDigest(DefaultChecksumAlgorithm) == nil }
 	if algorithm == checksum.None && checksumType != checksum.Composite && !slices.ContainsFunc(parts, lacksDefault) {
 		algorithm, checksumType = DefaultChecksumAlgorithm, checksum.FullObject
 	}
@@ -145,27 +146,27 @@ func (h *objectRequest) completeOpenUpload(upload *openUpload, input *CompleteUp
 	if err := input.checkExpectations(&version); err != nil {
 		return PutOutput{}, err
 	}
-	return h.commitManifest(&putCommand{Version: version, Conditions: input.Conditions}, upload, parts)
+	return h.commitManifest(&machine.PutCommand{Version: version, Conditions: input.Conditions}, upload, parts)
 }
 
 func checkPartOrder(requested []CompletedPart) error {
 	if len(requested) == 0 {
-		return newError(CodeMalformedXML, "the request names no part")
+		return machine.NewError(CodeMalformedXML, "the request names no part")
 	}
 	for index := range requested {
 		if err := checkPartNumber(requested[index].Number, CodeInvalidPart); err != nil {
 			return err
 		}
 		if index > 0 && requested[index].Number <= requested[index-1].Number {
-			return newError(CodeInvalidPartOrder, "part_number=%d follows part_number=%d", requested[index].Number, requested[index-1].Number)
+			return machine.NewError(CodeInvalidPartOrder, "part_number=%d follows part_number=%d", requested[index].Number, requested[index-1].Number)
 		}
 	}
 	return nil
 }
 
 // readRequestedParts returns the stored part that matches each element of requested.
-func (h *objectRequest) readRequestedParts(id catalog.UploadID, requested []CompletedPart) ([]part, error) {
-	parts := make([]part, len(requested))
+func (h *objectRequest) readRequestedParts(id catalog.UploadID, requested []CompletedPart) ([]machine.Part, error) {
+	parts := make([]machine.Part, len(requested))
 	batchCount := (len(requested) + register.MaxBatchSize - 1) / register.MaxBatchSize
 	err := sched.TryEach(h.runtime, batchCount, partReadConcurrency, func(batchIndex int) error {
 		start := batchIndex * register.MaxBatchSize
@@ -175,7 +176,7 @@ func (h *objectRequest) readRequestedParts(id catalog.UploadID, requested []Comp
 	return parts, err
 }
 
-func (h *objectRequest) readPartBatch(id catalog.UploadID, requested []CompletedPart, parts []part) error {
+func (h *objectRequest) readPartBatch(id catalog.UploadID, requested []CompletedPart, parts []machine.Part) error {
 	placement, err := h.maps.Current().Locate(h.key)
 	if err != nil {
 		return convertError(err, CodeSlowDown)
@@ -196,31 +197,31 @@ func (h *objectRequest) readPartBatch(id catalog.UploadID, requested []Completed
 	return nil
 }
 
-func (c *CompletedPart) decodeMatchingPart(record *register.Record, stored *part) error {
+func (c *CompletedPart) decodeMatchingPart(record *register.Record, stored *machine.Part) error {
 	if !record.IsLive() {
-		return newError(CodeInvalidPart, "part_number=%d was not uploaded", c.Number)
+		return machine.NewError(CodeInvalidPart, "part_number=%d was not uploaded", c.Number)
 	}
-	if err := decode(record.State.Value, stored); err != nil {
+	if err := machine.Decode(record.State.Value, stored); err != nil {
 		return err
 	}
 	if stored.Number != c.Number || stored.MD5 != parsePartETag(c.ETag) {
-		return newError(CodeInvalidPart, "part_number=%d has etag=%x, not %.64q", c.Number, stored.MD5, c.ETag)
+		return machine.NewError(CodeInvalidPart, "part_number=%d has etag=%x, not %.64q", c.Number, stored.MD5, c.ETag)
 	}
 	if c.Checksum.Algorithm != checksum.None &&
 		(c.Checksum.Algorithm != stored.Checksum.Algorithm || !bytes.Equal(c.Checksum.Digest, stored.Checksum.Digest)) {
-		return newError(CodeInvalidPart, "part_number=%d does not have the %v checksum=%v", c.Number, c.Checksum.Algorithm, c.Checksum)
+		return machine.NewError(CodeInvalidPart, "part_number=%d does not have the %v checksum=%v", c.Number, c.Checksum.Algorithm, c.Checksum)
 	}
 	return nil
 }
 
-func makeMultipartVersion(id catalog.UploadID, parts []part, algorithm checksum.Algorithm, checksumType checksum.Type) (descriptor, error) {
-	version := descriptor{MD5: combineMD5(parts), PartCount: len(parts), Upload: &id}
+func makeMultipartVersion(id catalog.UploadID, parts []machine.Part, algorithm checksum.Algorithm, checksumType checksum.Type) (machine.Descriptor, error) {
+	version := machine.Descriptor{MD5: combineMD5(parts), PartCount: len(parts), Upload: &id}
 	partChecksums := make([]checksum.Part, len(parts))
 	for index := range parts {
 		stored := &parts[index]
-		digest := stored.findDigest(algorithm)
+		digest := stored.FindDigest(algorithm)
 		if algorithm != checksum.None && digest == nil {
-			return version, newError(CodeInvalidRequest, "part_number=%d has no %v checksum", stored.Number, algorithm)
+			return version, machine.NewError(CodeInvalidRequest, "part_number=%d has no %v checksum", stored.Number, algorithm)
 		}
 		version.Size += int64(stored.Blob.Size)
 		partChecksums[index] = checksum.Part{Digest: digest, Size: int64(stored.Blob.Size)}
@@ -235,25 +236,25 @@ func makeMultipartVersion(id catalog.UploadID, parts []part, algorithm checksum.
 	return version, nil
 }
 
-func (i *CompleteUploadInput) checkExpectations(version *descriptor) error {
+func (i *CompleteUploadInput) checkExpectations(version *machine.Descriptor) error {
 	expected, actual := i.Checksum, version.Checksum
 	switch {
 	case i.Size != nil && *i.Size != version.Size:
-		return newError(CodeInvalidRequest, "the parts have size=%d, and the request expects %d", version.Size, *i.Size)
+		return machine.NewError(CodeInvalidRequest, "the parts have size=%d, and the request expects %d", version.Size, *i.Size)
 	case i.ChecksumType != checksum.Unspecified && actual.Algorithm != checksum.None && i.ChecksumType != actual.Type():
-		return newError(CodeBadDigest, "the upload has checksum_type=%v, and the request expects %v", actual.Type(), i.ChecksumType)
+		return machine.NewError(CodeBadDigest, "the upload has checksum_type=%v, and the request expects %v", actual.Type(), i.ChecksumType)
 	case expected.Algorithm == checksum.None:
 		return nil
 	case expected.Algorithm != actual.Algorithm || !bytes.Equal(expected.Digest, actual.Digest) ||
 		expected.PartCount != 0 && expected.PartCount != actual.PartCount:
-		return newError(CodeBadDigest, "the object has the %v checksum=%v, and the request expects the %v checksum=%v",
+		return machine.NewError(CodeBadDigest, "the object has the %v checksum=%v, and the request expects the %v checksum=%v",
 			actual.Algorithm, actual, expected.Algorithm, expected)
 	}
 	return nil
 }
 
 // listPartBlobs omits empty blobs.
-func listPartBlobs(parts []part) []blob.Ref {
+func listPartBlobs(parts []machine.Part) []blob.Ref {
 	refs := make([]blob.Ref, 0, len(parts))
 	for index := range parts {
 		if parts[index].Blob.Size > 0 {
@@ -264,11 +265,11 @@ func listPartBlobs(parts []part) []blob.Ref {
 }
 
 // commitManifest writes the manifest of parts, and applies put if they all still meet the write rule.
-func (h *objectRequest) commitManifest(put *putCommand, upload *openUpload, parts []part) (PutOutput, error) {
+func (h *objectRequest) commitManifest(put *machine.PutCommand, upload *machine.OpenUpload, parts []machine.Part) (PutOutput, error) {
 	for index := range parts {
 		parts[index].CRCs = nil
 	}
-	m := &mutation{key: h.key, command: command{Put: put}, blobRef: &put.Version.Blob, data: encode(&manifest{parts})}
+	m := &mutation{key: h.key, command: machine.Command{Put: put}, blobRef: &put.Version.Blob, data: machine.Encode(&machine.Manifest{Parts: parts})}
 	m.referenced = listPartBlobs(parts)
 	applied, err := h.commitWithPaging(m)
 	if err != nil {

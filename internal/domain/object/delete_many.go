@@ -5,6 +5,7 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/register"
 )
 
@@ -37,7 +38,7 @@ func (s *Service) DeleteMany(deletions []Deletion) {
 			groups[groupIndexes[key]] = append(groups[groupIndexes[key]], deletion)
 		}
 	}
-	groups = slices.DeleteFunc(groups, func(group []*Deletion) bool { return len(group) <= keptVersionCount })
+	groups = slices.DeleteFunc(groups, func(group []*Deletion) bool { return len(group) <= machine.KeptVersionCount })
 	sched.ForEach(s.runtime, len(groups), deleteConcurrency, func(index int) {
 		for batch := range slices.Chunk(groups[index], deleteBatchSize) {
 			s.deletePagedVersions(batch)
@@ -84,7 +85,7 @@ func (s *Service) deletePagedVersions(deletions []*Deletion) {
 }
 
 // planPagedDeletion returns nil unless the Machine is expected to remove a paged version for input.
-func (h *objectRequest) planPagedDeletion(value *objectValue, input *DeleteInput) *pagedDeletion {
+func (h *objectRequest) planPagedDeletion(value *machine.Value, input *DeleteInput) *machine.PagedDeletion {
 	s, err := parseExactVersionID(input.VersionID)
 	if err != nil || input.Authorizer == nil {
 		return nil
@@ -94,15 +95,15 @@ func (h *objectRequest) planPagedDeletion(value *objectValue, input *DeleteInput
 		return nil
 	}
 	version := *paged.Version
-	if input.Conditions.check(&version) != nil || h.readClock().checkLock(&version, input.BypassGovernance) != nil {
+	if input.Conditions.Check(&version) != nil || h.readClock().CheckLock(&version, input.BypassGovernance) != nil {
 		return nil
 	}
 	// The other attributes would only enlarge the command.
 	version.Attributes, paged.Version = Attributes{Lock: version.Attributes.Lock}, &version
-	request := deleteCommand{Selector: s, Conditions: input.Conditions, BypassGovernance: input.BypassGovernance}
+	request := machine.DeleteCommand{Selector: s, Conditions: input.Conditions, BypassGovernance: input.BypassGovernance}
 	// The page is immutable, so the check above holds at the commit.
 	request.Conditions.Access = nil
-	return &pagedDeletion{Delete: request, Page: *paged}
+	return &machine.PagedDeletion{Delete: request, Page: *paged}
 }
 
 // jointAuthorizer permits an update only while the authorizer of each of its deletions does. All belong to one request.

@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/register"
 )
 
@@ -144,12 +145,12 @@ func TestMachineRefusesSpillOverChangedPage(t *testing.T) {
 	}
 	versions := f.decodeValue().Versions
 	first := new(makePageRef(versions[2:]))
-	f.applyCommand(command{Repage: &repageCommand{Spilled: versions[2:], Added: first}}, "")
-	deletion := command{Delete: &deleteCommand{Selector: versions[3].makeSelector()}, Page: &pagedVersion{Version: &versions[3], Index: 1}}
+	f.applyCommand(machine.Command{Repage: &machine.RepageCommand{Spilled: versions[2:], Added: first}}, "")
+	deletion := machine.Command{Delete: &machine.DeleteCommand{Selector: versions[3].MakeSelector()}, Page: &machine.PagedVersion{Version: &versions[3], Index: 1}}
 	for _, retiredCount := range []int{1, 0} {
 		f.applyCommand(deletion, "")
 		checkEqual(t, "retired_count", len(f.retired), retiredCount)
 	}
-	merge := &repageCommand{Spilled: versions[1:2], Replaced: append(f.retired, first.Blob.ID), Added: new(makePageRef(versions[1:]))}
-	f.applyCommand(command{Repage: merge}, codeNeedsPage)
+	merge := &machine.RepageCommand{Spilled: versions[1:2], Replaced: append(f.retired, first.Blob.ID), Added: new(makePageRef(versions[1:]))}
+	f.applyCommand(machine.Command{Repage: merge}, machine.CodeNeedsPage)
 }

@@ -13,6 +13,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/register/registertest"
@@ -150,9 +151,9 @@ func (f *fixture) readRecord() *register.Record {
 	return read.Record
 }
 
-func (f *fixture) readValue() (value objectValue) {
+func (f *fixture) readValue() (value machine.Value) {
 	f.t.Helper()
-	checkCode(f.t, value.decodeRecord(f.readRecord()), "")
+	checkCode(f.t, value.DecodeRecord(f.readRecord()), "")
 	return value
 }
 

@@ -6,8 +6,10 @@ import (
 	"testing"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -69,7 +71,7 @@ func TestDeleteIsNotRefusedWithAPutOnFullDevices(t *testing.T) {
 
 // The null version stays in the record, also if pages hold newer and older versions.
 func TestDeleteOfNullVersionBetweenPagesOnFullDevices(t *testing.T) {
-	puts := strings.Repeat("put ", 2*spillVersionCount)
+	puts := strings.Repeat("put ", 2*machine.SpillVersionCount)
 	for _, id := range []VersionID{"", NullVersion} {
 		for _, isRestored := range []bool{false, true} {
 			runWithBothPolicies(t, func(t *testing.T, f *fixture) {
@@ -79,7 +81,7 @@ func TestDeleteOfNullVersionBetweenPagesOnFullDevices(t *testing.T) {
 					f.checkRestore(false, restoreCounts{restored: len(f.listTrash())})
 				}
 				value := f.readValue()
-				checkEqual(t, "is_between_pages", value.hasNullVersionBetween(value.Pages[len(value.Pages)-1].Newest, value.Pages[0].Oldest), true)
+				checkEqual(t, "is_between_pages", value.HasNullVersionBetween(value.Pages[len(value.Pages)-1].Newest, value.Pages[0].Oldest), true)
 				f.setDevicesFull(true)
 				f.deleteVersion(id)
 				f.setDevicesFull(false)
@@ -87,5 +89,55 @@ func TestDeleteOfNullVersionBetweenPagesOnFullDevices(t *testing.T) {
 				checkEqual(t, "has_null_object", slices.ContainsFunc(f.listVersions(), isNullObject), false)
 			})
 		}
+	}
+}
+
+func TestOnlyStepsOfADeletionNeedNoIndexSpace(t *testing.T) {
+	f := newMachineFixture(t, setVersioning(VersioningEnabled), setLock(LockConfiguration{}))
+	uploadID, retention := catalog.UploadID{1}, Retention{Mode: Governance, RetainUntil: f.input.ClusterTime.Add(day).UnixMilli()}
+	makeLockEdit := func(lock Lock) machine.Command {
+		setsRetention := lock.LegalHold == LegalHoldUnset
+		return machine.Command{Edit: &machine.EditCommand{Attributes: Attributes{Lock: lock}, SetsRetention: setsRetention, BypassGovernance: true}}
+	}
+	for _, step := range []struct {
+		name     string
+		command  machine.Command
+		expected bool
+	}{
+		{"put", machine.Command{Put: makePut(1)}, true},
+		{"create upload", machine.Command{CreateUpload: &machine.OpenUpload{ID: uploadID}}, true},
+		{"count part", machine.Command{CountPart: &machine.CountPartCommand{Upload: uploadID, Size: 1}}, true},
+		{"abort upload", machine.Command{AbortUpload: &machine.UploadCommand{ID: uploadID}}, false},
+		{"replace tags", machine.Command{Edit: &machine.EditCommand{ReplacesTags: true}}, true},
+		{"set hold", makeLockEdit(Lock{LegalHold: LegalHoldOn}), true},
+		{"release hold", makeLockEdit(Lock{LegalHold: LegalHoldOff}), false},
+		{"release absent hold", makeLockEdit(Lock{LegalHold: LegalHoldOff}), true},
+		{"set retention", makeLockEdit(Lock{Retention: retention}), true},
+		{"remove retention", makeLockEdit(Lock{}), false},
+		{"remove absent retention", makeLockEdit(Lock{}), true},
+		{"add first marker", machine.Command{Delete: &machine.DeleteCommand{}}, false},
+		{"add second marker", machine.Command{Delete: &machine.DeleteCommand{}}, true},
+	} {
+		f.input.Command = machine.Encode(&step.command)
+		if actual := testutil.MustSucceed(f.machine.Apply(f.input)).NeedsIndexSpace; actual != step.expected {
+			t.Errorf("%s: needs_index_space=%t, expected %t", step.name, actual, step.expected)
+		}
+		f.applyCommand(step.command, "")
+	}
+}
+
+func TestDeleteOfANoncurrentNullVersionNeedsNoSpace(t *testing.T) {
+	f := newMachineFixture(t)
+	f.putVersion(1)
+	f.updateBucket(setVersioning(VersioningEnabled))
+	f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{}}, "")
+	f.updateBucket(setVersioning(VersioningSuspended))
+	// The first delete replaces the null version, and the second only its own marker.
+	for _, expected := range []bool{true, false} {
+		f.input.Command = machine.Encode(&machine.Command{Delete: &machine.DeleteCommand{}})
+		outcome := testutil.MustSucceed(f.machine.Apply(f.input))
+		checkEqual(t, "frees_space", outcome.FreesSpace, expected)
+		checkEqual(t, "needs_index_space", outcome.NeedsIndexSpace, !expected)
+		f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{}}, "")
 	}
 }

@@ -2,15 +2,18 @@ package object
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"ringstore/internal/base/buffer"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 )
 
 // versionPool holds the zero values of objectRequest.versionMemory. A GetOutput does not point into one.
-var versionPool = sync.Pool{New: func() any { return new([1]descriptor) }}
+var versionPool = sync.Pool{New: func() any { return new([1]machine.Descriptor) }}
 
 // Get returns a version with its Body.
 func (s *Service) Get(input GetInput) (GetOutput, error) {
@@ -22,10 +25,10 @@ func (s *Service) Get(input GetInput) (GetOutput, error) {
 	if cached != nil {
 		h.knownBlob = cached.id
 	}
-	h.versionMemory = versionPool.Get().(*[1]descriptor)
+	h.versionMemory = versionPool.Get().(*[1]machine.Descriptor)
 	defer func() {
 		h.probedBuffers.Release()
-		h.versionMemory[0] = descriptor{}
+		h.versionMemory[0] = machine.Descriptor{}
 		versionPool.Put(h.versionMemory)
 	}()
 	version, copies, err := h.readVersion(input.VersionID, input.VersionID == "")
@@ -41,7 +44,7 @@ func (s *Service) Get(input GetInput) (GetOutput, error) {
 			return GetOutput{}, err
 		}
 	}
-	if version.isSmall() {
+	if version.IsSmall() {
 		data, err := h.readSmallBlob(version.Blob, cached, copies)
 		if err != nil {
 			return GetOutput{}, err
@@ -69,7 +72,7 @@ func (h *objectRequest) readSmallBlob(ref blob.Ref, cached *cachedBlob, copies [
 	return data, nil
 }
 
-func (h *objectRequest) openBody(version *descriptor, offset, length int64) (*Body, error) {
+func (h *objectRequest) openBody(version *machine.Descriptor, offset, length int64) (*Body, error) {
 	selected, err := h.makeSection(version, offset, length)
 	if err != nil {
 		return nil, err
@@ -112,7 +115,7 @@ func (s *Service) HeadWithParts(input GetInput, selection PartPage) (GetOutput, 
 	return output, list, err
 }
 
-func (s *Service) openVersion(target Target, id VersionID) (objectRequest, *descriptor, error) {
+func (s *Service) openVersion(target Target, id VersionID) (objectRequest, *machine.Descriptor, error) {
 	h, err := s.openTarget(target)
 	if err != nil {
 		return h, nil, err
@@ -122,7 +125,7 @@ func (s *Service) openVersion(target Target, id VersionID) (objectRequest, *desc
 }
 
 // readVersion returns a version that is not a delete marker. The caller must not modify it.
-func (h *objectRequest) readVersion(id VersionID, withBlob bool) (*descriptor, []blob.Copy, error) {
+func (h *objectRequest) readVersion(id VersionID, withBlob bool) (*machine.Descriptor, []blob.Copy, error) {
 	version, copies, err := h.findVersion(id, withBlob)
 	if authorizer := findVersionAuthorizer(h.authorizer); authorizer != nil {
 		if err == nil {
@@ -134,8 +137,8 @@ func (h *objectRequest) readVersion(id VersionID, withBlob bool) (*descriptor, [
 	return version, copies, err
 }
 
-func (h *objectRequest) findVersion(id VersionID, withBlob bool) (*descriptor, []blob.Copy, error) {
-	s, err := parseVersionID(id)
+func (h *objectRequest) findVersion(id VersionID, withBlob bool) (*machine.Descriptor, []blob.Copy, error) {
+	s, err := machine.ParseVersionID(id)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -144,29 +147,29 @@ func (h *objectRequest) findVersion(id VersionID, withBlob bool) (*descriptor, [
 		return nil, nil, err
 	}
 	versions := value.Versions
-	index := findVersionIndex(versions, s)
-	if pageIndex := value.findPageIndex(s); index < 0 && pageIndex >= 0 {
+	index := machine.FindVersionIndex(versions, s)
+	if pageIndex := value.FindPageIndex(s); index < 0 && pageIndex >= 0 {
 		if versions, err = h.readPage(value.Pages[pageIndex]); err != nil {
 			return nil, nil, err
 		}
-		index = findVersionIndex(versions, s)
+		index = machine.FindVersionIndex(versions, s)
 	}
 	if index < 0 {
-		return nil, nil, checkReadable(nil, s)
+		return nil, nil, machine.CheckReadable(nil, s)
 	}
-	return &versions[index], copies, checkReadable(&versions[index], s)
+	return &versions[index], copies, machine.CheckReadable(&versions[index], s)
 }
 
-func (h *objectRequest) makeVisibleInfo(version *descriptor) Info {
-	info := version.makeInfo()
+func (h *objectRequest) makeVisibleInfo(version *machine.Descriptor) Info {
+	info := version.MakeInfo()
 	if version.IsNull {
-		info.VersionID = h.findLatestConfiguration().formatVisibleID(version)
+		info.VersionID = h.findLatestConfiguration().FormatVisibleID(version)
 	}
 	return info
 }
 
 // makeGetOutput evaluates the conditions of input, and selects the bytes.
-func (h *objectRequest) makeGetOutput(version *descriptor, input *GetInput) (output GetOutput, err error) {
+func (h *objectRequest) makeGetOutput(version *machine.Descriptor, input *GetInput) (output GetOutput, err error) {
 	output.Info = h.makeVisibleInfo(version)
 	if output.IsNotModified, err = input.Conditions.evaluate(output.ETag, output.LastModified); err != nil || output.IsNotModified {
 		return output, err
@@ -184,13 +187,13 @@ func (h *objectRequest) makeGetOutput(version *descriptor, input *GetInput) (out
 	return output, err
 }
 
-func (h *objectRequest) selectPart(version *descriptor, partNumber int, output *GetOutput) error {
+func (h *objectRequest) selectPart(version *machine.Descriptor, partNumber int, output *GetOutput) error {
 	parts, err := h.readVersionParts(version)
 	if err != nil {
 		return err
 	}
 	if partNumber < 1 || partNumber > len(parts) {
-		return newError(CodeInvalidPartNumber, "part_number=%d is outside [1, %d]", partNumber, len(parts))
+		return machine.NewError(CodeInvalidPartNumber, "part_number=%d is outside [1, %d]", partNumber, len(parts))
 	}
 	for index := range partNumber - 1 {
 		output.Offset += int64(parts[index].Blob.Size)
@@ -221,4 +224,23 @@ func (r *Range) resolveBounds(size int64) (offset, length int64, err error) {
 func newRangeError(r *Range, size int64) *Error {
 	message := fmt.Sprintf("the range with first=%d last=%d is not satisfiable for size=%d", r.First, r.Last, size)
 	return &Error{Code: CodeInvalidRange, Message: message, ObjectSize: size}
+}
+
+// IsAccessConditionFailure reports whether err is the failure of an AccessCondition, after which the write has no effect.
+func IsAccessConditionFailure(err error) bool {
+	failure, found := errors.AsType[*Error](err)
+	return found && failure.Code == CodeSlowDown && failure.Message == machine.AccessChangedMessage
+}
+
+// evaluate follows the precedence of RFC 9110, section 13.2.2. HTTP dates have whole seconds.
+func (c *ReadConditions) evaluate(etag string, lastModified time.Time) (isNotModified bool, err error) {
+	switch {
+	case c.IfMatch != "" && !machine.MatchesETag(c.IfMatch, etag, false):
+		return false, machine.NewPreconditionError("If-Match")
+	case c.IfMatch == "" && !c.IfUnmodifiedSince.IsZero() && lastModified.Unix() > c.IfUnmodifiedSince.Unix():
+		return false, machine.NewPreconditionError("If-Unmodified-Since")
+	case c.IfNoneMatch != "":
+		return machine.MatchesETag(c.IfNoneMatch, etag, true), nil
+	}
+	return !c.IfModifiedSince.IsZero() && lastModified.Unix() <= c.IfModifiedSince.Unix(), nil
 }

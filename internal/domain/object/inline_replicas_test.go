@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
 )
@@ -113,7 +114,7 @@ func TestSlowSmallPutsThatReplaceNullVersionOfPagedKeySucceed(t *testing.T) {
 
 // spillExistingVersions adds versions until the key has a page.
 func (f *fixture) spillExistingVersions() {
-	for range keptVersionCount + 1 {
+	for range machine.KeptVersionCount + 1 {
 		f.putObject(f.makeData(1))
 	}
 	checkCode(f.t, f.openRequest().spillVersions(new(f.readValue()), false), "")

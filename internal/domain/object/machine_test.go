@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
@@ -17,17 +18,17 @@ import (
 const day = 24 * time.Hour
 
 func setVersioning(state Versioning) func(*catalog.Bucket) {
-	return func(bucket *catalog.Bucket) { bucket.Configurations[VersioningDocument] = encode(state) }
+	return func(bucket *catalog.Bucket) { bucket.Configurations[VersioningDocument] = machine.Encode(state) }
 }
 
 func setLock(lock LockConfiguration) func(*catalog.Bucket) {
-	return func(bucket *catalog.Bucket) { bucket.Configurations[LockDocument] = encode(&lock) }
+	return func(bucket *catalog.Bucket) { bucket.Configurations[LockDocument] = machine.Encode(&lock) }
 }
 
 func setRule(rule lifecycle.Rule) func(*catalog.Bucket) {
 	rule.ID, rule.IsEnabled = "rule", true
 	return func(bucket *catalog.Bucket) {
-		bucket.Configurations[LifecycleDocument] = encode(&lifecycle.Configuration{Rules: []lifecycle.Rule{rule}})
+		bucket.Configurations[LifecycleDocument] = machine.Encode(&lifecycle.Configuration{Rules: []lifecycle.Rule{rule}})
 	}
 }
 
@@ -64,10 +65,10 @@ func (f *machineFixture) advanceTime(duration time.Duration) {
 }
 
 // applyCommand checks that c is refused with expected, or is applied if expected is "".
-func (f *machineFixture) applyCommand(c command, expected Code) result {
+func (f *machineFixture) applyCommand(c machine.Command, expected Code) machine.Result {
 	f.t.Helper()
 	c.LocalTime = cmp.Or(c.LocalTime, f.input.ReferenceTime.UnixMicro())
-	f.input.Command = encode(&c)
+	f.input.Command = machine.Encode(&c)
 	outcome, err := f.machine.Apply(f.input)
 	if err != nil {
 		f.t.Fatalf("Apply: %v", err)
@@ -83,26 +84,26 @@ func (f *machineFixture) applyCommand(c command, expected Code) result {
 	return applied
 }
 
-func makePut(id byte) *putCommand {
-	return &putCommand{Version: descriptor{Size: 10, MD5: [16]byte{id}, Blob: blob.Ref{ID: blob.ID{id}, Size: 10}}}
+func makePut(id byte) *machine.PutCommand {
+	return &machine.PutCommand{Version: machine.Descriptor{Size: 10, MD5: [16]byte{id}, Blob: blob.Ref{ID: blob.ID{id}, Size: 10}}}
 }
 
-func (f *machineFixture) putVersion(id byte) selector {
+func (f *machineFixture) putVersion(id byte) machine.Selector {
 	f.t.Helper()
-	return selector{Timestamp: f.applyCommand(command{Put: makePut(id)}, "").Timestamp}
+	return machine.Selector{Timestamp: f.applyCommand(machine.Command{Put: makePut(id)}, "").Timestamp}
 }
 
 func makePermit(m *catalog.Map, now time.Time) Permit {
 	return Permit{Epoch: m.Epoch, Revision: m.Revision, ExpiresAt: now.Add(5 * time.Second).UnixMilli()}
 }
 
-func (f *machineFixture) makeRemoval(kind RemovalKind, s selector) command {
-	return command{Remove: &removeCommand{Kind: kind, Selector: s, Size: 10, Permit: makePermit(f.input.Map, f.input.ReferenceTime)}}
+func (f *machineFixture) makeRemoval(kind RemovalKind, s machine.Selector) machine.Command {
+	return machine.Command{Remove: &machine.RemoveCommand{Kind: kind, Selector: s, Size: 10, Permit: makePermit(f.input.Map, f.input.ReferenceTime)}}
 }
 
-func (f *machineFixture) decodeValue() (value objectValue) {
+func (f *machineFixture) decodeValue() (value machine.Value) {
 	f.t.Helper()
-	checkCode(f.t, value.decodeState(&f.input.Current), "")
+	checkCode(f.t, value.DecodeState(&f.input.Current), "")
 	return value
 }
 
@@ -129,17 +130,17 @@ func TestMachineOverwriteAndDelete(t *testing.T) {
 	checkEqual(t, "probe_blob", *f.input.Current.ProbeBlob, blob.ID{2})
 	summary, err := Summarize(f.input.Current)
 	checkCode(t, err, "")
-	checkEqual(t, "etag", summary.Current.ETag, makePut(2).Version.formatETag())
+	checkEqual(t, "etag", summary.Current.ETag, makePut(2).Version.FormatETag())
 	checkEqual(t, "has_other_versions", summary.HasOtherVersions, false)
 	for range 2 {
-		f.applyCommand(command{Delete: &deleteCommand{}}, "")
+		f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{}}, "")
 		checkEqual(t, "is_tombstone", f.input.Current.IsTombstone, true)
 	}
 }
 
 func TestMachineConditions(t *testing.T) {
 	f := newMachineFixture(t)
-	etag := makePut(1).Version.formatETag()
+	etag := makePut(1).Version.FormatETag()
 	for _, step := range []struct {
 		conditions WriteConditions
 		expected   Code
@@ -152,54 +153,54 @@ func TestMachineConditions(t *testing.T) {
 	} {
 		put := makePut(1)
 		put.Conditions = step.conditions
-		f.applyCommand(command{Put: put}, step.expected)
+		f.applyCommand(machine.Command{Put: put}, step.expected)
 	}
 	for _, conditions := range []DeleteConditions{{IfMatch: "other"}, {IfMatchSize: new(int64(11))}, {IfMatchLastModified: new(int64(1))}} {
-		f.applyCommand(command{Delete: &deleteCommand{Conditions: conditions}}, CodePreconditionFailed)
+		f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{Conditions: conditions}}, CodePreconditionFailed)
 	}
-	f.applyCommand(command{Delete: &deleteCommand{Conditions: DeleteConditions{IfMatch: etag, IfMatchSize: new(int64(10))}}}, "")
+	f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{Conditions: DeleteConditions{IfMatch: etag, IfMatchSize: new(int64(10))}}}, "")
 }
 
 func TestMachineBoundsIssuerClock(t *testing.T) {
 	f := newMachineFixture(t)
-	limit := f.input.ReferenceTime.Add(maxClockOffset).UnixMicro()
-	checkEqual(t, "timestamp", f.applyCommand(command{Put: makePut(1), LocalTime: limit + day.Microseconds()}, "").Timestamp, limit)
-	checkEqual(t, "timestamp", f.applyCommand(command{Put: makePut(2), LocalTime: 1}, "").Timestamp, limit+1)
+	limit := f.input.ReferenceTime.Add(machine.MaxClockOffset).UnixMicro()
+	checkEqual(t, "timestamp", f.applyCommand(machine.Command{Put: makePut(1), LocalTime: limit + day.Microseconds()}, "").Timestamp, limit)
+	checkEqual(t, "timestamp", f.applyCommand(machine.Command{Put: makePut(2), LocalTime: 1}, "").Timestamp, limit+1)
 }
 
 func TestMachineChecksCallerAndCommand(t *testing.T) {
 	f := newMachineFixture(t)
 	objectKey, partKey := f.input.Key, catalog.MakePartKey(f.input.Key, catalog.UploadID{1}, 1)
-	checkRejected := func(role rpc.Role, key catalog.Key, c command, expected rpc.Code) {
+	checkRejected := func(role rpc.Role, key catalog.Key, c machine.Command, expected rpc.Code) {
 		t.Helper()
-		f.input.Caller, f.input.Key, f.input.Command = role, key, encode(&c)
+		f.input.Caller, f.input.Key, f.input.Command = role, key, machine.Encode(&c)
 		if outcome, err := f.machine.Apply(f.input); err == nil || rpc.GetCode(err) != expected || outcome.Next != nil {
 			t.Errorf("role=%v command=%+v: error=%v, expected code=%v", role, c, err, expected)
 		}
 	}
 	for _, role := range []rpc.Role{rpc.RoleGateway, rpc.RoleDaemon, rpc.RoleAdmin, rpc.RoleController} {
 		for _, kind := range []RemovalKind{ExpireVersion, PurgeVersion, ExpireUpload, PurgeUpload, EmptyTrash} {
-			checkRejected(role, objectKey, f.makeRemoval(kind, selector{Timestamp: 1}), rpc.CodeForbidden)
+			checkRejected(role, objectKey, f.makeRemoval(kind, machine.Selector{Timestamp: 1}), rpc.CodeForbidden)
 		}
-		checkRejected(role, partKey, f.makeRemoval(ClearPart, selector{}), rpc.CodeForbidden)
-		checkRejected(role, objectKey, command{RepageTrash: &repageCommand{}}, rpc.CodeForbidden)
-		checkRejected(role, objectKey, command{Restore: &restoreCommand{}}, rpc.CodeForbidden)
+		checkRejected(role, partKey, f.makeRemoval(ClearPart, machine.Selector{}), rpc.CodeForbidden)
+		checkRejected(role, objectKey, machine.Command{RepageTrash: &machine.RepageCommand{}}, rpc.CodeForbidden)
+		checkRejected(role, objectKey, machine.Command{Restore: &machine.RestoreCommand{}}, rpc.CodeForbidden)
 	}
-	checkRejected(rpc.RoleDaemon, objectKey, command{Delete: &deleteCommand{}}, rpc.CodeForbidden)
-	checkRejected(rpc.RoleNode, objectKey, command{}, rpc.CodeInvalid)
-	checkRejected(rpc.RoleNode, objectKey, command{Put: makePut(1), Delete: &deleteCommand{}}, rpc.CodeInvalid)
-	checkRejected(rpc.RoleNode, objectKey, f.makeRemoval(ClearPart, selector{}), rpc.CodeInvalid)
-	checkRejected(rpc.RoleNode, objectKey, f.makeRemoval(ExpireVersion, selector{}), rpc.CodeInvalid)
-	checkRejected(rpc.RoleNode, objectKey, command{Repage: &repageCommand{Spilled: []descriptor{{}}}}, rpc.CodeInvalid)
-	checkRejected(rpc.RoleNode, partKey, command{PutPart: &part{Number: 2}}, rpc.CodeInvalid)
-	checkRejected(rpc.RoleNode, catalog.MakeIndexKey(catalogtest.HotBucket, 0, "a"), command{Delete: &deleteCommand{}}, rpc.CodeInvalid)
+	checkRejected(rpc.RoleDaemon, objectKey, machine.Command{Delete: &machine.DeleteCommand{}}, rpc.CodeForbidden)
+	checkRejected(rpc.RoleNode, objectKey, machine.Command{}, rpc.CodeInvalid)
+	checkRejected(rpc.RoleNode, objectKey, machine.Command{Put: makePut(1), Delete: &machine.DeleteCommand{}}, rpc.CodeInvalid)
+	checkRejected(rpc.RoleNode, objectKey, f.makeRemoval(ClearPart, machine.Selector{}), rpc.CodeInvalid)
+	checkRejected(rpc.RoleNode, objectKey, f.makeRemoval(ExpireVersion, machine.Selector{}), rpc.CodeInvalid)
+	checkRejected(rpc.RoleNode, objectKey, machine.Command{Repage: &machine.RepageCommand{Spilled: []machine.Descriptor{{}}}}, rpc.CodeInvalid)
+	checkRejected(rpc.RoleNode, partKey, machine.Command{PutPart: &machine.Part{Number: 2}}, rpc.CodeInvalid)
+	checkRejected(rpc.RoleNode, catalog.MakeIndexKey(catalogtest.HotBucket, 0, "a"), machine.Command{Delete: &machine.DeleteCommand{}}, rpc.CodeInvalid)
 }
 
 func TestMachineRefusesClientsOfInactiveBucket(t *testing.T) {
 	for state, expected := range map[catalog.BucketState]Code{
 		catalog.BucketDeleting: CodeSlowDown, catalog.BucketDeleted: CodeNoSuchBucket, catalog.BucketPurging: CodeNoSuchBucket,
 	} {
-		newMachineFixture(t, setState(state)).applyCommand(command{Put: makePut(1)}, expected)
+		newMachineFixture(t, setState(state)).applyCommand(machine.Command{Put: makePut(1)}, expected)
 	}
 }
 
@@ -243,15 +244,15 @@ func TestMachineKeepsTrashForRetention(t *testing.T) {
 	f.advanceTime(2 * day)
 	f.applyCommand(f.makeRemoval(ExpireVersion, selected), "")
 	checkEqual(t, "retired_count", len(f.retired), 0)
-	f.applyCommand(command{Delete: &deleteCommand{}}, "")
+	f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{}}, "")
 	summary, err := Summarize(f.input.Current)
 	checkCode(t, err, "")
 	checkEqual(t, "is_listed", summary.Current != nil || summary.HasOtherVersions, false)
 	f.advanceTime(f.input.Map.Settings.TrashRetention - time.Second)
-	f.applyCommand(f.makeRemoval(EmptyTrash, selector{}), CodePreconditionFailed)
+	f.applyCommand(f.makeRemoval(EmptyTrash, machine.Selector{}), CodePreconditionFailed)
 	checkEqual(t, "is_tombstone", f.input.Current.IsTombstone, false)
 	f.advanceTime(time.Second)
-	f.applyCommand(f.makeRemoval(EmptyTrash, selector{}), "")
+	f.applyCommand(f.makeRemoval(EmptyTrash, machine.Selector{}), "")
 	checkEqual(t, "is_tombstone", f.input.Current.IsTombstone, true)
 }
 
@@ -277,23 +278,23 @@ func TestMachineLockStopsEveryRemoval(t *testing.T) {
 			locked := f.putVersion(1)
 			f.putVersion(2)
 			setLegalHold := func(status LegalHold) {
-				f.applyCommand(command{Edit: &editCommand{Selector: locked, Attributes: Attributes{Lock: Lock{LegalHold: status}}}}, "")
+				f.applyCommand(machine.Command{Edit: &machine.EditCommand{Selector: locked, Attributes: Attributes{Lock: Lock{LegalHold: status}}}}, "")
 			}
 			if mode == NoRetention {
 				setLegalHold(LegalHoldOn)
 			}
 			f.advanceTime(5 * day)
-			f.applyCommand(command{Delete: &deleteCommand{Selector: locked, BypassGovernance: mode != Governance}}, CodeAccessDenied)
+			f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{Selector: locked, BypassGovernance: mode != Governance}}, CodeAccessDenied)
 			f.applyCommand(f.makeRemoval(ExpireVersion, locked), CodeAccessDenied)
 			f.updateBucket(setState(catalog.BucketPurging))
 			f.applyCommand(f.makeRemoval(PurgeVersion, locked), CodeAccessDenied)
 			f.updateBucket(setState(catalog.BucketActive))
 			setLegalHold(LegalHoldOff)
 			if mode == Compliance {
-				f.applyCommand(command{Edit: &editCommand{Selector: locked, SetsRetention: true, BypassGovernance: true}}, CodeAccessDenied)
+				f.applyCommand(machine.Command{Edit: &machine.EditCommand{Selector: locked, SetsRetention: true, BypassGovernance: true}}, CodeAccessDenied)
 				f.advanceTime(5 * day)
 			}
-			f.applyCommand(command{Delete: &deleteCommand{Selector: locked, BypassGovernance: mode == Governance}}, "")
+			f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{Selector: locked, BypassGovernance: mode == Governance}}, "")
 		})
 	}
 }
@@ -302,11 +303,11 @@ func TestMachineRefusesSpillOfChangedVersion(t *testing.T) {
 	f := newMachineFixture(t, setLock(LockConfiguration{}))
 	oldest := f.putVersion(1)
 	f.putVersion(2)
-	spill := command{Repage: &repageCommand{
-		Spilled: f.decodeValue().Versions[1:], Added: &pageRef{Newest: oldest.Timestamp, Oldest: oldest.Timestamp, VersionCount: 1},
+	spill := machine.Command{Repage: &machine.RepageCommand{
+		Spilled: f.decodeValue().Versions[1:], Added: &machine.PageRef{Newest: oldest.Timestamp, Oldest: oldest.Timestamp, VersionCount: 1},
 	}}
-	f.applyCommand(command{Edit: &editCommand{Selector: oldest, Attributes: Attributes{Lock: Lock{LegalHold: LegalHoldOn}}}}, "")
-	f.applyCommand(spill, codeNeedsPage)
+	f.applyCommand(machine.Command{Edit: &machine.EditCommand{Selector: oldest, Attributes: Attributes{Lock: Lock{LegalHold: LegalHoldOn}}}}, "")
+	f.applyCommand(spill, machine.CodeNeedsPage)
 	spill.Repage.Spilled = f.decodeValue().Versions[1:]
 	f.applyCommand(spill, "")
 }
@@ -314,11 +315,11 @@ func TestMachineRefusesSpillOfChangedVersion(t *testing.T) {
 func FuzzMachine(fuzz *testing.F) {
 	f := newMachineFixture(fuzz, setVersioning(VersioningEnabled))
 	selected := f.putVersion(1)
-	for _, c := range []command{
-		{Put: makePut(2)}, {Delete: &deleteCommand{Selector: selected}}, {Edit: &editCommand{ReplacesTags: true}},
-		{CreateUpload: &openUpload{}}, {Repage: &repageCommand{Added: &pageRef{}}}, f.makeRemoval(ExpireVersion, selected),
+	for _, c := range []machine.Command{
+		{Put: makePut(2)}, {Delete: &machine.DeleteCommand{Selector: selected}}, {Edit: &machine.EditCommand{ReplacesTags: true}},
+		{CreateUpload: &machine.OpenUpload{}}, {Repage: &machine.RepageCommand{Added: &machine.PageRef{}}}, f.makeRemoval(ExpireVersion, selected),
 	} {
-		fuzz.Add(encode(&c))
+		fuzz.Add(machine.Encode(&c))
 	}
 	fuzz.Fuzz(func(t *testing.T, encoded []byte) {
 		input := f.input

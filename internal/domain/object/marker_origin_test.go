@@ -6,13 +6,14 @@ import (
 
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/testing/testutil"
 )
 
 // emptyTrashAfterRetention drops all entries of the trash.
 func (f *fixture) emptyTrashAfterRetention() {
-	f.runtime.Sleep(f.node.readClock().m.Settings.TrashRetention)
+	f.runtime.Sleep(f.node.readClock().Map.Settings.TrashRetention)
 	f.executeRemovalsOfKind(EmptyTrash)
 	checkEqual(f.t, "trash_count", len(f.listTrash()), 0)
 }
@@ -89,12 +90,12 @@ func TestRepeatedRestoreDoesNotExposeThePredecessorOfADroppedVersion(t *testing.
 		value.Versions = slices.Delete(value.Versions, 1, 2)
 		value.Trash = value.Trash[:1]
 		for range 2 {
-			planner := restorePlanner{value: &value, versions: value.Versions, trash: value.Trash}
-			planner.findDueRule = func(*descriptor, int, bool) (string, bool) { return "", false }
-			plan := planner.planRestore()
-			checkEqual(t, "version_count", len(plan.versions), 2)
-			checkEqual(t, "is_delete_marker", plan.versions[0].IsDeleteMarker, true)
-			value.Versions, value.Trash = plan.versions[:1], plan.versions[1:]
+			planner := machine.RestorePlanner{Value: &value, Versions: value.Versions, Trash: value.Trash}
+			planner.FindDueRule = func(*machine.Descriptor, int, bool) (string, bool) { return "", false }
+			plan := planner.PlanRestore()
+			checkEqual(t, "version_count", len(plan.Versions), 2)
+			checkEqual(t, "is_delete_marker", plan.Versions[0].IsDeleteMarker, true)
+			value.Versions, value.Trash = plan.Versions[:1], plan.Versions[1:]
 			value.Trash[0].TrashedBy = ExpireVersion
 		}
 	})
@@ -122,14 +123,14 @@ func (m *fixtureMachine) Apply(input register.Input) (register.Outcome, error) {
 	if !m.omitsMarkerOrigins || outcome.Next == nil {
 		return outcome, err
 	}
-	var value objectValue
-	err = value.decodeRecord(&register.Record{State: *outcome.Next})
-	for _, versions := range [][]descriptor{value.Versions, value.Trash} {
+	var value machine.Value
+	err = value.DecodeRecord(&register.Record{State: *outcome.Next})
+	for _, versions := range [][]machine.Descriptor{value.Versions, value.Trash} {
 		for index := range versions {
-			versions[index].MarkerOrigin = markerOriginUnknown
+			versions[index].MarkerOrigin = machine.MarkerOriginUnknown
 		}
 	}
-	outcome.Next = value.encodeState()
+	outcome.Next = value.EncodeState()
 	return outcome, err
 }
 

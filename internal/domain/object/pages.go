@@ -2,12 +2,13 @@ package object
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/tinylib/msgp/msgp"
 
 	"ringstore/internal/base/lru"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 )
 
@@ -36,7 +37,7 @@ func readMetadataBlob[T any, P interface {
 		return nil, convertError(err, CodeServiceUnavailable)
 	}
 	message := P(new(T))
-	if err := decode(encoded, message); err != nil {
+	if err := machine.Decode(encoded, message); err != nil {
 		return nil, err
 	}
 	decoded.Add(ref.ID, message, decodedSizeFactor*len(encoded)+lru.EntryOverhead)
@@ -44,7 +45,7 @@ func readMetadataBlob[T any, P interface {
 }
 
 // readRawPage includes the removed versions. The caller must not modify the result.
-func (h *objectRequest) readRawPage(ref pageRef) ([]descriptor, error) {
+func (h *objectRequest) readRawPage(ref machine.PageRef) ([]machine.Descriptor, error) {
 	decoded, err := readMetadataBlob(h, h.pages, ref.Blob)
 	if err != nil {
 		return nil, err
@@ -53,13 +54,13 @@ func (h *objectRequest) readRawPage(ref pageRef) ([]descriptor, error) {
 }
 
 // readPage returns the versions that remain in a page. The caller must not modify them.
-func (h *objectRequest) readPage(ref pageRef) ([]descriptor, error) {
+func (h *objectRequest) readPage(ref machine.PageRef) ([]machine.Descriptor, error) {
 	versions, err := h.readRawPage(ref)
-	return selectRemaining(&ref, versions), err
+	return machine.SelectRemaining(&ref, versions), err
 }
 
 // readAllVersions returns a copy of inline, followed by the versions of pages.
-func (h *objectRequest) readAllVersions(inline []descriptor, pages []pageRef) ([]descriptor, error) {
+func (h *objectRequest) readAllVersions(inline []machine.Descriptor, pages []machine.PageRef) ([]machine.Descriptor, error) {
 	versions := slices.Clone(inline)
 	for _, ref := range pages {
 		paged, err := h.readPage(ref)
@@ -72,9 +73,9 @@ func (h *objectRequest) readAllVersions(inline []descriptor, pages []pageRef) ([
 }
 
 // readVersionParts returns the manifest's parts or, for any other version, its bytes as one part.
-func (h *objectRequest) readVersionParts(version *descriptor) ([]part, error) {
+func (h *objectRequest) readVersionParts(version *machine.Descriptor) ([]machine.Part, error) {
 	if version.PartCount == 0 {
-		return []part{{Number: 1, Timestamp: version.Timestamp, MD5: version.MD5, Checksum: version.Checksum, Blob: version.Blob}}, nil
+		return []machine.Part{{Number: 1, Timestamp: version.Timestamp, MD5: version.MD5, Checksum: version.Checksum, Blob: version.Blob}}, nil
 	}
 	decoded, err := readMetadataBlob(h, h.manifests, version.Blob)
 	if err != nil {
@@ -84,8 +85,8 @@ func (h *objectRequest) readVersionParts(version *descriptor) ([]part, error) {
 }
 
 // makePageRef leaves the Blob zero.
-func makePageRef(versions []descriptor) pageRef {
-	ref := pageRef{Oldest: math.MaxInt64, VersionCount: len(versions)}
+func makePageRef(versions []machine.Descriptor) machine.PageRef {
+	ref := machine.PageRef{Oldest: math.MaxInt64, VersionCount: len(versions)}
 	for index := range versions {
 		position := versions[index].Timestamp
 		if versions[index].TrashedBy != 0 {
@@ -97,50 +98,41 @@ func makePageRef(versions []descriptor) pageRef {
 	return ref
 }
 
-func (r *pageRef) isRemoved(index int) bool {
-	return index >= 0 && index/8 < len(r.Removed) && r.Removed[index/8]>>(index%8)&1 != 0
+// PageInfo is what the record of a key knows of one page.
+type PageInfo struct {
+	Blob blob.Ref
+	// Contents is "versions", "trashed versions" or "uploads", and EntryCount their number.
+	Contents   string
+	EntryCount int
+	ByteCount  int64
 }
 
-// countElements includes the removed ones.
-func (r *pageRef) countElements() int {
-	count := r.VersionCount
-	for _, removed := range r.Removed {
-		count += bits.OnesCount8(removed)
+// ListPages reads only the record of key.
+func (s *Service) ListPages(key catalog.Key) (pages []PageInfo, err error) {
+	h, err := s.openKey(key)
+	if err != nil {
+		return nil, err
 	}
-	return count
-}
-
-func (r *pageRef) hasIndex(index int) bool { return 0 <= index && index < r.countElements() }
-
-func (r *pageRef) countRemainingBefore(end int) (count int) {
-	for index := range end {
-		if !r.isRemoved(index) {
-			count++
+	value, err := h.readValue()
+	addPages := func(contents string, refs ...machine.PageRef) {
+		for _, ref := range refs {
+			pages = append(pages, PageInfo{Blob: ref.Blob, Contents: contents, EntryCount: ref.VersionCount, ByteCount: ref.ByteCount})
 		}
 	}
-	return count
-}
-
-// markRemoved requires an index that remains.
-func (r *pageRef) markRemoved(index int, byteCount int64) {
-	r.Removed = append(r.Removed, make([]byte, max(index/8+1-len(r.Removed), 0))...)
-	r.Removed[index/8] |= 1 << (index % 8)
-	r.VersionCount, r.ByteCount = r.VersionCount-1, r.ByteCount-byteCount
-}
-
-// selectRemaining returns elements itself if none is removed.
-func selectRemaining[T any](ref *pageRef, elements []T) []T {
-	if len(ref.Removed) == 0 {
-		return elements
+	addPages("versions", value.Pages...)
+	addPages("trashed versions", value.TrashPages...)
+	for _, ref := range value.UploadPages {
+		addPages("uploads", ref.Page)
 	}
-	remaining := make([]T, 0, ref.VersionCount)
-	for index := range elements {
-		if !ref.isRemoved(index) {
-			remaining = append(remaining, elements[index])
-		}
-	}
-	return remaining
+	return pages, err
 }
 
-// A spill extends the newest page while that is smaller than mergedPageSize bytes.
-const mergedPageSize = 128 << 10
+// DropPages removes all or none of the pages with ids from the record of key, and so everything that they describe, locked or not.
+// deadline is a reference time in Unix milliseconds. Only package removal calls it, with evidence that the pages are lost.
+func (s *Service) DropPages(key catalog.Key, ids []blob.ID, deadline int64) error {
+	h, err := s.openKey(key)
+	if err == nil {
+		_, err = h.commitBuffered(&mutation{key: key, command: machine.Command{DropLost: &machine.DropLostCommand{Pages: ids, Deadline: deadline}}})
+	}
+	return err
+}

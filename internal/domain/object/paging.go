@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 )
 
@@ -20,7 +21,7 @@ const (
 )
 
 // commitWithPaging is commitBuffered that does the work on pages for which the Machine asks.
-func (h *objectRequest) commitWithPaging(m *mutation) (result, error) {
+func (h *objectRequest) commitWithPaging(m *mutation) (machine.Result, error) {
 	applied, err := h.commitBuffered(m)
 	if isPagingRefusal(err) {
 		applied, err = h.retryWithPaging(m, err)
@@ -31,7 +32,7 @@ func (h *objectRequest) commitWithPaging(m *mutation) (result, error) {
 
 func isPagingRefusal(err error) bool {
 	switch GetCode(err) {
-	case codeNeedsPage, codeNeedsUploadPage, codeNeedsPromotion, codeNeedsSpill, codeNeedsTrashSpill:
+	case machine.CodeNeedsPage, machine.CodeNeedsUploadPage, machine.CodeNeedsPromotion, machine.CodeNeedsSpill, machine.CodeNeedsTrashSpill:
 		return true
 	default:
 		return false
@@ -39,7 +40,7 @@ func isPagingRefusal(err error) bool {
 }
 
 // retryWithPaging takes the lock of the key from the first attempt that writes a page.
-func (h *objectRequest) retryWithPaging(m *mutation, refusal error) (applied result, err error) {
+func (h *objectRequest) retryWithPaging(m *mutation, refusal error) (applied machine.Result, err error) {
 	lock, isLocked := h.getTenantLimits().pagingLocks[xxh3.HashString(string(h.key))%pagingLockCount], false
 	defer func() {
 		if isLocked {
@@ -51,21 +52,21 @@ func (h *objectRequest) retryWithPaging(m *mutation, refusal error) (applied res
 			conflictBackoff.Sleep(h.runtime, attempt-1)
 		}
 		code := GetCode(refusal)
-		if writesPage := code == codeNeedsSpill || code == codeNeedsTrashSpill || m.command.Edit != nil; writesPage && !isLocked {
+		if writesPage := code == machine.CodeNeedsSpill || code == machine.CodeNeedsTrashSpill || m.command.Edit != nil; writesPage && !isLocked {
 			isLocked = lock.Acquire(1, h.runtime.Now().Add(pagingLockTimeout))
 			if !isLocked {
-				return result{}, newError(CodeSlowDown, "other changes to old versions did not finish within timeout=%v", pagingLockTimeout)
+				return machine.Result{}, machine.NewError(CodeSlowDown, "other changes to old versions did not finish within timeout=%v", pagingLockTimeout)
 			}
 		}
 		if err := h.resolveRefusal(m, code, attempt); err != nil {
-			return result{}, err
+			return machine.Result{}, err
 		}
 		applied, refusal = h.commitBuffered(m)
 		if !isPagingRefusal(refusal) {
 			return applied, refusal
 		}
 	}
-	return result{}, newError(CodeSlowDown, "the pages of the key changed during each of %d attempts", maxAttemptCount)
+	return machine.Result{}, machine.NewError(CodeSlowDown, "the pages of the key changed during each of %d attempts", maxAttemptCount)
 }
 
 func (h *objectRequest) resolveRefusal(m *mutation, code Code, attempt int) error {
@@ -73,43 +74,43 @@ func (h *objectRequest) resolveRefusal(m *mutation, code Code, attempt int) erro
 	switch {
 	case err != nil:
 		return err
-	case code == codeNeedsPage:
+	case code == machine.CodeNeedsPage:
 		return h.attachPagedVersion(m, &value)
-	case code == codeNeedsPromotion:
+	case code == machine.CodeNeedsPromotion:
 		// Concurrent deletes may remove the candidates, so each attempt offers more.
-		return h.attachPromotion(m, &value, promotedVersionsSize<<(2*attempt))
-	case code == codeNeedsUploadPage:
+		return h.attachPromotion(m, &value, machine.PromotedVersionsSize<<(2*attempt))
+	case code == machine.CodeNeedsUploadPage:
 		return h.attachPagedUpload(m, &value)
-	case code == codeNeedsTrashSpill:
+	case code == machine.CodeNeedsTrashSpill:
 		return h.spillTrash(&value)
-	case value.arePartCountersFull():
+	case value.ArePartCountersFull():
 		return h.foldPartCounters(&value)
-	case value.canSpill() && !value.areUploadsFull():
+	case value.CanSpill() && !value.AreUploadsFull():
 		return h.spillVersions(&value, attempt < mergeAttemptCount)
-	case value.canSpillUploads():
+	case value.CanSpillUploads():
 		return h.spillUploads(&value, attempt < mergeAttemptCount)
 	}
 	return nil
 }
 
 // findPagedVersion returns nil if no page can hold the version that s selects. raw is the page that can.
-func (h *objectRequest) findPagedVersion(value *objectValue, s selector) (paged *pagedVersion, raw []descriptor, err error) {
-	pageIndex := value.findPageIndex(s)
+func (h *objectRequest) findPagedVersion(value *machine.Value, s machine.Selector) (paged *machine.PagedVersion, raw []machine.Descriptor, err error) {
+	pageIndex := value.FindPageIndex(s)
 	if pageIndex < 0 {
 		return nil, nil, nil
 	}
 	ref := &value.Pages[pageIndex]
 	raw, err = h.readRawPage(*ref)
-	paged = &pagedVersion{PageID: ref.Blob.ID, Index: findVersionIndex(raw, s)}
-	if paged.Index >= 0 && !ref.isRemoved(paged.Index) {
+	paged = &machine.PagedVersion{PageID: ref.Blob.ID, Index: machine.FindVersionIndex(raw, s)}
+	if paged.Index >= 0 && !ref.IsRemoved(paged.Index) {
 		paged.Version = &raw[paged.Index]
 	}
 	return paged, raw, err
 }
 
 // attachPagedVersion adds its version to a Delete, Edit or Remove command, and to an Edit also the page after it.
-func (h *objectRequest) attachPagedVersion(m *mutation, value *objectValue) error {
-	var s selector
+func (h *objectRequest) attachPagedVersion(m *mutation, value *machine.Value) error {
+	var s machine.Selector
 	switch {
 	case m.command.Delete != nil:
 		s = m.command.Delete.Selector
@@ -125,22 +126,22 @@ func (h *objectRequest) attachPagedVersion(m *mutation, value *objectValue) erro
 	m.command.Page, m.data = paged, nil
 	if err == nil && m.command.Edit != nil && paged != nil && paged.Version != nil {
 		edited := slices.Clone(raw)
-		m.command.Edit.applyTo(&edited[paged.Index].Attributes)
-		m.data, m.blobRef = encode(&page{edited}), &paged.Replacement
+		m.command.Edit.ApplyTo(&edited[paged.Index].Attributes)
+		m.data, m.blobRef = machine.Encode(&machine.Page{Versions: edited}), &paged.Replacement
 	}
 	return err
 }
 
 // attachPromotion offers the newest versions of the newest page, up to the one that reaches offeredSize bytes.
-func (h *objectRequest) attachPromotion(m *mutation, value *objectValue, offeredSize int) error {
+func (h *objectRequest) attachPromotion(m *mutation, value *machine.Value, offeredSize int) error {
 	if len(value.Pages) == 0 {
 		return nil
 	}
-	ref, offer := &value.Pages[0], &promotion{}
+	ref, offer := &value.Pages[0], &machine.Promotion{}
 	raw, err := h.readRawPage(*ref)
-	for index, size := 0, 0; index < len(raw) && size < min(offeredSize, mergedPageSize); index++ {
-		if !ref.isRemoved(index) {
-			offer.Candidates = append(offer.Candidates, pagedVersion{PageID: ref.Blob.ID, Version: &raw[index], Index: index})
+	for index, size := 0, 0; index < len(raw) && size < min(offeredSize, machine.MergedPageSize); index++ {
+		if !ref.IsRemoved(index) {
+			offer.Candidates = append(offer.Candidates, machine.PagedVersion{PageID: ref.Blob.ID, Version: &raw[index], Index: index})
 			size += raw[index].Msgsize()
 		}
 	}
@@ -149,69 +150,64 @@ func (h *objectRequest) attachPromotion(m *mutation, value *objectValue, offered
 }
 
 // spillIfRequested only logs a failure: the write has succeeded, and a later one spills again.
-func (h *objectRequest) spillIfRequested(applied result) {
+func (h *objectRequest) spillIfRequested(applied machine.Result) {
 	if !applied.ShouldSpill {
 		return
 	}
-	if err := h.resolveRefusal(nil, codeNeedsSpill, 0); err != nil {
+	if err := h.resolveRefusal(nil, machine.CodeNeedsSpill, 0); err != nil {
 		slog.Debug("spill failed", "key", h.key, "error", err)
 	}
 }
 
 // spillVersions moves the oldest versions of the record to the newest page or, unless mayMerge, to a new one.
-func (h *objectRequest) spillVersions(value *objectValue, mayMerge bool) error {
+func (h *objectRequest) spillVersions(value *machine.Value, mayMerge bool) error {
 	// A page that cannot be merged, such as a lost one, does not block a key that has room.
-	if err := h.mergeVersionPages(value); err != nil && len(value.Pages) >= maxPageCount {
+	if err := h.mergeVersionPages(value); err != nil && len(value.Pages) >= machine.MaxPageCount {
 		return err
 	}
 	// A page never spans the null version, so the versions on its two sides move separately.
-	spilled := value.Versions[keptVersionCount:]
-	if index := findVersionIndex(spilled, selector{IsNull: true}); index == len(spilled)-1 {
+	spilled := value.Versions[machine.KeptVersionCount:]
+	if index := machine.FindVersionIndex(spilled, machine.Selector{IsNull: true}); index == len(spilled)-1 {
 		spilled = spilled[:index]
 	} else {
 		spilled = spilled[index+1:]
 	}
-	var merged *pageRef
-	if mayMerge && len(value.Pages) > 0 && !value.hasNullVersionBetween(value.Pages[0].Oldest, spilled[0].Timestamp) {
+	var merged *machine.PageRef
+	if mayMerge && len(value.Pages) > 0 && !value.HasNullVersionBetween(value.Pages[0].Oldest, spilled[0].Timestamp) {
 		merged = &value.Pages[0]
 	}
-	return h.commitSpill(command{Repage: &repageCommand{Spilled: spilled}}, merged)
+	return h.commitSpill(machine.Command{Repage: &machine.RepageCommand{Spilled: spilled}}, merged)
 }
 
 // spillTrash moves a full trash from the record to the last trash page.
-func (h *objectRequest) spillTrash(value *objectValue) error {
-	if !value.isTrashFull() {
+func (h *objectRequest) spillTrash(value *machine.Value) error {
+	if !value.IsTrashFull() {
 		return nil
 	}
-	var merged *pageRef
+	var merged *machine.PageRef
 	if len(value.TrashPages) > 0 {
 		merged = &value.TrashPages[len(value.TrashPages)-1]
 	}
-	return h.commitSpill(command{RepageTrash: &repageCommand{Spilled: value.Trash}}, merged)
-}
-
-// hasRoom reports whether the remaining elements are estimated to occupy less than mergedPageSize bytes.
-func (r *pageRef) hasRoom() bool {
-	return r.estimateRemainingSize() < mergedPageSize
+	return h.commitSpill(machine.Command{RepageTrash: &machine.RepageCommand{Spilled: value.Trash}}, merged)
 }
 
 // commitSpill applies the Repage or RepageTrash of c. Its page replaces merged, if that is not nil and has room.
-func (h *objectRequest) commitSpill(c command, merged *pageRef) error {
+func (h *objectRequest) commitSpill(c machine.Command, merged *machine.PageRef) error {
 	request := cmp.Or(c.Repage, c.RepageTrash)
 	contents := request.Spilled
-	if merged != nil && merged.hasRoom() {
+	if merged != nil && merged.HasRoom() {
 		// An unreadable page stays as it is, so that the key still takes writes.
 		if older, err := h.readPage(*merged); err == nil {
 			request.Replaced, contents = []blob.ID{merged.Blob.ID}, slices.Concat(contents, older)
 		}
 	}
 	request.Added = new(makePageRef(contents))
-	return h.commitPage(&mutation{key: h.key, command: c, data: encode(&page{contents}), blobRef: &request.Added.Blob})
+	return h.commitPage(&mutation{key: h.key, command: c, data: machine.Encode(&machine.Page{Versions: contents}), blobRef: &request.Added.Blob})
 }
 
 // commitPage treats a conflict as no error: another writer has changed the pages, and the caller's command is tried again.
 func (h *objectRequest) commitPage(m *mutation) error {
-	if _, err := h.commitBuffered(m); GetCode(err) != codeNeedsPage {
+	if _, err := h.commitBuffered(m); GetCode(err) != machine.CodeNeedsPage {
 		return err
 	}
 	return nil

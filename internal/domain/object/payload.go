@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/base/buffer"
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/base/sched"
+	"ringstore/internal/domain/object/machine"
 )
 
 const (
@@ -19,27 +20,20 @@ const (
 	hashChunkCount = 8
 )
 
-// digests describes the bytes of a body.
-type digests struct {
-	size     int64
-	md5      [md5.Size]byte
-	checksum checksum.Value
-}
-
-func computeDigests(data []byte, algorithm checksum.Algorithm) digests {
-	computed := digests{size: int64(len(data)), md5: md5.Sum(data)}
+func computeDigests(data []byte, algorithm checksum.Algorithm) machine.Digests {
+	computed := machine.Digests{Size: int64(len(data)), MD5: md5.Sum(data)}
 	if algorithm != checksum.None {
 		hasher := algorithm.NewHash()
 		hasher.Write(data)
-		computed.checksum = checksum.Value{Algorithm: algorithm, Digest: hasher.Sum(nil)}
+		computed.Checksum = checksum.Value{Algorithm: algorithm, Digest: hasher.Sum(nil)}
 	}
 	return computed
 }
 
 // verifyDigests is called after the reader has returned io.EOF.
-func (p *Payload) verifyDigests(computed *digests) (err error) {
-	if p.MD5 != nil && !bytes.Equal(p.MD5, computed.md5[:]) {
-		return newError(CodeBadDigest, "content_md5=%x differs from the MD5 of the body, %x", p.MD5, computed.md5)
+func (p *Payload) verifyDigests(computed *machine.Digests) (err error) {
+	if p.MD5 != nil && !bytes.Equal(p.MD5, computed.MD5[:]) {
+		return machine.NewError(CodeBadDigest, "content_md5=%x differs from the MD5 of the body, %x", p.MD5, computed.MD5)
 	}
 	expected := p.Checksum.Digest
 	if p.GetTrailerDigest != nil {
@@ -47,9 +41,9 @@ func (p *Payload) verifyDigests(computed *digests) (err error) {
 			return err
 		}
 	}
-	if (expected != nil || p.GetTrailerDigest != nil) && !bytes.Equal(expected, computed.checksum.Digest) {
-		return newError(CodeBadDigest, "the %v checksum=%v differs from that of the body, %v",
-			p.Checksum.Algorithm, checksum.Value{Digest: expected}, computed.checksum)
+	if (expected != nil || p.GetTrailerDigest != nil) && !bytes.Equal(expected, computed.Checksum.Digest) {
+		return machine.NewError(CodeBadDigest, "the %v checksum=%v differs from that of the body, %v",
+			p.Checksum.Algorithm, checksum.Value{Digest: expected}, computed.Checksum)
 	}
 	return nil
 }
@@ -71,11 +65,11 @@ func (r *payloadReader) Read(destination []byte) (int, error) {
 	r.readSize += int64(count)
 	switch {
 	case r.readSize > MaxPutSize:
-		err = newError(CodeEntityTooLarge, "the body exceeds %d bytes", int64(MaxPutSize))
+		err = machine.NewError(CodeEntityTooLarge, "the body exceeds %d bytes", int64(MaxPutSize))
 	case r.expectedSize != UnknownSize && r.readSize > r.expectedSize:
-		err = newError(CodeIncompleteBody, "the body is longer than its declared size=%d", r.expectedSize)
+		err = machine.NewError(CodeIncompleteBody, "the body is longer than its declared size=%d", r.expectedSize)
 	case errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) && r.readSize < r.expectedSize:
-		err = newError(CodeIncompleteBody, "the body ends early, after %d bytes", r.readSize)
+		err = machine.NewError(CodeIncompleteBody, "the body ends early, after %d bytes", r.readSize)
 	}
 	r.err = err
 	return count, err
@@ -101,7 +95,7 @@ func (r *payloadReader) getFailure() error {
 // streamHasher computes the digests of the bytes written to it. MD5 is several times slower than
 // every other step of an upload, so it runs in a task of its own.
 type streamHasher struct {
-	computed     digests
+	computed     machine.Digests
 	checksumHash hash.Hash
 	// chunk is being filled. chunks carries full ones to the task, and then nil.
 	chunk   *buffer.Buffer
@@ -113,7 +107,7 @@ type streamHasher struct {
 // startStreamHasher starts a task, which the caller must end with finishDigests.
 func startStreamHasher(runtime sched.Runtime, algorithm checksum.Algorithm) *streamHasher {
 	h := &streamHasher{chunks: sched.NewQueue[*buffer.Buffer](runtime), credits: sched.NewSemaphore(runtime, hashChunkCount)}
-	h.computed.checksum.Algorithm = algorithm
+	h.computed.Checksum.Algorithm = algorithm
 	if algorithm != checksum.None {
 		h.checksumHash = algorithm.NewHash()
 	}
@@ -132,12 +126,12 @@ func (h *streamHasher) hashChunks() {
 		chunk.Release()
 		h.credits.Release(1)
 	}
-	md5Hash.Sum(h.computed.md5[:0])
+	md5Hash.Sum(h.computed.MD5[:0])
 	h.done.Set()
 }
 
 func (h *streamHasher) Write(data []byte) (int, error) {
-	h.computed.size += int64(len(data))
+	h.computed.Size += int64(len(data))
 	if h.checksumHash != nil {
 		h.checksumHash.Write(data)
 	}
@@ -163,12 +157,44 @@ func (h *streamHasher) flushChunk() {
 	}
 }
 
-func (h *streamHasher) finishDigests(runtime sched.Runtime) digests {
+func (h *streamHasher) finishDigests(runtime sched.Runtime) machine.Digests {
 	h.flushChunk()
 	h.chunks.Push(nil)
 	h.done.Wait(runtime, time.Time{})
 	if h.checksumHash != nil {
-		h.computed.checksum.Digest = h.checksumHash.Sum(nil)
+		h.computed.Checksum.Digest = h.checksumHash.Sum(nil)
 	}
 	return h.computed
+}
+
+// crcAlgorithms are those whose checksum of a whole object follows from the checksums of its parts.
+var crcAlgorithms = [...]checksum.Algorithm{checksum.CRC32, checksum.CRC32C, checksum.CRC64NVME}
+
+// crcReader sets the CRCs of a part when source ends.
+type crcReader struct {
+	source io.Reader
+	stored *machine.Part
+	hashes [len(crcAlgorithms)]hash.Hash
+}
+
+func newCRCReader(source io.Reader, stored *machine.Part) *crcReader {
+	reader := &crcReader{source: source, stored: stored}
+	for index, algorithm := range crcAlgorithms {
+		reader.hashes[index] = algorithm.NewHash()
+	}
+	return reader
+}
+
+func (r *crcReader) Read(destination []byte) (int, error) {
+	count, err := r.source.Read(destination)
+	for _, hasher := range r.hashes {
+		hasher.Write(destination[:count])
+	}
+	if errors.Is(err, io.EOF) {
+		r.stored.CRCs = make([]checksum.Value, len(crcAlgorithms))
+		for index, algorithm := range crcAlgorithms {
+			r.stored.CRCs[index] = checksum.Value{Algorithm: algorithm, Digest: r.hashes[index].Sum(nil)}
+		}
+	}
+	return count, err
 }

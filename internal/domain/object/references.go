@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 )
@@ -49,8 +50,8 @@ type References struct {
 // classifies no blob as garbage.
 func (s *Service) ListReferences(key catalog.Key, record *register.Record) (References, error) {
 	h, err := s.openKey(key)
-	var value objectValue
-	if err = cmp.Or(err, value.decodeRecord(record)); err != nil {
+	var value machine.Value
+	if err = cmp.Or(err, value.DecodeRecord(record)); err != nil {
 		return References{}, err
 	}
 	collector := referenceCollector{objectRequest: h, references: References{record: record}}
@@ -86,7 +87,7 @@ func (c *referenceCollector) addBlob(ref blob.Ref) {
 	}
 }
 
-func (c *referenceCollector) addVersions(versions []descriptor) {
+func (c *referenceCollector) addVersions(versions []machine.Descriptor) {
 	for index := range versions {
 		c.addBlob(versions[index].Blob)
 		if versions[index].PartCount == 0 {
@@ -101,8 +102,8 @@ func (c *referenceCollector) addVersions(versions []descriptor) {
 }
 
 // addUploads reads the parts of all open uploads in one scan.
-func (c *referenceCollector) addUploads(value *objectValue) {
-	var uploads []openUpload
+func (c *referenceCollector) addUploads(value *machine.Value) {
+	var uploads []machine.OpenUpload
 	for index := range value.UploadPages {
 		ref := &value.UploadPages[index]
 		c.addBlob(ref.Page.Blob)
@@ -120,7 +121,7 @@ func (c *referenceCollector) addUploads(value *objectValue) {
 	}
 	slices.SortFunc(ids, compareUploadIDs)
 	c.references.openUploads = ids
-	c.recordError(blob.ID{}, c.objectRequest.scanParts(ids[0], ids[len(ids)-1], 0, func(id catalog.UploadID, stored *part) bool {
+	c.recordError(blob.ID{}, c.objectRequest.scanParts(ids[0], ids[len(ids)-1], 0, func(id catalog.UploadID, stored *machine.Part) bool {
 		if _, isOpen := slices.BinarySearchFunc(ids, id, compareUploadIDs); isOpen {
 			c.addBlob(stored.Blob)
 		}
@@ -162,4 +163,48 @@ func (r *References) Classify(id blob.ID, origin blob.Origin, clusterTime time.T
 		return NeedsFence
 	}
 	return Keep
+}
+
+// VersionBlobs is a version with the blobs that a GET of it reads.
+type VersionBlobs struct {
+	// Info is zero for the versions of an unreadable page.
+	Info
+	// Page is the blob that holds the descriptor, or zero if the record does.
+	Page blob.ID
+	// Blobs holds the manifest and the bytes. It holds no empty blob.
+	Blobs []blob.Ref
+	// Err is set if Blobs is partial, because the page or the manifest was unreadable.
+	Err error
+}
+
+// ListVersionBlobs returns the versions of record, the chosen record of the object key, without its
+// delete markers and its trash. One element with Err stands for all versions of an unreadable page.
+func (s *Service) ListVersionBlobs(key catalog.Key, record *register.Record) []VersionBlobs {
+	h, err := s.openKey(key)
+	var value machine.Value
+	if err = cmp.Or(err, value.DecodeRecord(record)); err != nil {
+		return []VersionBlobs{{Err: err}}
+	}
+	var listed []VersionBlobs
+	addVersions := func(versions []machine.Descriptor, page blob.ID) {
+		for index := range versions {
+			if versions[index].IsDeleteMarker {
+				continue
+			}
+			collector := referenceCollector{objectRequest: h}
+			collector.addVersions(versions[index : index+1])
+			listed = append(listed, VersionBlobs{
+				Info: versions[index].MakeInfo(), Page: page, Blobs: collector.references.Blobs, Err: collector.firstErr,
+			})
+		}
+	}
+	addVersions(value.Versions, blob.ID{})
+	for _, ref := range value.Pages {
+		versions, err := h.readPage(ref)
+		if err != nil {
+			listed = append(listed, VersionBlobs{Page: ref.Blob.ID, Err: err})
+		}
+		addVersions(versions, ref.Blob.ID)
+	}
+	return listed
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/register"
 )
 
@@ -28,13 +29,13 @@ func (s *Service) PlanRemovals(key catalog.Key, record *register.Record) ([]Remo
 		return nil, err
 	}
 	planner := removalPlanner{objectRequest: h, clock: s.readClock()}
-	if err := planner.value.decodeRecord(record); err != nil {
+	if err := planner.value.DecodeRecord(record); err != nil {
 		return nil, err
 	}
-	if planner.value.dropExpiredTrash(planner.clock.getTrashCutoff(h.bucket.ID)) {
+	if planner.value.DropExpiredTrash(planner.clock.GetTrashCutoff(h.bucket.ID)) {
 		planner.removals = append(planner.removals, Removal{Kind: EmptyTrash, Key: key})
 	}
-	planner.isPurging = isPurgeDue(h.bucket, planner.clock.clusterTime)
+	planner.isPurging = machine.IsPurgeDue(h.bucket, planner.clock.ClusterTime)
 	if planner.isPurging || h.bucket.State == catalog.BucketActive && h.configuration.Lifecycle != nil {
 		err = cmp.Or(planner.planUploads(), planner.planVersions())
 	}
@@ -44,7 +45,7 @@ func (s *Service) PlanRemovals(key catalog.Key, record *register.Record) ([]Remo
 // openPartKey returns the objectRequest of the object of a part key, and whether its upload is closed.
 func (s *Service) openPartKey(key catalog.Key) (h objectRequest, isClosed bool, err error) {
 	if key.Kind() != catalog.KindPart {
-		return h, false, newError(CodeInvalidArgument, "key=%v is not a part key", key)
+		return h, false, machine.NewError(CodeInvalidArgument, "key=%v is not a part key", key)
 	}
 	if h, err = s.openKey(key.Owner()); err != nil {
 		return h, false, err
@@ -58,8 +59,8 @@ func (s *Service) openPartKey(key catalog.Key) (h objectRequest, isClosed bool, 
 
 type removalPlanner struct {
 	objectRequest
-	value     objectValue
-	clock     clock
+	value     machine.Value
+	clock     machine.Clock
 	isPurging bool
 
 	removals []Removal
@@ -71,12 +72,12 @@ func (p *removalPlanner) planUploads() error {
 	uploads, err := p.readAllUploads(&p.value)
 	for index := 0; index < len(uploads) && len(p.removals) < maxPlannedVersionCount; index++ {
 		upload := &uploads[index]
-		check := p.clock.checkUploadAge(p.configuration.Lifecycle, p.key.Name(), upload)
+		check := p.clock.CheckUploadAge(p.configuration.Lifecycle, p.key.Name(), upload)
 		removal := Removal{Kind: PurgeUpload, Key: p.key, Upload: upload.ID, Size: upload.PartByteCount}
 		if !p.isPurging {
 			removal.Kind, removal.RuleID, removal.DueAt = ExpireUpload, check.RuleID, check.DueAt.UnixMilli()
 		}
-		if p.isPurging || check.isDue {
+		if p.isPurging || check.IsDue {
 			p.removals = append(p.removals, removal)
 		}
 	}
@@ -93,34 +94,34 @@ func (p *removalPlanner) planVersions() error {
 		if err != nil {
 			return err
 		}
-		newerCount := p.value.countNewerVersions(ref.Newest)
+		newerCount := p.value.CountNewerVersions(ref.Newest)
 		for index := range slices.Backward(versions) {
 			p.planVersion(&versions[index], newerCount+index)
 		}
 	}
 	for index := range slices.Backward(p.value.Versions) {
 		version := &p.value.Versions[index]
-		p.planVersion(version, p.value.countNewerVersions(version.Timestamp))
+		p.planVersion(version, p.value.CountNewerVersions(version.Timestamp))
 	}
 	return nil
 }
 
-func (p *removalPlanner) planVersion(version *descriptor, newerCount int) {
-	isLocked, isCurrent := p.clock.checkLock(version, false) != nil, newerCount == 0
+func (p *removalPlanner) planVersion(version *machine.Descriptor, newerCount int) {
+	isLocked, isCurrent := p.clock.CheckLock(version, false) != nil, newerCount == 0
 	removal := Removal{Kind: PurgeVersion, Key: p.key, Size: version.Size}
 	var isDue bool
 	if p.isPurging {
 		isDue = !isLocked && (!isCurrent || p.plannedCount == p.visitedCount)
 	} else {
-		check := p.clock.checkExpiry(p.configuration.Lifecycle, p.key.Name(), &p.value, version, newerCount)
+		check := p.clock.CheckExpiry(p.configuration.Lifecycle, p.key.Name(), &p.value, version, newerCount)
 		// The expiry of a locked current version only adds a delete marker.
-		isDue = check.isDue && (!isLocked || isCurrent)
+		isDue = check.IsDue && (!isLocked || isCurrent)
 		removal.Kind, removal.RuleID, removal.DueAt = ExpireVersion, check.RuleID, check.DueAt.UnixMilli()
-		removal.Stage = p.clock.findExpiryStage(p.configuration.Versioning, &p.value, version, newerCount)
+		removal.Stage = p.clock.FindExpiryStage(p.configuration.Versioning, &p.value, version, newerCount)
 	}
 	p.visitedCount++
 	if isDue && p.plannedCount < maxPlannedVersionCount {
-		removal.VersionID = formatVersionID(version.Timestamp, version.Nonce)
+		removal.VersionID = machine.FormatVersionID(version.Timestamp, version.Nonce)
 		p.removals = append(p.removals, removal)
 		p.plannedCount++
 	}
@@ -131,14 +132,14 @@ func (p *removalPlanner) planVersion(version *descriptor, newerCount int) {
 //
 // After an error whose Code has a 4xx status, the removal was refused and had no effect.
 func (s *Service) ExecuteRemoval(removal Removal, permit Permit) error {
-	request := &removeCommand{Kind: removal.Kind, Upload: removal.Upload, Permit: permit, Size: removal.Size, DueAt: removal.DueAt}
+	request := &machine.RemoveCommand{Kind: removal.Kind, Upload: removal.Upload, Permit: permit, Size: removal.Size, DueAt: removal.DueAt}
 	request.Stage = removal.Stage
 	var h objectRequest
 	var err error
 	if removal.Kind == ClearPart {
 		var isClosed bool
 		if h, isClosed, err = s.openPartKey(removal.Key); err == nil && !isClosed {
-			err = newError(CodePreconditionFailed, "the upload of key=%v is open", removal.Key)
+			err = machine.NewError(CodePreconditionFailed, "the upload of key=%v is open", removal.Key)
 		}
 	} else {
 		h, err = s.openKey(removal.Key)
@@ -151,13 +152,13 @@ func (s *Service) ExecuteRemoval(removal Removal, permit Permit) error {
 			return err
 		}
 	}
-	_, err = h.commitWithPaging(&mutation{key: removal.Key, command: command{Remove: request}})
+	_, err = h.commitWithPaging(&mutation{key: removal.Key, command: machine.Command{Remove: request}})
 	return err
 }
 
-func parseExactVersionID(id VersionID) (selector, error) {
+func parseExactVersionID(id VersionID) (machine.Selector, error) {
 	if id == "" || id == NullVersion {
-		return selector{}, newError(CodeInvalidArgument, "version_id=%q names no exact version", id)
+		return machine.Selector{}, machine.NewError(CodeInvalidArgument, "version_id=%q names no exact version", id)
 	}
-	return parseVersionID(id)
+	return machine.ParseVersionID(id)
 }

@@ -7,10 +7,13 @@ import (
 
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/version"
+	"ringstore/internal/testing/testutil"
 )
 
 // executeRemovals plans and executes the removals of the key and its parts, and counts them by kind.
@@ -165,17 +168,64 @@ func TestBlobOfRefusedWriteNeedsFence(t *testing.T) {
 func TestUnreadableMetadataReferencesEverything(t *testing.T) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		missing := blob.Ref{ID: blob.ID{1}, Size: 100}
-		for _, value := range []objectValue{
-			{Versions: []descriptor{{Blob: missing, PartCount: 1}}},
-			{Trash: []descriptor{{Blob: missing, PartCount: 1}}},
-			{Versions: []descriptor{{}}, Pages: []pageRef{{Blob: missing}}},
-			{TrashPages: []pageRef{{Blob: missing}}},
+		for _, value := range []machine.Value{
+			{Versions: []machine.Descriptor{{Blob: missing, PartCount: 1}}},
+			{Trash: []machine.Descriptor{{Blob: missing, PartCount: 1}}},
+			{Versions: []machine.Descriptor{{}}, Pages: []machine.PageRef{{Blob: missing}}},
+			{TrashPages: []machine.PageRef{{Blob: missing}}},
 		} {
 			history := &register.History{BlobFences: [...]version.Version{version.Highest, version.Highest}}
-			references, err := f.node.ListReferences(f.key, &register.Record{State: *value.encodeState(), History: history})
+			references, err := f.node.ListReferences(f.key, &register.Record{State: *value.EncodeState(), History: history})
 			checkCode(t, err, CodeServiceUnavailable)
 			checkEqual(t, "verdict", references.Classify(missing.ID, blob.Origin{}, time.UnixMilli(1), 0), Referenced)
 			checkEqual(t, "verdict", references.Classify(blob.ID{2}, blob.Origin{}, time.UnixMilli(1), 0), Keep)
+		}
+	})
+}
+
+func TestUploadRemovalsStateTheSizeOfTheirParts(t *testing.T) {
+	for _, orderRemoval := range []func(*catalog.Bucket){setRule(lifecycle.Rule{AbortUploadDays: 1}), setState(catalog.BucketPurging)} {
+		runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+			const partSize = 7
+			// The first upload receives its part in a page, and the last one in the record.
+			first := f.createUpload(checksum.None)
+			for len(f.readValue().UploadPages) == 0 {
+				f.createUpload(checksum.None)
+			}
+			for _, id := range []string{first, f.createUpload(checksum.None)} {
+				f.uploadPart(id, 1, f.makeData(partSize))
+			}
+			f.updateBucket(orderRemoval)
+			f.runtime.Sleep(2 * lifecycleDay)
+			removals, err := f.node.PlanRemovals(f.key, f.readRecord())
+			checkCode(t, err, "")
+			var byteCount int64
+			for _, removal := range removals {
+				byteCount += removal.Size
+				if removal.Size > 0 {
+					understated := removal
+					understated.Size--
+					checkCode(t, f.node.ExecuteRemoval(understated, f.makePermit()), CodePreconditionFailed)
+				}
+				checkCode(t, f.node.ExecuteRemoval(removal, f.makePermit()), "")
+			}
+			checkEqual(t, "byte_count", byteCount, 2*partSize)
+		})
+	}
+}
+
+// A new version with an old time would be reclaimed at once, which fences the uploads to all absent keys of its partition.
+func TestRaisedFenceRenewsTombstone(t *testing.T) {
+	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		f.putObject(f.makeData(100))
+		f.deleteVersion("")
+		write := testutil.MustSucceed(f.nodeRecords.Begin(f.key, blob.Streamed))
+		f.runtime.Sleep(time.Minute)
+		raisedAt := f.node.maps.ReferenceTime().UnixMilli()
+		f.runtime.Sleep(time.Second)
+		testutil.MustSucceed(f.nodeRecords.RaiseFence(f.key, write.Origin))
+		if record := f.readRecord(); record.IsLive() || record.WrittenAt < raisedAt {
+			t.Errorf("record=%+v, expected a tombstone with WrittenAt of at least %d", record, raisedAt)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// restoredPageCount is the number of pages that a restore does not exceed, even if they become larger than usual.
-	restoredPageCount    = maxPageCount * 7 / 8
+	restoredPageCount    = machine.MaxPageCount * 7 / 8
 	pageWriteConcurrency = 8
 )
 
@@ -49,7 +50,7 @@ func (s *Service) ReadRestoreDigest(key catalog.Key) (digest [16]byte, err error
 		return digest, err
 	}
 	value, err := h.readValue()
-	return value.computeRestoreDigest(), err
+	return value.ComputeRestoreDigest(), err
 }
 
 // Restore undoes, in one update, the expiries and purges in the trash of a key of an active bucket. It copies no
@@ -65,35 +66,35 @@ func (s *Service) Restore(key catalog.Key, undeletes bool, condition RestoreCond
 			return RestoreOutput{}, err
 		}
 		output, err := h.attemptRestore(undeletes, condition)
-		if GetCode(err) != codeNeedsPage {
+		if GetCode(err) != machine.CodeNeedsPage {
 			return output, err
 		}
 	}
-	return RestoreOutput{}, newError(CodeSlowDown, "key=%v changed during each of %d attempts", key, maxAttemptCount)
+	return RestoreOutput{}, machine.NewError(CodeSlowDown, "key=%v changed during each of %d attempts", key, maxAttemptCount)
 }
 
 // attemptRestore returns codeNeedsPage after a conflict.
 func (h *objectRequest) attemptRestore(undeletes bool, condition RestoreCondition) (RestoreOutput, error) {
-	var value objectValue
+	var value machine.Value
 	read, err := h.records.Read(h.key, register.ReadOptions{WithHistory: true})
-	err = cmp.Or(convertError(err, CodeServiceUnavailable), value.decodeRecord(read.Record), checkBucketActive(h.bucket))
-	if err != nil || !value.hasTrash() {
+	err = cmp.Or(convertError(err, CodeServiceUnavailable), value.DecodeRecord(read.Record), machine.CheckBucketActive(h.bucket))
+	if err != nil || !value.HasTrash() {
 		return RestoreOutput{}, err
 	}
-	planner := restorePlanner{
-		value: &value, undeletes: undeletes, unverifiedThrough: value.getUnverifiedThrough(read.Record), findDueRule: h.findDueRule,
+	planner := machine.RestorePlanner{
+		Value: &value, Undeletes: undeletes, UnverifiedThrough: value.GetUnverifiedThrough(read.Record), FindDueRule: h.findDueRule,
 	}
 	var trashErr error
-	planner.versions, err = h.readAllVersions(value.Versions, value.Pages)
-	planner.trash, trashErr = h.readAllVersions(value.Trash, value.TrashPages)
+	planner.Versions, err = h.readAllVersions(value.Versions, value.Pages)
+	planner.Trash, trashErr = h.readAllVersions(value.Trash, value.TrashPages)
 	if err = cmp.Or(err, trashErr); err != nil {
 		return RestoreOutput{}, err
 	}
-	sortVersions(planner.versions)
-	sortVersions(planner.trash)
-	plan := planner.planRestore()
-	if len(plan.restored) > 0 {
-		if condition != (RestoreCondition{}) && condition.Digest != value.computeRestoreDigest() {
+	machine.SortVersions(planner.Versions)
+	machine.SortVersions(planner.Trash)
+	plan := planner.PlanRestore()
+	if len(plan.Restored) > 0 {
+		if condition != (RestoreCondition{}) && condition.Digest != value.ComputeRestoreDigest() {
 			return RestoreOutput{}, rpc.Errorf(rpc.CodeConflict, "key=%v has changed since the restore was requested", h.key)
 		}
 		if err := h.commitRestore(&value, plan, condition.Deadline); err != nil {
@@ -101,34 +102,34 @@ func (h *objectRequest) attemptRestore(undeletes bool, condition RestoreConditio
 		}
 	}
 	return RestoreOutput{
-		Restored: describeTrash(plan.restored), SupersededCount: len(plan.superseded), DueCount: len(plan.due), DueRuleID: plan.dueRuleID,
-		UnverifiedCount: len(plan.unverified), HasUnverifiedMarker: plan.hasUnverifiedMarker && !hasFormatVersion1(read.Record),
+		Restored: describeTrash(plan.Restored), SupersededCount: len(plan.Superseded), DueCount: len(plan.Due), DueRuleID: plan.DueRuleID,
+		UnverifiedCount: len(plan.Unverified), HasUnverifiedMarker: plan.HasUnverifiedMarker && !machine.HasFormatVersion1(read.Record),
 	}, nil
 }
 
-func (h *objectRequest) findDueRule(version *descriptor, newerCount int, isOnlyVersion bool) (ruleID string, isDue bool) {
-	subject := version.makeLifecycleVersion(h.key.Name(), newerCount, isOnlyVersion)
-	check := h.readClock().checkVersionAge(h.configuration.Lifecycle, subject)
-	return check.RuleID, check.isDue
+func (h *objectRequest) findDueRule(version *machine.Descriptor, newerCount int, isOnlyVersion bool) (ruleID string, isDue bool) {
+	subject := version.MakeLifecycleVersion(h.key.Name(), newerCount, isOnlyVersion)
+	check := h.readClock().CheckVersionAge(h.configuration.Lifecycle, subject)
+	return check.RuleID, check.IsDue
 }
 
 // commitRestore writes all pages of the key anew.
-func (h *objectRequest) commitRestore(value *objectValue, plan *restorePlan, deadline int64) error {
-	request := &restoreCommand{Digest: value.computeRestoreDigest(), Versions: plan.versions, Deadline: deadline}
-	request.Trash = slices.Concat(plan.superseded, plan.due, plan.unverified)
-	var pages, trashPages [][]descriptor
-	if len(plan.versions) > spillVersionCount || len(plan.versions) > keptVersionCount && sumSizes(plan.versions) > spillVersionsSize {
-		request.Versions = slices.Clone(plan.versions[:keptVersionCount])
-		older := plan.versions[keptVersionCount:]
+func (h *objectRequest) commitRestore(value *machine.Value, plan *machine.RestorePlan, deadline int64) error {
+	request := &machine.RestoreCommand{Digest: value.ComputeRestoreDigest(), Versions: plan.Versions, Deadline: deadline}
+	request.Trash = slices.Concat(plan.Superseded, plan.Due, plan.Unverified)
+	var pages, trashPages [][]machine.Descriptor
+	if len(plan.Versions) > machine.SpillVersionCount || len(plan.Versions) > machine.KeptVersionCount && machine.SumSizes(plan.Versions) > machine.SpillVersionsSize {
+		request.Versions = slices.Clone(plan.Versions[:machine.KeptVersionCount])
+		older := plan.Versions[machine.KeptVersionCount:]
 		pageSize := choosePageSize(older)
-		if index := findVersionIndex(older, selector{IsNull: true}); index >= 0 {
+		if index := machine.FindVersionIndex(older, machine.Selector{IsNull: true}); index >= 0 {
 			request.Versions, pages, older = append(request.Versions, older[index]), splitIntoPages(older[:index], pageSize), older[index+1:]
 		}
 		pages = append(pages, splitIntoPages(older, pageSize)...)
 	}
-	if sumSizes(request.Trash) >= maxRecordTrashSize {
+	if machine.SumSizes(request.Trash) >= machine.MaxRecordTrashSize {
 		// An added marker precedes the null version that it replaced, so that it never stays in the trash for longer.
-		slices.SortFunc(request.Trash, func(a, b descriptor) int {
+		slices.SortFunc(request.Trash, func(a, b machine.Descriptor) int {
 			return cmp.Or(cmp.Compare(a.TrashedAt, b.TrashedAt), cmp.Compare(b.Timestamp, a.Timestamp))
 		})
 		request.Trash, trashPages = nil, splitIntoPages(request.Trash, choosePageSize(request.Trash))
@@ -142,7 +143,7 @@ func (h *objectRequest) commitRestore(value *objectValue, plan *restorePlan, dea
 		return convertError(err, CodeSlowDown)
 	}
 	request.Pages, request.TrashPages = refs[:len(pages)], refs[len(pages):]
-	m := &mutation{key: h.key, command: command{Restore: request}}
+	m := &mutation{key: h.key, command: machine.Command{Restore: request}}
 	var firstUpload *blob.Upload
 	if len(uploads) > 0 {
 		// The fence that the coordinator checks for the first page covers all, because they share their origin.
@@ -153,22 +154,22 @@ func (h *objectRequest) commitRestore(value *objectValue, plan *restorePlan, dea
 	}
 	encoded, err := h.sendCommand(write, m, firstUpload)
 	if errors.Is(err, register.ErrBlobFenced) {
-		return &Error{Code: codeNeedsPage}
+		return &Error{Code: machine.CodeNeedsPage}
 	}
 	_, err = decodeResult(encoded, err)
 	return err
 }
 
 // storePages stores the first page as the blob of write, and the others under random IDs with the same origin.
-func (h *objectRequest) storePages(write register.Write, pages [][]descriptor) ([]pageRef, []*blob.Upload, error) {
-	refs, uploads := make([]pageRef, len(pages)), make([]*blob.Upload, len(pages))
+func (h *objectRequest) storePages(write register.Write, pages [][]machine.Descriptor) ([]machine.PageRef, []*blob.Upload, error) {
+	refs, uploads := make([]machine.PageRef, len(pages)), make([]*blob.Upload, len(pages))
 	err := sched.TryEach(h.runtime, len(pages), pageWriteConcurrency, func(index int) (err error) {
 		id := write.ID
 		if index > 0 {
 			binary.BigEndian.PutUint64(id[:], h.runtime.Uint64())
 			binary.BigEndian.PutUint64(id[8:], h.runtime.Uint64())
 		}
-		uploads[index], err = h.blobs.StoreBytes(h.key, id, write.Origin, encode(&page{pages[index]}))
+		uploads[index], err = h.blobs.StoreBytes(h.key, id, write.Origin, machine.Encode(&machine.Page{Versions: pages[index]}))
 		if err == nil {
 			refs[index] = makePageRef(pages[index])
 			refs[index].Blob = uploads[index].Ref
@@ -178,15 +179,15 @@ func (h *objectRequest) storePages(write register.Write, pages [][]descriptor) (
 	return refs, uploads, err
 }
 
-func choosePageSize(versions []descriptor) int {
-	return max(mergedPageSize, len(encode(&page{versions}))/restoredPageCount)
+func choosePageSize(versions []machine.Descriptor) int {
+	return max(machine.MergedPageSize, len(machine.Encode(&machine.Page{Versions: versions}))/restoredPageCount)
 }
 
 // splitIntoPages ends each page with the version that brings it to pageSize bytes.
-func splitIntoPages(versions []descriptor, pageSize int) (pages [][]descriptor) {
+func splitIntoPages(versions []machine.Descriptor, pageSize int) (pages [][]machine.Descriptor) {
 	start, size := 0, 0
 	for index := range versions {
-		size += len(encode(&versions[index]))
+		size += len(machine.Encode(&versions[index]))
 		if size >= pageSize || index == len(versions)-1 {
 			pages, start, size = append(pages, versions[start:index+1]), index+1, 0
 		}

@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/domain/object/machine"
 )
 
 func deleteRules(bucket *catalog.Bucket) { delete(bucket.Configurations, LifecycleDocument) }
@@ -34,13 +35,13 @@ func (f *fixture) checkVersions(expected []Info) {
 }
 
 // readDescriptors returns all versions of the key, newest first.
-func (f *fixture) readDescriptors() []descriptor {
+func (f *fixture) readDescriptors() []machine.Descriptor {
 	h, err := f.node.openKey(f.key)
 	checkCode(f.t, err, "")
 	value := f.readValue()
 	versions, err := h.readAllVersions(value.Versions, value.Pages)
 	checkCode(f.t, err, "")
-	sortVersions(versions)
+	machine.SortVersions(versions)
 	return versions
 }
 
@@ -242,10 +243,10 @@ func TestMachineRefusesRestoreOfChangedKey(t *testing.T) {
 		change   func(*machineFixture)
 		expected Code
 	}{
-		"unchanged":     {func(f *machineFixture) { f.applyCommand(command{CreateUpload: &openUpload{}}, "") }, ""},
-		"trash emptied": {func(f *machineFixture) { f.applyCommand(f.makeRemoval(EmptyTrash, selector{}), "") }, codeNeedsPage},
-		"overwritten":   {func(f *machineFixture) { f.putVersion(2) }, codeNeedsPage},
-		"deleted":       {func(f *machineFixture) { f.applyCommand(command{Delete: &deleteCommand{}}, "") }, codeNeedsPage},
+		"unchanged":     {func(f *machineFixture) { f.applyCommand(machine.Command{CreateUpload: &machine.OpenUpload{}}, "") }, ""},
+		"trash emptied": {func(f *machineFixture) { f.applyCommand(f.makeRemoval(EmptyTrash, machine.Selector{}), "") }, machine.CodeNeedsPage},
+		"overwritten":   {func(f *machineFixture) { f.putVersion(2) }, machine.CodeNeedsPage},
+		"deleted":       {func(f *machineFixture) { f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{}}, "") }, machine.CodeNeedsPage},
 		"purging":       {func(f *machineFixture) { f.updateBucket(setState(catalog.BucketPurging)) }, CodeNoSuchBucket},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -255,26 +256,26 @@ func TestMachineRefusesRestoreOfChangedKey(t *testing.T) {
 			f.advanceTime(2 * day)
 			f.applyCommand(f.makeRemoval(ExpireVersion, selected), "")
 			f.advanceTime(f.input.Map.Settings.TrashRetention)
-			request := &restoreCommand{Digest: new(f.decodeValue()).computeRestoreDigest(), Versions: versions}
+			request := &machine.RestoreCommand{Digest: new(f.decodeValue()).ComputeRestoreDigest(), Versions: versions}
 			testCase.change(f)
-			f.applyCommand(command{Restore: request}, testCase.expected)
+			f.applyCommand(machine.Command{Restore: request}, testCase.expected)
 		})
 	}
 }
 
 func TestDeletedRangesCoverEveryDeletion(t *testing.T) {
-	var value objectValue
+	var value machine.Value
 	var timestamps []int64
-	for index := range int64(3 * maxDeletedRangeCount) {
+	for index := range int64(3 * machine.MaxDeletedRangeCount) {
 		timestamps = append(timestamps, index*index*7919%1000*time.Second.Microseconds())
-		value.addDeletedTimestamp(timestamps[index])
+		value.AddDeletedTimestamp(timestamps[index])
 	}
 	isMissing := func(timestamp int64) bool {
-		_, found := value.findDeletedRange(timestamp)
+		_, found := value.FindDeletedRange(timestamp)
 		return !found
 	}
 	checkEqual(t, "has_missing_timestamp", slices.ContainsFunc(timestamps, isMissing), false)
-	checkEqual(t, "range_count", len(value.DeletedRanges), maxDeletedRangeCount)
+	checkEqual(t, "range_count", len(value.DeletedRanges), machine.MaxDeletedRangeCount)
 }
 
 // NextVersionIdMarker gives clients the internal ID of a null version.
@@ -283,7 +284,7 @@ func TestRestoreRespectsDeleteOfNullVersionByInternalID(t *testing.T) {
 		f.runSteps("put enable put", new([]VersionID))
 		nullVersion := f.readDescriptors()[1]
 		f.purgeAndCancel()
-		f.deleteVersion(formatVersionID(nullVersion.Timestamp, nullVersion.Nonce))
+		f.deleteVersion(machine.FormatVersionID(nullVersion.Timestamp, nullVersion.Nonce))
 		f.checkRestore(false, restoreCounts{restored: 1, superseded: 1})
 		checkEqual(t, "contents", f.describeContents(), "1")
 		f.checkRestore(true, restoreCounts{restored: 1})
@@ -312,9 +313,9 @@ func TestAddedMarkerEntryIsRetainedWithHiddenVersion(t *testing.T) {
 		f.applyCommand(f.makeRemoval(ExpireVersion, selected), "")
 	}
 	f.advanceTime(f.input.Map.Settings.TrashRetention - time.Hour)
-	f.applyCommand(f.makeRemoval(EmptyTrash, selector{}), CodePreconditionFailed)
+	f.applyCommand(f.makeRemoval(EmptyTrash, machine.Selector{}), CodePreconditionFailed)
 	checkEqual(t, "trash_count", len(f.decodeValue().Trash), 2)
 	f.advanceTime(time.Hour)
-	f.applyCommand(f.makeRemoval(EmptyTrash, selector{}), "")
+	f.applyCommand(f.makeRemoval(EmptyTrash, machine.Selector{}), "")
 	checkEqual(t, "trash_count", len(f.decodeValue().Trash), 0)
 }

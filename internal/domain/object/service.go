@@ -1,6 +1,6 @@
 // Package object implements S3's object operations as updates of records and immutable blobs.
 //
-// Machine decides each update at the coordinator, without I/O. Service runs at a gateway: it moves
+// Package machine decides each update at the coordinator, without I/O. Service runs at a gateway: it moves
 // the bytes, and then issues the one command that is the commit point of the operation.
 // docs/objects.md describes both.
 package object
@@ -16,6 +16,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
@@ -46,11 +47,11 @@ type Service struct {
 	records Records
 	blobs   *blob.Client
 
-	configurations configurationCache
+	configurations machine.ConfigurationCache
 	smallBlobs     blobCache
-	pages          *lru.Cache[blob.ID, *page]
-	uploadPages    *lru.Cache[blob.ID, *uploadPage]
-	manifests      *lru.Cache[blob.ID, *manifest]
+	pages          *lru.Cache[blob.ID, *machine.Page]
+	uploadPages    *lru.Cache[blob.ID, *machine.UploadPage]
+	manifests      *lru.Cache[blob.ID, *machine.Manifest]
 	// limitsByTenant maps catalog.TenantID to *tenantLimits.
 	limitsByTenant sync.Map
 	minPartSize    uint64
@@ -64,9 +65,9 @@ func NewService(environment catalog.Environment, records Records, blobs *blob.Cl
 		runtime: environment.Runtime, maps: environment.Maps, records: records, blobs: blobs, minPartSize: MinPartSize,
 		streamingThreshold: maxBufferedSize,
 	}
-	s.pages = lru.New[blob.ID, *page](metadataCacheCapacity, nil)
-	s.uploadPages = lru.New[blob.ID, *uploadPage](metadataCacheCapacity, nil)
-	s.manifests = lru.New[blob.ID, *manifest](metadataCacheCapacity, nil)
+	s.pages = lru.New[blob.ID, *machine.Page](metadataCacheCapacity, nil)
+	s.uploadPages = lru.New[blob.ID, *machine.UploadPage](metadataCacheCapacity, nil)
+	s.manifests = lru.New[blob.ID, *machine.Manifest](metadataCacheCapacity, nil)
 	return s
 }
 
@@ -78,7 +79,7 @@ func (s *Service) LowerSizeLimits(minPartSize uint64, streamingThreshold int64) 
 
 // GetConfiguration returns the decoded documents of bucket from a cache.
 func (s *Service) GetConfiguration(bucket *catalog.Bucket) (*Configuration, error) {
-	return s.configurations.getConfiguration(bucket)
+	return s.configurations.GetConfiguration(bucket)
 }
 
 // objectRequest is one request's access to one object.
@@ -93,19 +94,19 @@ type objectRequest struct {
 	// probedBuffers own the copies that the last probe has returned.
 	probedBuffers buffer.List
 	// versionMemory, unless it is nil, is where probeValue decodes a value that has one version.
-	versionMemory *[1]descriptor
+	versionMemory *[1]machine.Descriptor
 	// throttle may be nil.
 	throttle blob.Throttle
 	// copyCondition is set for a copy within the key.
-	copyCondition *sourceCondition
+	copyCondition *machine.SourceCondition
 }
 
 func (s *Service) openTarget(target Target) (objectRequest, error) {
 	switch {
 	case len(target.Name) > catalog.MaxNameLength:
-		return objectRequest{}, newError(CodeKeyTooLong, "key_length=%d exceeds %d bytes", len(target.Name), catalog.MaxNameLength)
+		return objectRequest{}, machine.NewError(CodeKeyTooLong, "key_length=%d exceeds %d bytes", len(target.Name), catalog.MaxNameLength)
 	case target.Name == "" || !utf8.ValidString(target.Name):
-		return objectRequest{}, newError(CodeInvalidArgument, "key=%.64q is empty or is not valid UTF-8", target.Name)
+		return objectRequest{}, machine.NewError(CodeInvalidArgument, "key=%.64q is empty or is not valid UTF-8", target.Name)
 	}
 	h, err := s.makeObjectRequest(catalog.MakeObjectKey(target.Bucket, target.Name), target.Authorizer)
 	h.throttle = target.Throttle
@@ -115,7 +116,7 @@ func (s *Service) openTarget(target Target) (objectRequest, error) {
 // openKey is openTarget for internal work.
 func (s *Service) openKey(key catalog.Key) (objectRequest, error) {
 	if key.Kind() != catalog.KindObject {
-		return objectRequest{}, newError(CodeInvalidArgument, "key=%v is not an object key", key)
+		return objectRequest{}, machine.NewError(CodeInvalidArgument, "key=%v is not an object key", key)
 	}
 	return s.makeObjectRequest(key, nil)
 }
@@ -123,20 +124,20 @@ func (s *Service) openKey(key catalog.Key) (objectRequest, error) {
 func (s *Service) makeObjectRequest(key catalog.Key, authorizer register.Authorizer) (objectRequest, error) {
 	bucket := s.maps.Current().FindBucket(key.Bucket())
 	if bucket == nil {
-		return objectRequest{}, newError(CodeNoSuchBucket, "bucket_id=%d does not exist", key.Bucket())
+		return objectRequest{}, machine.NewError(CodeNoSuchBucket, "bucket_id=%d does not exist", key.Bucket())
 	}
 	configuration, err := s.GetConfiguration(bucket)
 	return objectRequest{Service: s, key: key, authorizer: authorizer, bucket: bucket, configuration: configuration}, err
 }
 
 // readValue returns the latest value, which is empty for an absent key.
-func (h *objectRequest) readValue() (objectValue, error) {
+func (h *objectRequest) readValue() (machine.Value, error) {
 	value, _, err := h.probeValue(false)
 	return value, err
 }
 
 // probeValue is readValue that, if withBlob, also returns unverified copies of a small current version.
-func (h *objectRequest) probeValue(withBlob bool) (value objectValue, copies []blob.Copy, err error) {
+func (h *objectRequest) probeValue(withBlob bool) (value machine.Value, copies []blob.Copy, err error) {
 	read, err := h.records.Read(h.key, register.ReadOptions{Authorizer: h.authorizer, WithBlob: withBlob, KnownBlob: h.knownBlob})
 	if err != nil {
 		return value, nil, convertError(err, CodeServiceUnavailable)
@@ -145,9 +146,9 @@ func (h *objectRequest) probeValue(withBlob bool) (value objectValue, copies []b
 	if h.versionMemory != nil {
 		value.Versions = h.versionMemory[:0]
 	}
-	if err = value.decodeRecord(read.Record); err == nil && h.authorizer != nil && len(value.Versions) > 0 {
+	if err = value.DecodeRecord(read.Record); err == nil && h.authorizer != nil && len(value.Versions) > 0 {
 		// A write without a reply may be chosen after DeleteBucket has found the bucket empty.
-		err = checkBucketActive(h.maps.Current().FindBucket(h.bucket.ID))
+		err = machine.CheckBucketActive(h.maps.Current().FindBucket(h.bucket.ID))
 	}
 	return value, read.Copies, err
 }
@@ -179,7 +180,7 @@ func (s *Service) scanLiveRecords(
 type mutation struct {
 	// key is the object key or one of its part keys.
 	key     catalog.Key
-	command command
+	command machine.Command
 	// blobRef points into command and receives the Ref of the blob. It is nil if there is no blob.
 	blobRef *blob.Ref
 	// data holds a buffered blob, which each attempt uploads under a new ID.
@@ -204,21 +205,21 @@ func (h *objectRequest) beginWrite(key catalog.Key, class blob.Class) (register.
 }
 
 // commitBuffered uploads m.data and applies m.command.
-func (h *objectRequest) commitBuffered(m *mutation) (result, error) {
+func (h *objectRequest) commitBuffered(m *mutation) (machine.Result, error) {
 	for attempt := 1; ; attempt++ {
 		write, err := h.beginWrite(m.key, blob.Buffered)
 		if err != nil {
-			return result{}, err
+			return machine.Result{}, err
 		}
 		var upload *blob.Upload
 		if len(m.data) > 0 {
 			if err := h.records.CheckUploadSpace(m.key); err != nil {
-				return result{}, convertError(err, CodeSlowDown)
+				return machine.Result{}, convertError(err, CodeSlowDown)
 			}
 			upload, err = h.blobs.UploadBytes(h.key, write.ID, write.Origin, m.data)
 			if err != nil {
 				h.abandonUpload(write, err)
-				return result{}, convertError(err, CodeSlowDown)
+				return machine.Result{}, convertError(err, CodeSlowDown)
 			}
 		}
 		encoded, err := h.sendCommand(write, m, upload)
@@ -259,7 +260,7 @@ func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *b
 		return nil, err
 	}
 	m.command.LocalTime, m.command.Nonce = h.runtime.Now().UnixMicro(), uint32(h.runtime.Uint64())
-	change := register.Change{Command: encode(&m.command), Authorizer: h.authorizer, Upload: upload, Referenced: m.referenced}
+	change := register.Change{Command: machine.Encode(&m.command), Authorizer: h.authorizer, Upload: upload, Referenced: m.referenced}
 	change.CheckCanceled = h.findCancellationCheck()
 	startedAt := h.runtime.BootNow()
 	encoded, err := h.records.Commit(write, change)
@@ -280,21 +281,38 @@ func hasNoEffect(encoded []byte, commitErr error) bool {
 	if commitErr != nil {
 		return rpc.GetCode(commitErr) != rpc.CodeUnavailable
 	}
-	var decoded result
-	return decodeWith(encoded, (*result)(nil), decoded.UnmarshalMsg) == nil && decoded.Refusal != nil
+	var decoded machine.Result
+	return machine.DecodeWith(encoded, (*machine.Result)(nil), decoded.UnmarshalMsg) == nil && decoded.Refusal != nil
 }
 
 // decodeResult returns a refusal as an error.
-func decodeResult(encoded []byte, commitErr error) (result, error) {
+func decodeResult(encoded []byte, commitErr error) (machine.Result, error) {
 	if commitErr != nil {
-		return result{}, convertCommitError(commitErr)
+		return machine.Result{}, convertCommitError(commitErr)
 	}
-	var decoded result
-	if err := decodeWith(encoded, (*result)(nil), decoded.UnmarshalMsg); err != nil {
-		return result{}, err
+	var decoded machine.Result
+	if err := machine.DecodeWith(encoded, (*machine.Result)(nil), decoded.UnmarshalMsg); err != nil {
+		return machine.Result{}, err
 	}
 	if decoded.Refusal != nil {
-		return result{}, decoded.Refusal
+		return machine.Result{}, decoded.Refusal
 	}
 	return decoded, nil
+}
+
+func (s *Service) readClock() machine.Clock {
+	clusterTime := s.maps.ClusterTime()
+	return machine.Clock{ClusterTime: clusterTime, Map: s.maps.Current()}
+}
+
+// findLatestConfiguration returns the configuration for the answer to a read or a commit. A node that has
+// refused its first attempt has advanced the catalog beyond h.configuration.
+func (h *objectRequest) findLatestConfiguration() *Configuration {
+	if bucket := h.maps.Current().FindBucket(h.bucket.ID); bucket != nil && bucket.Revision != h.bucket.Revision && !bucket.IsFinished() {
+		// The request may have taken effect, so only the next one reports an invalid document.
+		if latest, err := h.GetConfiguration(bucket); err == nil {
+			return latest
+		}
+	}
+	return h.configuration
 }

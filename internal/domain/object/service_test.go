@@ -16,16 +16,21 @@ import (
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/domain/object/machine"
+	"ringstore/internal/transport/rpc"
 )
 
 func TestPutGetDelete(t *testing.T) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
-		attributes := Attributes{Headers: []Header{{"content-type", "video/mp4"}}, Tags: []Tag{{Key: "a", Value: "b"}}}
-		for _, size := range []int{0, 1, 4096, 64<<10 + 1, maxSmallBlobSize + 1, maxBufferedSize, maxBufferedSize + 1, 9<<20 + 3} {
+		attributes := Attributes{Headers: []Header{{Name: "content-type", Value: "video/mp4"}}, Tags: []Tag{{Key: "a", Value: "b"}}}
+		for _, size := range []int{0, 1, 4096, 64<<10 + 1, machine.MaxSmallBlobSize + 1, maxBufferedSize, maxBufferedSize + 1, 9<<20 + 3} {
 			for _, declaredSize := range []int64{int64(size), UnknownSize} {
 				data := f.makeData(size)
 				payload := makePayload(data)
-				payload.Size, payload.Checksum = declaredSize, computeDigests(data, checksum.CRC64NVME).checksum
+				payload.Size, payload.Checksum = declaredSize, computeDigests(data, checksum.CRC64NVME).Checksum
 				put, err := f.gateway.Put(PutInput{Target: f.target, Payload: payload, Attributes: attributes})
 				checkCode(t, err, "")
 				checkEqual(t, "etag", put.ETag, fmt.Sprintf("%x", md5.Sum(data)))
@@ -58,7 +63,7 @@ func TestRefusedPutHasNoEffect(t *testing.T) {
 				{func(input *PutInput) { input.Payload.Size-- }, CodeIncompleteBody},
 				{func(input *PutInput) { input.Payload.Size = MaxPutSize + 1 }, CodeEntityTooLarge},
 				{func(input *PutInput) { input.Payload.MD5 = make([]byte, md5.Size) }, CodeBadDigest},
-				{func(input *PutInput) { input.Payload.Checksum = computeDigests(nil, checksum.SHA256).checksum }, CodeBadDigest},
+				{func(input *PutInput) { input.Payload.Checksum = computeDigests(nil, checksum.SHA256).Checksum }, CodeBadDigest},
 				{func(input *PutInput) {
 					input.Payload.Checksum.Algorithm = checksum.CRC32
 					input.Payload.GetTrailerDigest = func() ([]byte, error) { return make([]byte, 4), nil }
@@ -67,7 +72,7 @@ func TestRefusedPutHasNoEffect(t *testing.T) {
 				{func(input *PutInput) { input.Attributes.Lock.LegalHold = LegalHoldOn }, CodeInvalidRequest},
 				{func(input *PutInput) { input.Attributes.Tags = []Tag{{Key: "a"}, {Key: "a"}} }, CodeInvalidTag},
 				{func(input *PutInput) {
-					input.Attributes.Headers = []Header{{"x-amz-meta-a", strings.Repeat("a", 2048)}}
+					input.Attributes.Headers = []Header{{Name: "x-amz-meta-a", Value: strings.Repeat("a", 2048)}}
 				}, CodeMetadataTooLarge},
 				{func(input *PutInput) { input.Name = strings.Repeat("a", 1025) }, CodeKeyTooLong},
 				{func(input *PutInput) { input.Name += "\xff" }, CodeInvalidArgument},
@@ -139,7 +144,7 @@ func TestCachedBlobIsNeverStale(t *testing.T) {
 
 func TestBlobCacheIsBounded(t *testing.T) {
 	var blobs blobCache
-	data := make([]byte, maxSmallBlobSize)
+	data := make([]byte, machine.MaxSmallBlobSize)
 	for index := range 400 {
 		key := catalog.MakeObjectKey(1, strconv.Itoa(index/2))
 		checkEqual(t, "is_cached", blobs.findBlob(key) != nil, false)
@@ -179,7 +184,7 @@ func TestConditionalPutLosesNoIncrement(t *testing.T) {
 func TestCopy(t *testing.T) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		source := CopySource{Target: Target{Bucket: f.otherBucket, Name: "source", Authorizer: f.target.Authorizer}}
-		headers, tags := []Header{{"x-amz-meta-a", "b"}}, []Tag{{Key: "new"}}
+		headers, tags := []Header{{Name: "x-amz-meta-a", Value: "b"}}, []Tag{{Key: "new"}}
 		for _, size := range []int{0, 100, copyChunkSize + 100} {
 			data := f.makeData(size)
 			put, err := f.gateway.Put(PutInput{Target: source.Target, Payload: makePayload(data), Attributes: Attributes{Headers: headers}})
@@ -225,5 +230,60 @@ func TestIsBucketEmpty(t *testing.T) {
 		checkEmptiness(false)
 		f.deleteVersion(marker.VersionID)
 		checkEmptiness(true)
+	})
+}
+
+func TestSmallColdGetReadsNoFragment(t *testing.T) {
+	runInCluster(t, catalogtest.ColdBucket, func(f *fixture) {
+		const size = 32 << 10
+		holder := f.cluster.Node(ring.NodeID(f.locateKey().Current[0])).Disk.Blobs
+		holder.EnablePlainCopies(100 * size)
+		readCount := 0
+		f.cluster.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+			if method.Name == "blob.read" {
+				readCount++
+			}
+			return 0, false
+		}
+		for range 64 {
+			data := f.makeData(size)
+			f.putObject(data)
+			f.checkContents(GetInput{}, data)
+		}
+		checkEqual(t, "read_count", readCount, 0)
+		checkEqual(t, "holds_only_current_version", holder.PlainCopyStatistics().Size/size, 1)
+	})
+}
+
+// changingAuthorizer runs change before its first decision, which follows the start of the request.
+type changingAuthorizer struct{ change func() }
+
+func (a *changingAuthorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
+	if change := a.change; change != nil {
+		a.change = nil
+		change()
+	}
+	return catalog.Access{Tenant: 1, Revision: m.Revision}, nil
+}
+
+func TestAnswerFollowsRefreshedConfiguration(t *testing.T) {
+	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		setDuringNextRequest := func(name string, document []byte) {
+			f.target.Authorizer = &changingAuthorizer{func() {
+				f.updateBucket(func(bucket *catalog.Bucket) { bucket.Configurations[name] = document })
+			}}
+		}
+		setDuringNextRequest(LifecycleDocument, machine.Encode(&lifecycle.Configuration{Rules: []lifecycle.Rule{{IsEnabled: true, ExpirationDays: 1}}}))
+		if f.putObject([]byte("content")).Expiration == nil {
+			t.Error("the PUT has no expiration, expected that of the new rule")
+		}
+		setDuringNextRequest(VersioningDocument, machine.Encode(VersioningEnabled))
+		if id := f.checkHead("", "").VersionID; id != "null" {
+			t.Errorf("version_id=%q, expected null", id)
+		}
+		setDuringNextRequest(LockDocument, EncodeInitialLock())
+		if _, err := f.gateway.readLock(f.target, ""); err != nil {
+			t.Errorf("error=%v, expected the empty lock", err)
+		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/register/registertest"
@@ -143,7 +144,7 @@ func (f *fixture) purgeIntoTrash() {
 func (f *fixture) prepareUpdate(name string) func(*Service) error {
 	f.putObject(f.makeData(100))
 	testutil.MustSucceed(f.gateway.CreateUpload(CreateUploadInput{Target: f.target}))
-	kind := RemovalKind(slices.Index(removalKindNames[:], name))
+	kind := RemovalKind(slices.Index(machine.RemovalKindNames[:], name))
 	switch name {
 	case "put":
 		return f.makePut(100)

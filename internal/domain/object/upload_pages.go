@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/machine"
 )
 
 // ListUploads returns all open uploads of one key, oldest first.
@@ -27,14 +28,14 @@ func (s *Service) ListUploads(target Target) ([]UploadInfo, error) {
 			}
 		}
 		for index := range uploads {
-			infos = append(infos, uploads[index].makeInfo())
+			infos = append(infos, uploads[index].MakeInfo())
 		}
 	}
 	return infos, nil
 }
 
 // readUploadPage returns the uploads that remain in a page, with the size of all their parts.
-func (h *objectRequest) readUploadPage(ref *uploadPageRef) ([]openUpload, error) {
+func (h *objectRequest) readUploadPage(ref *machine.UploadPageRef) ([]machine.OpenUpload, error) {
 	decoded, err := readMetadataBlob(h, h.uploadPages, ref.Page.Blob)
 	if err != nil {
 		return nil, err
@@ -43,11 +44,11 @@ func (h *objectRequest) readUploadPage(ref *uploadPageRef) ([]openUpload, error)
 	for _, counter := range ref.Counters {
 		uploads[counter.Index].PartByteCount += counter.ByteCount
 	}
-	return selectRemaining(&ref.Page, uploads), nil
+	return machine.SelectRemaining(&ref.Page, uploads), nil
 }
 
 // readAllUploads returns the open uploads, oldest first. After an error it returns those that it could read.
-func (h *objectRequest) readAllUploads(value *objectValue) (uploads []openUpload, firstErr error) {
+func (h *objectRequest) readAllUploads(value *machine.Value) (uploads []machine.OpenUpload, firstErr error) {
 	for index := range value.UploadPages {
 		paged, err := h.readUploadPage(&value.UploadPages[index])
 		uploads, firstErr = append(uploads, paged...), cmp.Or(firstErr, err)
@@ -57,8 +58,8 @@ func (h *objectRequest) readAllUploads(value *objectValue) (uploads []openUpload
 
 // findUpload returns CodeNoSuchUpload only if value proves that the upload is not open. paged is nil for an upload
 // in the record.
-func (h *objectRequest) findUpload(value *objectValue, id catalog.UploadID) (upload *openUpload, paged *pagedUpload, firstErr error) {
-	if index := value.findUploadIndex(id); index >= 0 {
+func (h *objectRequest) findUpload(value *machine.Value, id catalog.UploadID) (upload *machine.OpenUpload, paged *machine.PagedUpload, firstErr error) {
+	if index := value.FindUploadIndex(id); index >= 0 {
 		return &value.Uploads[index], nil, nil
 	}
 	for _, ref := range slices.Backward(value.UploadPages) {
@@ -67,17 +68,17 @@ func (h *objectRequest) findUpload(value *objectValue, id catalog.UploadID) (upl
 			firstErr = cmp.Or(firstErr, err)
 			continue
 		}
-		index := slices.IndexFunc(decoded.Uploads, func(upload openUpload) bool { return upload.ID == id })
-		if index >= 0 && !ref.Page.isRemoved(index) {
-			paged = &pagedUpload{PageID: ref.Page.Blob.ID, Index: index, Upload: decoded.Uploads[index]}
+		index := slices.IndexFunc(decoded.Uploads, func(upload machine.OpenUpload) bool { return upload.ID == id })
+		if index >= 0 && !ref.Page.IsRemoved(index) {
+			paged = &machine.PagedUpload{PageID: ref.Page.Blob.ID, Index: index, Upload: decoded.Uploads[index]}
 			return &paged.Upload, paged, nil
 		}
 	}
-	return nil, nil, cmp.Or(firstErr, error(newNoSuchUploadError(id)))
+	return nil, nil, cmp.Or(firstErr, error(machine.NewNoSuchUploadError(id)))
 }
 
 // attachPagedUpload adds to a command the upload that it closes or counts a part of.
-func (h *objectRequest) attachPagedUpload(m *mutation, value *objectValue) (err error) {
+func (h *objectRequest) attachPagedUpload(m *mutation, value *machine.Value) (err error) {
 	var id catalog.UploadID
 	switch c := &m.command; {
 	case c.Put != nil:
@@ -94,12 +95,12 @@ func (h *objectRequest) attachPagedUpload(m *mutation, value *objectValue) (err 
 }
 
 // spillUploads moves all uploads of the record to the newest page or, unless mayMerge, to a new one.
-func (h *objectRequest) spillUploads(value *objectValue, mayMerge bool) error {
-	if _, err := h.mergeUploadPages(value); err != nil && len(value.UploadPages) >= maxPageCount {
+func (h *objectRequest) spillUploads(value *machine.Value, mayMerge bool) error {
+	if _, err := h.mergeUploadPages(value); err != nil && len(value.UploadPages) >= machine.MaxPageCount {
 		return err
 	}
-	var merged *uploadPageRef
-	if count := len(value.UploadPages); mayMerge && count > 0 && value.UploadPages[count-1].Page.hasRoom() {
+	var merged *machine.UploadPageRef
+	if count := len(value.UploadPages); mayMerge && count > 0 && value.UploadPages[count-1].Page.HasRoom() {
 		// An unreadable page stays as it is, so that the key still takes uploads.
 		if _, err := h.readUploadPage(&value.UploadPages[count-1]); err == nil {
 			merged = &value.UploadPages[count-1]
@@ -109,14 +110,14 @@ func (h *objectRequest) spillUploads(value *objectValue, mayMerge bool) error {
 }
 
 // foldPartCounters rewrites the page with the most counters.
-func (h *objectRequest) foldPartCounters(value *objectValue) error {
-	fullest := slices.MaxFunc(value.UploadPages, func(a, b uploadPageRef) int { return cmp.Compare(len(a.Counters), len(b.Counters)) })
+func (h *objectRequest) foldPartCounters(value *machine.Value) error {
+	fullest := slices.MaxFunc(value.UploadPages, func(a, b machine.UploadPageRef) int { return cmp.Compare(len(a.Counters), len(b.Counters)) })
 	return h.commitUploadPage(&fullest, nil)
 }
 
 // commitUploadPage accepts a nil replaced.
-func (h *objectRequest) commitUploadPage(replaced *uploadPageRef, spilled []openUpload) error {
-	request, contents := &repageUploadsCommand{Spilled: spilled}, spilled
+func (h *objectRequest) commitUploadPage(replaced *machine.UploadPageRef, spilled []machine.OpenUpload) error {
+	request, contents := &machine.RepageUploadsCommand{Spilled: spilled}, spilled
 	if replaced != nil {
 		older, err := h.readUploadPage(replaced)
 		if err != nil {
@@ -124,6 +125,6 @@ func (h *objectRequest) commitUploadPage(replaced *uploadPageRef, spilled []open
 		}
 		request.Replaced, contents = &replaced.Page, slices.Concat(older, spilled)
 	}
-	m := &mutation{key: h.key, command: command{RepageUploads: request}, data: encode(&uploadPage{contents}), blobRef: &request.Added}
+	m := &mutation{key: h.key, command: machine.Command{RepageUploads: request}, data: machine.Encode(&machine.UploadPage{Uploads: contents}), blobRef: &request.Added}
 	return h.commitPage(m)
 }

@@ -13,6 +13,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/domain/object/machine"
 )
 
 func (f *fixture) checkUploads(expected []string, partByteCount int) {
@@ -21,7 +22,7 @@ func (f *fixture) checkUploads(expected []string, partByteCount int) {
 	checkCode(f.t, err, "")
 	hasID := func(upload UploadInfo, id string) bool { return upload.UploadID == id }
 	checkEqual(f.t, "lists_uploads", slices.EqualFunc(uploads, expected, hasID), true)
-	usage := new(f.readValue()).sumHiddenUsage()
+	usage := new(f.readValue()).SumHiddenUsage()
 	checkEqual(f.t, "usage", [...]int64{usage.UploadCount, usage.PartByteCount}, [...]int64{int64(len(expected)), int64(partByteCount)})
 }
 
@@ -76,7 +77,7 @@ func TestConcurrentUploadsLoseNoPartWhileTheySpill(t *testing.T) {
 				checkEqual(t, "header", f.checkContents(GetInput{VersionID: output.VersionID}, data).Headers[0], attributes.Headers[0])
 			}
 		})
-		usage := new(f.readValue()).sumHiddenUsage()
+		usage := new(f.readValue()).SumHiddenUsage()
 		checkEqual(t, "usage", [...]int64{usage.UploadCount, usage.PartByteCount}, [...]int64{uploadCount / 2, 4 * uploadCount / 2})
 	})
 }
@@ -101,7 +102,7 @@ func TestUnreadableUploadPageClosesNoUpload(t *testing.T) {
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		h, err := f.node.openKey(f.key)
 		checkCode(t, err, "")
-		value := objectValue{UploadPages: []uploadPageRef{{Page: pageRef{Blob: makePut(1).Version.Blob, VersionCount: 1}}}}
+		value := machine.Value{UploadPages: []machine.UploadPageRef{{Page: machine.PageRef{Blob: makePut(1).Version.Blob, VersionCount: 1}}}}
 		_, _, err = h.findUpload(&value, catalog.UploadID{1})
 		checkCode(t, err, CodeServiceUnavailable)
 		_, err = h.readAllUploads(&value)

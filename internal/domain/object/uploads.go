@@ -2,22 +2,25 @@ package object
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"io"
 
 	"ringstore/internal/base/checksum"
+	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/register"
 )
 
 // CreateUpload opens a multipart upload.
 func (s *Service) CreateUpload(input CreateUploadInput) (UploadInfo, error) {
 	h, err := s.openTarget(input.Target)
-	if err = cmp.Or(err, input.Attributes.validate()); err != nil {
+	if err = cmp.Or(err, input.Attributes.Validate()); err != nil {
 		return UploadInfo{}, err
 	}
 	algorithm := input.ChecksumAlgorithm
-	upload := &openUpload{
+	upload := &machine.OpenUpload{
 		ChecksumAlgorithm: algorithm, ChecksumType: cmp.Or(input.ChecksumType, algorithm.DefaultType()), Attributes: input.Attributes,
 	}
 	if err := checkChecksumType(algorithm, upload.ChecksumType); err != nil {
@@ -26,20 +29,20 @@ func (s *Service) CreateUpload(input CreateUploadInput) (UploadInfo, error) {
 	if err := h.createUpload(upload); err != nil {
 		return UploadInfo{}, err
 	}
-	return upload.makeInfo(), nil
+	return upload.MakeInfo(), nil
 }
 
 func checkChecksumType(algorithm checksum.Algorithm, checksumType checksum.Type) error {
 	if !algorithm.SupportsType(checksumType) {
-		return newError(CodeInvalidRequest, "checksum_type=%q cannot be used with checksum_algorithm=%q", checksumType, algorithm)
+		return machine.NewError(CodeInvalidRequest, "checksum_type=%q cannot be used with checksum_algorithm=%q", checksumType, algorithm)
 	}
 	return nil
 }
 
 // createUpload sets the ID and Timestamp of upload.
-func (h *objectRequest) createUpload(upload *openUpload) error {
+func (h *objectRequest) createUpload(upload *machine.OpenUpload) error {
 	upload.ID = makeUploadID(h.runtime)
-	applied, err := h.commitCreateUpload(&mutation{key: h.key, command: command{CreateUpload: upload}})
+	applied, err := h.commitCreateUpload(&mutation{key: h.key, command: machine.Command{CreateUpload: upload}})
 	upload.Timestamp = applied.Timestamp
 	return err
 }
@@ -54,19 +57,19 @@ func (s *Service) AbortUpload(target Target, uploadID string) error {
 }
 
 func (h *objectRequest) abortUpload(id catalog.UploadID) error {
-	_, err := h.commitWithPaging(&mutation{key: h.key, command: command{AbortUpload: &uploadCommand{id}}})
+	_, err := h.commitWithPaging(&mutation{key: h.key, command: machine.Command{AbortUpload: &machine.UploadCommand{ID: id}}})
 	return err
 }
 
 func (s *Service) openUploadTarget(target Target, uploadID string) (objectRequest, catalog.UploadID, error) {
 	h, err := s.openTarget(target)
-	id, idErr := parseUploadID(uploadID)
+	id, idErr := machine.ParseUploadID(uploadID)
 	return h, id, cmp.Or(err, idErr)
 }
 
 // readOpenUpload precedes the upload of every part. So if a record that was read after a part was
 // seen lacks its upload, that upload is closed permanently.
-func (s *Service) readOpenUpload(target Target, uploadID string) (objectRequest, *openUpload, error) {
+func (s *Service) readOpenUpload(target Target, uploadID string) (objectRequest, *machine.OpenUpload, error) {
 	h, id, err := s.openUploadTarget(target, uploadID)
 	if err != nil {
 		return h, nil, err
@@ -76,7 +79,7 @@ func (s *Service) readOpenUpload(target Target, uploadID string) (objectRequest,
 }
 
 // readUploadForPart is readOpenUpload for a request that stores a part.
-func (s *Service) readUploadForPart(target Target, uploadID string) (objectRequest, *openUpload, error) {
+func (s *Service) readUploadForPart(target Target, uploadID string) (objectRequest, *machine.OpenUpload, error) {
 	h, upload, err := s.readOpenUpload(target, uploadID)
 	if authorizer, found := h.authorizer.(UploadAuthorizer); found && err == nil {
 		err = authorizer.AuthorizePart(&upload.Attributes)
@@ -85,7 +88,7 @@ func (s *Service) readUploadForPart(target Target, uploadID string) (objectReque
 }
 
 // readUpload returns CodeNoSuchUpload unless the upload is open.
-func (h *objectRequest) readUpload(id catalog.UploadID) (*openUpload, error) {
+func (h *objectRequest) readUpload(id catalog.UploadID) (*machine.OpenUpload, error) {
 	value, err := h.readValue()
 	if err != nil {
 		return nil, err
@@ -104,7 +107,7 @@ func (s *Service) UploadPart(input UploadPartInput) (PartInfo, error) {
 	if err != nil {
 		return PartInfo{}, err
 	}
-	return stored.makeInfo(), nil
+	return stored.MakeInfo(), nil
 }
 
 // UploadPartCopy stores a range of the source as one part.
@@ -122,12 +125,12 @@ func (s *Service) UploadPartCopy(input UploadPartCopyInput) (UploadPartCopyOutpu
 	if err != nil {
 		return UploadPartCopyOutput{}, err
 	}
-	return UploadPartCopyOutput{stored.makeInfo(), source.VersionID}, nil
+	return UploadPartCopyOutput{stored.MakeInfo(), source.VersionID}, nil
 }
 
 func checkPartNumber(partNumber int, code Code) error {
 	if partNumber < 1 || partNumber > MaxPartNumber {
-		return newError(code, "part_number=%d is outside [1, %d]", partNumber, MaxPartNumber)
+		return machine.NewError(code, "part_number=%d is outside [1, %d]", partNumber, MaxPartNumber)
 	}
 	return nil
 }
@@ -160,22 +163,22 @@ func (h *objectRequest) countPart(m *mutation) error {
 		return err
 	}
 	id, _ := m.key.Part()
-	_, err := h.commitWithPaging(&mutation{key: h.key, command: command{CountPart: &countPartCommand{id, int64(stored.Blob.Size)}}})
+	_, err := h.commitWithPaging(&mutation{key: h.key, command: machine.Command{CountPart: &machine.CountPartCommand{Upload: id, Size: int64(stored.Blob.Size)}}})
 	m.isPartCounted = err == nil
 	return err
 }
 
 // putPart accepts any checksum if the upload declared none.
-func (h *objectRequest) putPart(upload *openUpload, partNumber int, payload Payload) (*part, error) {
+func (h *objectRequest) putPart(upload *machine.OpenUpload, partNumber int, payload Payload) (*machine.Part, error) {
 	if err := checkPartNumber(partNumber, CodeInvalidArgument); err != nil {
 		return nil, err
 	}
 	payload.Checksum.Algorithm = cmp.Or(payload.Checksum.Algorithm, upload.ChecksumAlgorithm)
 	if upload.ChecksumAlgorithm != checksum.None && payload.Checksum.Algorithm != upload.ChecksumAlgorithm {
-		return nil, newError(CodeInvalidRequest, "the part has checksum_algorithm=%v, and the upload has %v", payload.Checksum.Algorithm,
+		return nil, machine.NewError(CodeInvalidRequest, "the part has checksum_algorithm=%v, and the upload has %v", payload.Checksum.Algorithm,
 			upload.ChecksumAlgorithm)
 	}
-	stored := &part{Number: partNumber}
+	stored := &machine.Part{Number: partNumber}
 	if err := h.checkAppendedPart(); err != nil {
 		return nil, err
 	}
@@ -184,11 +187,11 @@ func (h *objectRequest) putPart(upload *openUpload, partNumber int, payload Payl
 		payload.Reader = newCRCReader(payload.Reader, stored)
 	}
 	key := catalog.MakePartKey(h.key, upload.ID, uint16(partNumber))
-	m := &mutation{key: key, command: command{PutPart: stored, KeepsPart: h.isAppendOnly()}, blobRef: &stored.Blob}
+	m := &mutation{key: key, command: machine.Command{PutPart: stored, KeepsPart: h.isAppendOnly()}, blobRef: &stored.Blob}
 	applied, err := h.commitPayload(m, &payload)
 	if err != nil && m.isPartCounted {
 		// The usage has grown, so the code must not be one that rules out an effect.
-		return nil, newError(CodeServiceUnavailable, "commit part_number=%d: %v", partNumber, err)
+		return nil, machine.NewError(CodeServiceUnavailable, "commit part_number=%d: %v", partNumber, err)
 	}
 	stored.Timestamp = applied.Timestamp
 	return stored, err
@@ -200,12 +203,12 @@ func (s *Service) ListParts(target Target, uploadID string, selection PartPage) 
 	if err != nil {
 		return ListPartsOutput{}, err
 	}
-	output := ListPartsOutput{UploadInfo: upload.makeInfo()}
+	output := ListPartsOutput{UploadInfo: upload.MakeInfo()}
 	if abort, applies := h.findLatestConfiguration().Lifecycle.FindAbort(target.Name, output.InitiatedAt,
 		s.maps.Current().Settings.LifecycleDay); applies {
 		output.Abort = &abort
 	}
-	addPart := func(_ catalog.UploadID, stored *part) bool { return output.addPart(stored, selection) }
+	addPart := func(_ catalog.UploadID, stored *machine.Part) bool { return output.addPart(stored, selection) }
 	if err := h.scanParts(upload.ID, upload.ID, selection.Marker, addPart); err != nil {
 		return ListPartsOutput{}, err
 	}
@@ -215,28 +218,43 @@ func (s *Service) ListParts(target Target, uploadID string, selection PartPage) 
 }
 
 // addPart appends stored, or marks a full list as truncated and returns false.
-func (l *PartList) addPart(stored *part, selection PartPage) bool {
+func (l *PartList) addPart(stored *machine.Part, selection PartPage) bool {
 	l.IsTruncated = len(l.Parts) >= min(selection.MaxParts, MaxPageSize)
 	if !l.IsTruncated {
-		l.Parts = append(l.Parts, stored.makeInfo())
+		l.Parts = append(l.Parts, stored.MakeInfo())
 	}
 	return !l.IsTruncated
 }
 
 // scanParts visits the parts from above number marker of the upload first through the upload last, in order, until
 // visit returns false.
-func (h *objectRequest) scanParts(first, last catalog.UploadID, marker int, visit func(catalog.UploadID, *part) bool) error {
+func (h *objectRequest) scanParts(first, last catalog.UploadID, marker int, visit func(catalog.UploadID, *machine.Part) bool) error {
 	placement, err := h.maps.Current().Locate(h.key)
 	if err != nil || marker >= MaxPartNumber {
 		return convertError(err, CodeServiceUnavailable)
 	}
 	lower, upper := catalog.MakePartKey(h.key, first, uint16(max(marker, 0)+1)), catalog.MakePartKey(h.key, last, MaxPartNumber+1)
 	return h.scanLiveRecords(placement.Partition, lower, upper, h.authorizer, func(entry register.Entry) (bool, error) {
-		var stored part
-		if err := decode(entry.Record.State.Value, &stored); err != nil {
+		var stored machine.Part
+		if err := machine.Decode(entry.Record.State.Value, &stored); err != nil {
 			return false, err
 		}
 		id, _ := entry.Key.Part()
 		return visit(id, &stored), nil
 	})
+}
+
+// FormatMarker returns the marker of ListVersions that follows Versions[index], also once that version is deleted.
+func (l *VersionList) FormatMarker(index int) VersionID {
+	if l.Versions[index].VersionID == NullVersion {
+		return l.nullMarker
+	}
+	return l.Versions[index].VersionID
+}
+
+// makeUploadID returns 7 bytes of Unix microseconds and 9 random bytes.
+func makeUploadID(runtime sched.Runtime) (id catalog.UploadID) {
+	binary.BigEndian.PutUint64(id[:], uint64(runtime.Now().UnixMicro())<<8|runtime.Uint64()&0xff)
+	binary.BigEndian.PutUint64(id[8:], runtime.Uint64())
+	return id
 }

@@ -9,8 +9,13 @@ import (
 
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/replication/register/registertest"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 func (f *fixture) createUpload(algorithm checksum.Algorithm) string {
@@ -61,7 +66,7 @@ func TestMultipartUpload(t *testing.T) {
 			{CompleteUploadInput{Parts: parts, Checksum: first.Checksum}, CodeBadDigest},
 			{CompleteUploadInput{Parts: parts, Size: new(int64(1))}, CodeInvalidRequest},
 			{CompleteUploadInput{Parts: parts, Conditions: WriteConditions{IfNoneMatch: "*"}}, CodePreconditionFailed},
-			{CompleteUploadInput{Parts: parts, Checksum: computeDigests(data, checksum.CRC64NVME).checksum, Size: new(int64(len(data)))}, ""},
+			{CompleteUploadInput{Parts: parts, Checksum: computeDigests(data, checksum.CRC64NVME).Checksum, Size: new(int64(len(data)))}, ""},
 			{CompleteUploadInput{Parts: parts}, ""},
 			{CompleteUploadInput{Parts: parts[:1]}, CodeNoSuchUpload},
 		} {
@@ -155,6 +160,100 @@ func TestCompleteOfManyPartsWithTwoNodesDown(t *testing.T) {
 		checkEqual(t, "has_full_page", len(listed.Parts) == MaxPageSize && listed.IsTruncated, true)
 		_, err = f.completeUpload(id, parts...)
 		checkCode(t, err, "")
-		checkEqual(t, "checksum", f.checkContents(GetInput{}, data).Checksum.String(), computeDigests(data, checksum.CRC64NVME).checksum.String())
+		checkEqual(t, "checksum", f.checkContents(GetInput{}, data).Checksum.String(), computeDigests(data, checksum.CRC64NVME).Checksum.String())
+	})
+}
+
+// The gateway loses all updates after its first, as in a crash.
+func TestInterruptedPartIsNeverUncounted(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		const partSize = 100
+		uploadID, updateCount := f.createUpload(checksum.None), 0
+		f.cluster.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+			if method.Name != "register.update" {
+				return 0, false
+			}
+			updateCount++
+			return 0, updateCount > 1
+		}
+		_, err := f.gateway.UploadPart(UploadPartInput{
+			Target: f.target, UploadID: uploadID, PartNumber: 1, Payload: makePayload(f.makeData(partSize)),
+		})
+		checkCode(t, err, CodeServiceUnavailable)
+		f.checkUploads([]string{uploadID}, partSize)
+	})
+}
+
+// cancelingAuthorizer cancels its request after one commit.
+type cancelingAuthorizer struct {
+	registertest.Authorizer
+	checkCount int
+}
+
+func (a *cancelingAuthorizer) CheckCanceled() error {
+	a.checkCount++
+	if a.checkCount > 1 {
+		return machine.NewError(CodeSlowDown, "the request is canceled")
+	}
+	return nil
+}
+
+func TestRefusalOfCountedPartHasUnknownOutcome(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		input := UploadPartInput{Target: f.target, UploadID: f.createUpload(checksum.None), PartNumber: 1, Payload: makePayload(f.makeData(1))}
+		input.Authorizer = &cancelingAuthorizer{}
+		_, err := f.gateway.UploadPart(input)
+		checkCode(t, err, CodeServiceUnavailable)
+		f.checkUploads([]string{input.UploadID}, 1)
+	})
+}
+
+func TestRepeatedCompleteNeedsSamePartNumbers(t *testing.T) {
+	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		id, payload := f.createUpload(checksum.None), makePayload(f.makeData(100))
+		uploaded := testutil.MustSucceed(f.gateway.UploadPart(UploadPartInput{Target: f.target, UploadID: id, PartNumber: 3, Payload: payload}))
+		completeWithPart := func(number int) error {
+			parts := []CompletedPart{{Number: number, ETag: uploaded.ETag}}
+			_, err := f.gateway.CompleteUpload(CompleteUploadInput{Target: f.target, UploadID: id, Parts: parts})
+			return err
+		}
+		checkCode(t, completeWithPart(3), "")
+		checkCode(t, completeWithPart(3), "")
+		checkCode(t, completeWithPart(4), CodeNoSuchUpload)
+	})
+}
+
+func TestRepeatedCompleteNeedsWriteRule(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		id, payload := f.createUpload(checksum.None), makePayload(f.makeData(100))
+		uploaded := testutil.MustSucceed(f.gateway.UploadPart(UploadPartInput{Target: f.target, UploadID: id, PartNumber: 1, Payload: payload}))
+		completeUpload := func() error {
+			parts := []CompletedPart{{Number: 1, ETag: uploaded.ETag}}
+			_, err := f.gateway.CompleteUpload(CompleteUploadInput{Target: f.target, UploadID: id, Parts: parts})
+			return err
+		}
+		// The repetition cannot know whether this request has succeeded.
+		checkCode(t, completeUpload(), "")
+		f.killHolders(2)
+		f.cluster.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+			return 0, method.Name == "blob.put"
+		}
+		checkCode(t, completeUpload(), CodeServiceUnavailable)
+		f.cluster.Network.Intercept = nil
+		checkCode(t, completeUpload(), "")
+		f.checkLiveCopies()
+	})
+}
+
+func TestVersionOmitsUploadHeaders(t *testing.T) {
+	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		headers := []Header{{Name: "content-type", Value: "video/mp4"}, {Name: UploadHeaderPrefix + "x-amz-acl", Value: "private"}}
+		upload, err := f.gateway.CreateUpload(CreateUploadInput{Target: f.target, Attributes: Attributes{Headers: headers}})
+		checkCode(t, err, "")
+		_, err = f.completeUpload(upload.UploadID, f.uploadPart(upload.UploadID, 1, []byte("part")))
+		checkCode(t, err, "")
+		if actual := f.checkHead("", "").Headers; !slices.Equal(actual, headers[:1]) {
+			t.Errorf("headers=%v, expected %v", actual, headers[:1])
+		}
 	})
 }

@@ -3,12 +3,14 @@ package object
 import (
 	"cmp"
 	"slices"
+
+	"ringstore/internal/domain/object/machine"
 )
 
 // Delete removes a version or adds a delete marker. A missing key or version is a success.
 func (s *Service) Delete(input DeleteInput) (DeleteOutput, error) {
-	request := &deleteCommand{Conditions: input.Conditions, BypassGovernance: input.BypassGovernance}
-	applied, err := s.modifyVersion(input.Target, input.VersionID, command{Delete: request}, &request.Selector)
+	request := &machine.DeleteCommand{Conditions: input.Conditions, BypassGovernance: input.BypassGovernance}
+	applied, err := s.modifyVersion(input.Target, input.VersionID, machine.Command{Delete: request}, &request.Selector)
 	if err != nil {
 		return DeleteOutput{}, err
 	}
@@ -16,19 +18,19 @@ func (s *Service) Delete(input DeleteInput) (DeleteOutput, error) {
 }
 
 // modifyVersion sets selected, which points into c, from id, and applies c.
-func (s *Service) modifyVersion(target Target, id VersionID, c command, selected *selector) (result, error) {
+func (s *Service) modifyVersion(target Target, id VersionID, c machine.Command, selected *machine.Selector) (machine.Result, error) {
 	h, err := s.openTarget(target)
 	if err != nil {
-		return result{}, err
+		return machine.Result{}, err
 	}
-	if *selected, err = parseVersionID(id); err != nil {
-		return result{}, err
+	if *selected, err = machine.ParseVersionID(id); err != nil {
+		return machine.Result{}, err
 	}
 	return h.commitWithPaging(&mutation{key: h.key, command: c})
 }
 
-func (s *Service) editVersion(target Target, id VersionID, edit *editCommand) (VersionID, error) {
-	if err := edit.Attributes.validate(); err != nil {
+func (s *Service) editVersion(target Target, id VersionID, edit *machine.EditCommand) (VersionID, error) {
+	if err := edit.Attributes.Validate(); err != nil {
 		return "", err
 	}
 	if findVersionAuthorizer(target.Authorizer) != nil {
@@ -38,23 +40,23 @@ func (s *Service) editVersion(target Target, id VersionID, edit *editCommand) (V
 		}
 		edit.Authorized = &Attributes{Tags: version.Attributes.Tags, ACL: version.Attributes.ACL}
 	}
-	applied, err := s.modifyVersion(target, id, command{Edit: edit}, &edit.Selector)
+	applied, err := s.modifyVersion(target, id, machine.Command{Edit: edit}, &edit.Selector)
 	return applied.VersionID, err
 }
 
 // PutTags replaces the tags of a version and returns its ID. Empty tags is DeleteObjectTagging.
 func (s *Service) PutTags(target Target, versionID VersionID, tags []Tag) (VersionID, error) {
-	return s.editVersion(target, versionID, &editCommand{ReplacesTags: true, Attributes: Attributes{Tags: tags}})
+	return s.editVersion(target, versionID, &machine.EditCommand{ReplacesTags: true, Attributes: Attributes{Tags: tags}})
 }
 
 // PutACL replaces the ACL of a version and returns its ID.
 func (s *Service) PutACL(target Target, versionID VersionID, acl []byte) (VersionID, error) {
-	return s.editVersion(target, versionID, &editCommand{ReplacesACL: true, Attributes: Attributes{ACL: acl}})
+	return s.editVersion(target, versionID, &machine.EditCommand{ReplacesACL: true, Attributes: Attributes{ACL: acl}})
 }
 
 // PutRetention replaces the retention of a version.
 func (s *Service) PutRetention(target Target, versionID VersionID, retention Retention, bypassGovernance bool) error {
-	edit := &editCommand{SetsRetention: true, BypassGovernance: bypassGovernance, Attributes: Attributes{Lock: Lock{Retention: retention}}}
+	edit := &machine.EditCommand{SetsRetention: true, BypassGovernance: bypassGovernance, Attributes: Attributes{Lock: Lock{Retention: retention}}}
 	_, err := s.editVersion(target, versionID, edit)
 	return err
 }
@@ -65,7 +67,7 @@ func (s *Service) PutLegalHold(target Target, versionID VersionID, isOn bool) er
 	if isOn {
 		status = LegalHoldOn
 	}
-	_, err := s.editVersion(target, versionID, &editCommand{Attributes: Attributes{Lock: Lock{LegalHold: status}}})
+	_, err := s.editVersion(target, versionID, &machine.EditCommand{Attributes: Attributes{Lock: Lock{LegalHold: status}}})
 	return err
 }
 
@@ -75,7 +77,7 @@ func (s *Service) readLock(target Target, id VersionID) (Lock, error) {
 		return Lock{}, err
 	}
 	if h.findLatestConfiguration().Lock == nil && version.Attributes.Lock == (Lock{}) {
-		return Lock{}, newMissingLockError()
+		return Lock{}, machine.NewMissingLockError()
 	}
 	return version.Attributes.Lock, nil
 }
@@ -84,7 +86,7 @@ func (s *Service) readLock(target Target, id VersionID) (Lock, error) {
 func (s *Service) GetRetention(target Target, versionID VersionID) (Retention, error) {
 	lock, err := s.readLock(target, versionID)
 	if err == nil && lock.Retention.Mode == NoRetention {
-		err = newError(CodeNoSuchObjectLockConfiguration, "the version has no retention")
+		err = machine.NewError(CodeNoSuchObjectLockConfiguration, "the version has no retention")
 	}
 	return lock.Retention, err
 }
@@ -93,7 +95,7 @@ func (s *Service) GetRetention(target Target, versionID VersionID) (Retention, e
 func (s *Service) GetLegalHold(target Target, versionID VersionID) (bool, error) {
 	lock, err := s.readLock(target, versionID)
 	if err == nil && lock.LegalHold == LegalHoldUnset {
-		err = newError(CodeNoSuchObjectLockConfiguration, "the version has no legal hold status")
+		err = machine.NewError(CodeNoSuchObjectLockConfiguration, "the version has no legal hold status")
 	}
 	return lock.LegalHold == LegalHoldOn, err
 }
@@ -111,7 +113,7 @@ func (s *Service) ListBareVersions(target Target, marker VersionID, maxCount int
 
 func (s *Service) listVersions(target Target, marker VersionID, maxCount int, withAttributes bool) (VersionList, error) {
 	h, err := s.openTarget(target)
-	start, markerErr := parseVersionID(marker)
+	start, markerErr := machine.ParseVersionID(marker)
 	if err = cmp.Or(err, markerErr); err != nil {
 		return VersionList{}, err
 	}
@@ -119,7 +121,7 @@ func (s *Service) listVersions(target Target, marker VersionID, maxCount int, wi
 	if err != nil {
 		return VersionList{}, err
 	}
-	upperBound, err := value.findUpperBound(start)
+	upperBound, err := value.FindUpperBound(start)
 	if err != nil {
 		return VersionList{}, err
 	}
@@ -128,21 +130,21 @@ func (s *Service) listVersions(target Target, marker VersionID, maxCount int, wi
 	if err != nil {
 		return VersionList{}, err
 	}
-	list := VersionList{IsTruncated: len(versions) > maxCount, RecordVersion: value.recordVersion}
+	list := VersionList{IsTruncated: len(versions) > maxCount, RecordVersion: value.RecordVersion}
 	for index := range min(len(versions), maxCount) {
-		list.Versions = append(list.Versions, versions[index].makeInfo())
+		list.Versions = append(list.Versions, versions[index].MakeInfo())
 		if versions[index].IsNull {
-			list.nullMarker = formatVersionID(versions[index].Timestamp, versions[index].Nonce)
+			list.nullMarker = machine.FormatVersionID(versions[index].Timestamp, versions[index].Nonce)
 		}
 	}
 	return list, nil
 }
 
 // readVersionsBelow returns the newest maxCount versions with a timestamp below upperBound, newest first.
-func (h *objectRequest) readVersionsBelow(value *objectValue, upperBound int64, maxCount int, withAttributes bool) ([]descriptor, error) {
-	var selected []descriptor
-	selectVersions := func(versions []descriptor) {
-		if index := slices.IndexFunc(versions, func(version descriptor) bool { return version.Timestamp < upperBound }); index >= 0 {
+func (h *objectRequest) readVersionsBelow(value *machine.Value, upperBound int64, maxCount int, withAttributes bool) ([]machine.Descriptor, error) {
+	var selected []machine.Descriptor
+	selectVersions := func(versions []machine.Descriptor) {
+		if index := slices.IndexFunc(versions, func(version machine.Descriptor) bool { return version.Timestamp < upperBound }); index >= 0 {
 			selected = append(selected, versions[index:]...)
 			for added := len(selected) - len(versions[index:]); added < len(selected) && !withAttributes; added++ {
 				selected[added].Attributes = Attributes{}
@@ -160,6 +162,6 @@ func (h *objectRequest) readVersionsBelow(value *objectValue, upperBound int64, 
 		selectVersions(versions)
 	}
 	selectVersions(value.Versions)
-	sortVersions(selected)
+	machine.SortVersions(selected)
 	return selected[:min(len(selected), maxCount)], nil
 }

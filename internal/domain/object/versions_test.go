@@ -10,6 +10,7 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/machine"
 )
 
 // listVersions pages through all versions of the key.
@@ -84,7 +85,7 @@ func TestVersionsMatchModel(t *testing.T) {
 			}
 			f.checkModel(model)
 		}
-		if value := f.readValue(); len(value.Pages) == 0 || len(value.Versions) > 2*spillVersionCount {
+		if value := f.readValue(); len(value.Pages) == 0 || len(value.Versions) > 2*machine.SpillVersionCount {
 			t.Fatalf("page_count=%d record_version_count=%d for %d versions", len(value.Pages), len(value.Versions), len(model))
 		}
 		for f.classifyBlobs(); len(model) > 0; f.checkModel(model) {
@@ -113,15 +114,15 @@ func TestLockOfPagedVersion(t *testing.T) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.updateBucket(setLock(LockConfiguration{}))
 		id := f.putObject([]byte("locked")).VersionID
-		for range spillVersionCount {
+		for range machine.SpillVersionCount {
 			f.putObject(nil)
 		}
 		checkEqual(t, "page_count", len(f.readValue().Pages), 1)
 		_, err := f.gateway.GetRetention(f.target, id)
 		checkCode(t, err, CodeNoSuchObjectLockConfiguration)
-		expected := Retention{Governance, f.gateway.maps.ClusterTime().Add(time.Hour).UnixMilli()}
+		expected := Retention{Mode: Governance, RetainUntil: f.gateway.maps.ClusterTime().Add(time.Hour).UnixMilli()}
 		checkCode(t, f.gateway.PutRetention(f.target, id, expected, false), "")
-		checkCode(t, f.gateway.PutRetention(f.target, id, Retention{Governance, expected.RetainUntil - 1}, false), CodeAccessDenied)
+		checkCode(t, f.gateway.PutRetention(f.target, id, Retention{Mode: Governance, RetainUntil: expected.RetainUntil - 1}, false), CodeAccessDenied)
 		checkCode(t, f.gateway.PutLegalHold(f.target, id, true), "")
 		retention, retentionErr := f.gateway.GetRetention(f.target, id)
 		isHeld, holdErr := f.gateway.GetLegalHold(f.target, id)
@@ -141,12 +142,12 @@ func TestLockOfPagedVersion(t *testing.T) {
 }
 
 func makeLargestAttributes() Attributes {
-	largest := Attributes{Headers: []Header{{"h", strings.Repeat("a", maxHeadersSize-1)}}}
-	for index := range maxTagCount {
-		key := strconv.Itoa(index) + strings.Repeat("€", maxTagKeyLength-1)
-		largest.Tags = append(largest.Tags, Tag{Key: key, Value: strings.Repeat("€", maxTagValueLength)})
+	largest := Attributes{Headers: []Header{{Name: "h", Value: strings.Repeat("a", machine.MaxHeadersSize-1)}}}
+	for index := range machine.MaxTagCount {
+		key := strconv.Itoa(index) + strings.Repeat("€", machine.MaxTagKeyLength-1)
+		largest.Tags = append(largest.Tags, Tag{Key: key, Value: strings.Repeat("€", machine.MaxTagValueLength)})
 	}
-	largest.ACL = make([]byte, maxACLSize)
+	largest.ACL = make([]byte, machine.MaxACLSize)
 	return largest
 }
 
@@ -154,7 +155,7 @@ func TestLargestAttributesFitInRecord(t *testing.T) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.updateBucket(setVersioning(VersioningEnabled))
 		largest := makeLargestAttributes()
-		for range spillVersionCount {
+		for range machine.SpillVersionCount {
 			f.putObject(nil)
 		}
 		for _, version := range f.listVersions() {
@@ -170,6 +171,6 @@ func TestLargestAttributesFitInRecord(t *testing.T) {
 		}
 		f.updateBucket(setState(catalog.BucketPurging))
 		f.executeRemovals()
-		checkEqual(t, "trash_count", len(f.listTrash()), spillVersionCount+10)
+		checkEqual(t, "trash_count", len(f.listTrash()), machine.SpillVersionCount+10)
 	})
 }

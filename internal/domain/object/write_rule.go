@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/transport/rpc"
 )
@@ -41,7 +42,7 @@ func (h *objectRequest) confirmInlineBlob(ref blob.Ref, encodedResult []byte) er
 	}
 	// A replaced version needs no copies, and has none if the same proposal replaced it.
 	value, err := h.readValue()
-	isInRecord := slices.ContainsFunc(value.Versions, func(version descriptor) bool { return version.Blob.ID == ref.ID })
+	isInRecord := slices.ContainsFunc(value.Versions, func(version machine.Descriptor) bool { return version.Blob.ID == ref.ID })
 	// A null version has no VersionID in its result, and is never in a page.
 	mayBeInPage := len(value.Pages) > 0 && applied.VersionID != ""
 	if err != nil || !isInRecord && !mayBeInPage {

@@ -1,0 +1,113 @@
+package object
+
+import (
+	"cmp"
+
+	"ringstore/internal/base/checksum"
+	"ringstore/internal/domain/object/machine"
+)
+
+// maxCopyAttemptCount bounds the transfers of one copy whose source keeps changing.
+const maxCopyAttemptCount = 3
+
+// Copy stores the bytes of the source as a new version. Within one key, its read and its write are atomic.
+func (s *Service) Copy(input CopyInput) (CopyOutput, error) {
+	for range maxCopyAttemptCount {
+		output, err := s.attemptCopy(input)
+		if GetCode(err) != machine.CodeSourceChanged {
+			return output, err
+		}
+	}
+	return CopyOutput{}, machine.NewError(CodeSlowDown, "the source of the copy changed during each of %d attempts", maxCopyAttemptCount)
+}
+
+// attachCopyCondition adds h.copyCondition to c just before its commit, with the page of the source if it lies in one.
+func (h *objectRequest) attachCopyCondition(c *machine.Command) error {
+	condition := h.copyCondition
+	if condition == nil || c.Put == nil {
+		return nil
+	}
+	c.Put.Source = condition
+	// The current version and the null version are never in a page.
+	if condition.Requested != condition.Read {
+		return nil
+	}
+	value, err := h.readValue()
+	if err != nil {
+		return err
+	}
+	c.Page, _, err = h.findPagedVersion(&value, condition.Requested)
+	return err
+}
+
+// attemptCopy reads the source once.
+func (s *Service) attemptCopy(input CopyInput) (CopyOutput, error) {
+	h, err := s.openTarget(input.Target)
+	if err = cmp.Or(err, input.Attributes.Validate()); err != nil {
+		return CopyOutput{}, err
+	}
+	source, reader, err := s.openCopySource(&input.Source, nil)
+	if err != nil {
+		return CopyOutput{}, err
+	}
+	defer reader.releaseBuffer()
+	isSameKey := input.Source.Bucket == input.Bucket && input.Source.Name == input.Name
+	isSelfCopy := isSameKey && input.Source.VersionID == ""
+	if isSelfCopy && !input.ReplacesHeaders && !input.SetsStorageClass && input.ChecksumAlgorithm == checksum.None {
+		return CopyOutput{}, machine.NewError(CodeInvalidRequest, "a copy onto its source must replace the metadata, storage class or checksum")
+	}
+	attributes := input.Attributes
+	if !input.ReplacesHeaders {
+		attributes.Headers = source.Headers
+	}
+	if !input.ReplacesTags {
+		attributes.Tags = source.Tags
+	}
+	payload := reader.makePayload(cmp.Or(input.ChecksumAlgorithm, source.Checksum.Algorithm, DefaultChecksumAlgorithm))
+	put := &machine.PutCommand{Version: machine.Descriptor{Attributes: attributes}, Conditions: input.Conditions}
+	if isSameKey {
+		requested, _ := machine.ParseVersionID(input.Source.VersionID) // openCopySource has parsed it.
+		h.copyCondition = &machine.SourceCondition{Requested: requested, Read: source.version.MakeSelector(), CopiesTags: !input.ReplacesTags}
+	}
+	output, err := h.putVersion(put, &payload)
+	return CopyOutput{output, source.VersionID}, err
+}
+
+// sourceInfo describes the version that a copy reads.
+type sourceInfo struct {
+	Info
+	version *machine.Descriptor
+}
+
+// openCopySource selects byteRange, or all bytes if it is nil. The caller releases the reader's buffer.
+func (s *Service) openCopySource(source *CopySource, byteRange *Range) (sourceInfo, *sectionReader, error) {
+	h, err := s.openTarget(source.Target)
+	if err != nil {
+		return sourceInfo{}, nil, err
+	}
+	version, _, err := h.readVersion(source.VersionID, false)
+	if GetCode(err) == CodeMethodNotAllowed {
+		err = machine.NewError(CodeInvalidRequest, "the copy source version_id=%s is a delete marker", source.VersionID)
+	}
+	if err != nil {
+		return sourceInfo{}, nil, err
+	}
+	info := h.makeVisibleInfo(version)
+	if isNotModified, err := source.Conditions.evaluate(info.ETag, info.LastModified); err != nil {
+		return sourceInfo{}, nil, err
+	} else if isNotModified {
+		return sourceInfo{}, nil, machine.NewPreconditionError("x-amz-copy-source-if-none-match or -if-modified-since")
+	}
+	offset, length := int64(0), version.Size
+	if byteRange != nil {
+		if byteRange.First < 0 || byteRange.First > byteRange.Last || byteRange.Last >= version.Size {
+			return sourceInfo{}, nil, newRangeError(byteRange, version.Size)
+		}
+		offset, length = byteRange.First, byteRange.Last-byteRange.First+1
+	}
+	if length > MaxPutSize {
+		return sourceInfo{}, nil, machine.NewError(CodeInvalidRequest, "the copy source has size=%d, and the limit is %d bytes", length, int64(MaxPutSize))
+	}
+	selected, err := h.makeSection(version, offset, length)
+	return sourceInfo{info, version}, &sectionReader{section: selected}, err
+}

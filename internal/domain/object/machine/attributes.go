@@ -1,0 +1,140 @@
+package machine
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"ringstore/internal/domain/object/lifecycle"
+)
+
+//go:generate go tool msgp -file attributes.go -io=false -tests=false
+//msgp:vartuple Attributes Header Lock Retention
+//msgp:ignore Tag
+//msgp:limit arrays:4096 maps:16
+
+const (
+	MaxTagCount         = 10
+	MaxTagKeyLength     = 128
+	MaxTagValueLength   = 256
+	maxUserMetadataSize = 2 << 10
+	MaxHeadersSize      = 8 << 10
+	MaxACLSize          = 1 << 10
+	userMetadataPrefix  = "x-amz-meta-"
+)
+
+// Tag is an object tag.
+type Tag = lifecycle.Tag
+
+// Attributes is what a client states about a new object besides its bytes.
+type Attributes struct {
+	// Headers holds the HTTP headers to return with the object, such as "content-type" and
+	// "x-amz-meta-color", under lowercase names. This package does not interpret them.
+	Headers []Header
+	Tags    []lifecycle.Tag
+	Lock    Lock
+	// ACL is the encoded access control list, or empty for a private object. This package does not interpret it.
+	ACL []byte
+}
+
+// Header is a stored HTTP header.
+type Header struct {
+	Name  string
+	Value string
+}
+
+// RetentionMode is the mode of an Object Lock retention. The values are part of the disk format.
+type RetentionMode uint8
+
+// The retention modes.
+const (
+	NoRetention RetentionMode = iota
+	Governance
+	Compliance
+)
+
+// Retention protects a version until a time. The zero Retention is none.
+type Retention struct {
+	Mode RetentionMode
+	// RetainUntil is in Unix milliseconds.
+	RetainUntil int64
+}
+
+// LegalHold is the legal hold status of a version. The values are part of the disk format.
+type LegalHold uint8
+
+// The legal hold statuses.
+const (
+	LegalHoldUnset LegalHold = iota
+	LegalHoldOff
+	LegalHoldOn
+)
+
+// Lock is the Object Lock state of a version.
+type Lock struct {
+	Retention Retention
+	LegalHold LegalHold
+}
+
+func (a *Attributes) Validate() error {
+	var totalSize, userSize int
+	for _, header := range a.Headers {
+		totalSize += len(header.Name) + len(header.Value)
+		if name, isUserMetadata := strings.CutPrefix(header.Name, userMetadataPrefix); isUserMetadata {
+			userSize += len(name) + len(header.Value)
+		}
+	}
+	if totalSize > MaxHeadersSize || userSize > maxUserMetadataSize {
+		return NewError(CodeMetadataTooLarge, "headers_size=%d (limit %d) user_metadata_size=%d (limit %d)",
+			totalSize, MaxHeadersSize, userSize, maxUserMetadataSize)
+	}
+	if len(a.ACL) > MaxACLSize {
+		return NewError(CodeInvalidArgument, "acl_size=%d exceeds %d", len(a.ACL), MaxACLSize)
+	}
+	if err := a.Lock.Retention.validate(); err != nil {
+		return err
+	}
+	return ValidateTags(a.Tags, MaxTagCount)
+}
+
+func (r Retention) validate() error {
+	if r.Mode > Compliance || (r.Mode == NoRetention) != (r.RetainUntil == 0) {
+		return NewError(CodeInvalidArgument, "a retention needs both a mode and a retain-until date: mode=%d retain_until=%d",
+			r.Mode, r.RetainUntil)
+	}
+	return nil
+}
+
+// ValidateTags checks S3's limits on a set of at most maxCount tags.
+func ValidateTags(tags []Tag, maxCount int) error {
+	if len(tags) > maxCount {
+		return NewError(CodeInvalidTag, "tag_count=%d exceeds %d", len(tags), maxCount)
+	}
+	for index, tag := range tags {
+		switch {
+		case !utf8.ValidString(tag.Key) || !utf8.ValidString(tag.Value):
+			return NewError(CodeInvalidTag, "the tag with key=%.64q is not valid UTF-8", tag.Key)
+		case tag.Key == "" || countTagCharacters(tag.Key) > MaxTagKeyLength:
+			return NewError(CodeInvalidTag, "tag key=%.64q must have 1 to %d characters", tag.Key, MaxTagKeyLength)
+		case countTagCharacters(tag.Value) > MaxTagValueLength:
+			return NewError(CodeInvalidTag, "the value of tag key=%q exceeds %d characters", tag.Key, MaxTagValueLength)
+		case slices.ContainsFunc(tags[:index], func(other Tag) bool { return other.Key == tag.Key }):
+			return NewError(CodeInvalidTag, "tag key=%q is repeated", tag.Key)
+		}
+	}
+	return nil
+}
+
+// countTagCharacters counts UTF-16 code units, as S3 does.
+func countTagCharacters(text string) (count int) {
+	for _, character := range text {
+		count += utf16.RuneLen(character)
+	}
+	return count
+}
+
+func (a *Attributes) grantsSameAccess(other *Attributes) bool {
+	return slices.Equal(a.Tags, other.Tags) && bytes.Equal(a.ACL, other.ACL)
+}

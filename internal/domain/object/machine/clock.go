@@ -1,0 +1,140 @@
+package machine
+
+import (
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/lifecycle"
+)
+
+// Clock decides whether a lock or an age has ended. The intervals that cluster time has skipped do not count, so
+// neither a wrong wall clock nor its correction ends one early.
+type Clock struct {
+	ClusterTime time.Time
+	// Map was read after ClusterTime, and so has every gap below it.
+	Map *catalog.Map
+}
+
+func (u *update) getClock() Clock { return Clock{ClusterTime: u.input.ClusterTime, Map: u.input.Map} }
+
+// recordClusterTimeAge applies to the ages that u starts. A gap that the coordinator has missed may precede their timestamp
+// in cluster time, and must not count towards them.
+func (u *update) recordClusterTimeAge() {
+	issued, age := u.result.Timestamp, uint32(max(u.projectedTime.Sub(u.input.ClusterTime), 0)/time.Second)
+	if issued == 0 {
+		return
+	}
+	for index := range u.value.Versions {
+		if version := &u.value.Versions[index]; version.Timestamp == issued || version.NoncurrentSince == issued {
+			version.ClusterTimeAge = max(version.ClusterTimeAge, age)
+		}
+	}
+	if last := len(u.value.Uploads) - 1; last >= 0 && u.value.Uploads[last].Timestamp == issued {
+		u.value.Uploads[last].ClusterTimeAge = age
+	}
+}
+
+// getPermitTime returns the time against which permit is checked. Controllers' clocks that go back after its grant must not prolong it.
+func (u *update) getPermitTime(permit Permit) int64 {
+	now := u.input.ReferenceTime.UnixMilli()
+	// Otherwise the clocks were behind cluster time at the grant.
+	if permit.ExpiresAt > permit.ClusterTime {
+		now = max(now, u.projectedTime.UnixMilli())
+	}
+	return now
+}
+
+// getTimeSince returns cluster time without its gaps since start. It never decreases.
+func (c Clock) getTimeSince(start time.Time) time.Time {
+	return c.ClusterTime.Add(-c.Map.TimeGaps.SumSince(start))
+}
+
+// getLockTime returns the time against which the retention of version is checked. A client's retain-until date does
+// not move with a Timestamp from clocks that are ahead, so the gaps count from the cluster time of the commit.
+func (c Clock) getLockTime(version *Descriptor) time.Time {
+	return c.getTimeSince(ConvertTimestamp(version.Timestamp).Add(-time.Duration(version.ClusterTimeLag) * time.Second))
+}
+
+func (c Clock) CheckLock(version *Descriptor, bypassGovernance bool) error {
+	return version.Attributes.Lock.checkRemoval(c.getLockTime(version), bypassGovernance)
+}
+
+// dueCheck is the result of the lifecycle rules for a version or an upload.
+type dueCheck struct {
+	lifecycle.Expiration
+	applies, IsDue bool
+}
+
+// finishCheck delays DueAt by the gaps since start, so that the breakers do not take that delay for a backlog.
+func (c Clock) finishCheck(check dueCheck, start time.Time) dueCheck {
+	check.DueAt = check.DueAt.Add(c.ClusterTime.Sub(c.getTimeSince(start)))
+	check.IsDue = check.applies && !c.ClusterTime.Before(check.DueAt)
+	return check
+}
+
+func (c Clock) CheckVersionAge(rules *lifecycle.Configuration, version lifecycle.ObjectVersion) (check dueCheck) {
+	start := version.NoncurrentSince
+	if start.IsZero() {
+		start = version.ModifiedAt
+	}
+	check.Expiration, check.applies = rules.FindExpiration(version, c.Map.Settings.LifecycleDay)
+	return c.finishCheck(check, start.Add(-version.ClusterTimeAge))
+}
+
+func (c Clock) CheckUploadAge(rules *lifecycle.Configuration, name string, upload *OpenUpload) (check dueCheck) {
+	start := ConvertTimestamp(upload.Timestamp)
+	check.Expiration, check.applies = rules.FindAbort(name, start, c.Map.Settings.LifecycleDay)
+	return c.finishCheck(check, start.Add(-time.Duration(upload.ClusterTimeAge)*time.Second))
+}
+
+// GetTrashCutoff returns the newest TrashedAt in bucket whose retention has passed.
+func (c Clock) GetTrashCutoff(bucket catalog.BucketID) int64 {
+	return c.Map.GetTrashCutoff(c.Map.FindBucket(bucket), c.ClusterTime).UnixMilli()
+}
+
+// CheckExpiry applies rules to version, which has newerCount newer versions in value. DueAt is
+// no earlier than the end of whatever else has kept the version, so that the breakers do not take that wait for a backlog.
+func (c Clock) CheckExpiry(rules *lifecycle.Configuration, name string, value *Value, version *Descriptor, newerCount int) dueCheck {
+	check := c.CheckVersionAge(rules, version.MakeLifecycleVersion(name, newerCount, value.hasOneVersion()))
+	if !check.IsDue {
+		return check
+	}
+	dueAt := check.DueAt.UnixMilli()
+	if newerCount == 0 && version.IsDeleteMarker {
+		dueAt = max(dueAt, value.findLatestTrashTime())
+	}
+	if retainUntil := version.Attributes.Lock.Retention.RetainUntil; newerCount > 0 && retainUntil != 0 {
+		dueAt = max(dueAt, retainUntil+c.ClusterTime.Sub(c.getLockTime(version)).Milliseconds())
+	}
+	// The version at index took this one beyond the number that the rule keeps.
+	if index := newerCount - 1 - check.NewerNoncurrentVersions; check.NewerNoncurrentVersions > 0 && index >= 0 && index < len(value.Versions) {
+		dueAt = max(dueAt, ConvertTimestamp(value.Versions[index].Timestamp).UnixMilli())
+	}
+	check.DueAt = time.UnixMilli(dueAt)
+	return check
+}
+
+// findLatestTrashTime returns the highest TrashedAt, or 0 without a trash.
+func (v *Value) findLatestTrashTime() (latest int64) {
+	for index := range v.Trash {
+		latest = max(latest, v.Trash[index].TrashedAt)
+	}
+	for _, ref := range v.TrashPages {
+		latest = max(latest, ref.Newest)
+	}
+	return latest
+}
+
+// FindExpiryStage returns the stage of the expiry of version, which has newerCount newer versions in value.
+func (c Clock) FindExpiryStage(versioning Versioning, value *Value, version *Descriptor, newerCount int) ExpiryStage {
+	current := value.FindCurrent()
+	switch {
+	case newerCount == 0 && !version.IsDeleteMarker && (versioning == VersioningEnabled || versioning != Unversioned && !version.IsNull):
+		return StageAddMarker
+	case newerCount == 0 && (current.MarkerOrigin == markerOriginExpiry || current.MarkerOrigin == markerOriginNullExpiry):
+		return StageRemoveMarker
+	case current.MarkerOrigin == markerOriginExpiry && version.NoncurrentSince == current.Timestamp:
+		return StageRemoveHiddenVersion
+	}
+	return 0
+}

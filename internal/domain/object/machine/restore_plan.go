@@ -1,0 +1,145 @@
+package machine
+
+import (
+	"math"
+	"slices"
+)
+
+// RestorePlanner computes the versions that a key would have without its expiries and purges. It performs no I/O.
+type RestorePlanner struct {
+	Value *Value
+	// Versions and trash are complete, and ordered newest first.
+	Versions, Trash []Descriptor
+	Undeletes       bool
+	// UnverifiedThrough is the result of objectValue.getUnverifiedThrough.
+	UnverifiedThrough int64
+	// FindDueRule returns the ID of a lifecycle rule that would expire version now.
+	FindDueRule func(version *Descriptor, newerCount int, isOnlyVersion bool) (ruleID string, isDue bool)
+}
+
+// RestorePlan divides the trash into restored, superseded, due and unverified entries.
+type RestorePlan struct {
+	// Versions is the result, newest first.
+	Versions                              []Descriptor
+	Restored, Superseded, Due, Unverified []Descriptor
+	// DueRuleID names a rule that applies to an element of due.
+	DueRuleID string
+	// undoneMarkers holds the timestamps of the delete markers of expiries that the plan removes.
+	undoneMarkers map[int64]bool
+	// HasUnverifiedMarker is RestoreOutput.HasUnverifiedMarker.
+	HasUnverifiedMarker bool
+}
+
+// planTrash changes the current version only to the one that the key would have had. If that one cannot
+// return, it restores only what lies below the current version, so that no older version takes its place.
+func (p *RestorePlanner) planTrash() *RestorePlan {
+	var currentTimestamp int64
+	if len(p.Versions) > 0 {
+		currentTimestamp = p.Versions[0].Timestamp
+	}
+	plan, _ := p.planBelow(math.MaxInt64)
+	if len(plan.Versions) == 0 {
+		return plan
+	}
+	next := &plan.Versions[0]
+	wasCurrent := next.NoncurrentSince == 0 || plan.undoneMarkers[next.NoncurrentSince]
+	next.NoncurrentSince = 0
+	ruleID, isDue := p.FindDueRule(next, 0, len(plan.Versions) == 1)
+	if len(plan.Versions) > 1 && plan.Versions[1].Timestamp > currentTimestamp {
+		// No rule is due for plan.versions[1], and it can return only below next. The rule expires next again later.
+		isDue = false
+	}
+	if next.Timestamp == currentTimestamp || (wasCurrent || p.Undeletes) && !isDue {
+		return plan
+	}
+	plan, excluded := p.planBelow(currentTimestamp)
+	if isDue && (wasCurrent || p.Undeletes) {
+		plan.Due, plan.DueRuleID = append(plan.Due, excluded...), ruleID
+	} else {
+		plan.Superseded = append(plan.Superseded, excluded...)
+	}
+	return plan
+}
+
+// planBelow considers the entries with a Timestamp below upperBound, and returns the others as excluded. It leaves
+// the newest version as it finds it.
+func (p *RestorePlanner) planBelow(upperBound int64) (plan *RestorePlan, excluded []Descriptor) {
+	plan = &RestorePlan{undoneMarkers: map[int64]bool{}}
+	var entries []Descriptor
+	isAdded := map[int64]bool{}
+	for _, entry := range p.Trash {
+		switch {
+		case entry.Timestamp >= upperBound:
+			excluded = append(excluded, entry)
+		case entry.WasAdded:
+			isAdded[entry.Timestamp], plan.Restored = true, append(plan.Restored, entry)
+		default:
+			entries = append(entries, entry)
+		}
+	}
+	var merged []Descriptor
+	nullReplacedAt, hasNullVersion := p.getNullReplacedAt(), false
+	for _, version := range slices.Concat(p.Versions, entries) {
+		isTrashed := version.TrashedBy != 0
+		rangeIndex, isCovered := p.Value.FindDeletedRange(version.Timestamp)
+		isDeleted := isCovered && p.Value.DeletedRanges[rangeIndex].Oldest != 0
+		if version.IsNull {
+			isDeleted = isDeleted || version.Timestamp < nullReplacedAt
+		}
+		switch {
+		case isAdded[version.Timestamp]:
+			plan.undoneMarkers[version.Timestamp] = true
+			if isTrashed {
+				plan.Restored = append(plan.Restored, version)
+			}
+			continue
+		case isTrashed && (isDeleted && !p.Undeletes || version.IsNull && hasNullVersion):
+			plan.Superseded = append(plan.Superseded, version)
+		case isTrashed && version.Timestamp <= p.UnverifiedThrough && !p.Undeletes:
+			plan.Unverified = append(plan.Unverified, version)
+		default:
+			merged = append(merged, version)
+		}
+		hasNullVersion = hasNullVersion || version.IsNull
+	}
+	SortVersions(merged)
+	for _, version := range merged {
+		p.appendVersion(plan, version)
+	}
+	return plan, excluded
+}
+
+// appendVersion leaves a noncurrent version in the trash if a rule would expire it again at once.
+func (p *RestorePlanner) appendVersion(plan *RestorePlan, entry Descriptor) {
+	version, newerCount := entry, len(plan.Versions)
+	version.TrashedAt, version.TrashedBy = 0, 0
+	if newerCount > 0 && (version.NoncurrentSince == 0 || plan.undoneMarkers[version.NoncurrentSince]) {
+		successor := &plan.Versions[newerCount-1]
+		version.NoncurrentSince = successor.Timestamp
+		if successor.IsDeleteMarker && successor.MarkerOrigin != markerOriginClient {
+			// Equality would prove to a later restore that the marker hid version, but a version between them may have left the trash.
+			version.NoncurrentSince--
+		}
+	}
+	if entry.TrashedBy != 0 {
+		if ruleID, isDue := p.FindDueRule(&version, newerCount, false); isDue && newerCount > 0 {
+			plan.Due, plan.DueRuleID = append(plan.Due, entry), ruleID
+			return
+		}
+		plan.Restored = append(plan.Restored, entry)
+	}
+	plan.Versions = append(plan.Versions, version)
+}
+
+// getNullReplacedAt returns 0 if a record of format version 1 has supplied the timestamp of a write that
+// provably replaced no null version.
+func (p *RestorePlanner) getNullReplacedAt() int64 {
+	timestamp := p.Value.NullReplacedAt
+	isOtherVersion := func(version Descriptor) bool { return version.Timestamp == timestamp && !version.IsNull }
+	isUpload := func(upload OpenUpload) bool { return upload.Timestamp == timestamp }
+	if slices.ContainsFunc(p.Versions, isOtherVersion) || slices.ContainsFunc(p.Trash, isOtherVersion) ||
+		slices.ContainsFunc(p.Value.Uploads, isUpload) {
+		return 0
+	}
+	return timestamp
+}
