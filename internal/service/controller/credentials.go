@@ -61,7 +61,8 @@ func (c *controller) serveCredentials(mux *rpc.Mux) {
 		server.Tokens.RevokeByCreator(c.machine.getMap().IsRevoked)
 		return &controlapi.TokenList{Tokens: server.Tokens.ListTokens(time.Now())}, nil
 	})
-	controlapi.RevokeTokenMethod.Handle(mux, func(_ rpc.Peer, request *controlapi.TokenRevocation) (*controlapi.TokenList, error) {
+	controlapi.RevokeTokenMethod.Handle(mux, func(caller rpc.Peer, request *controlapi.TokenRevocation) (*controlapi.TokenList, error) {
+		c.logger.Info("join token revocation", "caller", caller.String(), "token_id", fmt.Sprintf("%.64s", request.ID))
 		return &controlapi.TokenList{Tokens: server.Tokens.RevokeToken(request.ID)}, nil
 	})
 }

@@ -98,7 +98,7 @@ func (l *leader) fetchSnapshot(caller rpc.Peer, request *controlapi.SnapshotRequ
 	return l.downloads.find(kind, isRecent, &download{kind, current.Revision, sync.OnceValue(encode), time.Now()}).readChunk(0)
 }
 
-func (l *leader) fetchBackup(_ rpc.Peer, request *controlapi.SnapshotRequest) (*controlapi.SnapshotReply, error) {
+func (l *leader) fetchBackup(caller rpc.Peer, request *controlapi.SnapshotRequest) (*controlapi.SnapshotReply, error) {
 	if request.Offset != 0 {
 		return l.downloads.continueDownload(stateBackup, request)
 	}
@@ -108,6 +108,7 @@ func (l *leader) fetchBackup(_ rpc.Peer, request *controlapi.SnapshotRequest) (*
 	if l.machine.getMap().Revision == 0 {
 		return nil, rpc.Errorf(rpc.CodeConflict, "the cluster is not initialized, so there is nothing to back up")
 	}
+	l.logger.Info("backup exported", "caller", caller.String(), "revision", l.machine.getMap().Revision)
 	backup := &download{stateBackup, catalog.Revision(sched.System{}.Uint64()), sync.OnceValue(l.machine.takeSnapshot().Encode), time.Now()}
 	return l.downloads.find(stateBackup, func(catalog.Revision) bool { return false }, backup).readChunk(0)
 }
