@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "{{ $value }} partitions answer 503."
           action: Restart the nodes that `ringstore status` names. Do not erase their disks.
+      - alert: RingstorePartitionsAwaitVoters
+        expr: max by (job) (ringstore_cluster_partitions_awaiting_voters) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Up to {{ $value }} partitions answer 503 until a node that is down returns."
+          action: Start the nodes that `ringstore status` names. Only if one cannot return, run `ringstore device declare-lost`.
       - alert: RingstoreSeveralNodesDown
         expr: max by (job) (ringstore_cluster_nodes_down) > 1
         for: 1m

@@ -9,6 +9,19 @@ tests:
       - { expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 4m }
       - { expr: *firing, eval_time: 5m, exp_samples: [{ labels: '{alertname="RingstoreNodeDown"}', value: 1 }] }
 
+  - name: partitions wait for a voter until it is declared lost
+    interval: 1m
+    input_series:
+      - { series: 'ringstore_cluster_partitions_awaiting_voters{job="ringstore"}', values: 9 9 9 9 0 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 1m }
+      - {
+          expr: *firing,
+          eval_time: 3m,
+          exp_samples: [{ labels: '{alertname="RingstorePartitionsAwaitVoters"}', value: 1 }],
+        }
+      - { expr: *firing, eval_time: 4m }
+
   - name: no controller exports anything
     interval: 1m
     input_series:

@@ -11,6 +11,7 @@ func newDeviceCommand() *cobra.Command {
 		newAdminCommand("list", "List the devices with their state and usage", listDevices),
 		newDeviceStartCommand(),
 		newDeviceStopCommand(),
+		newDeclareLostCommand(),
 		newMembershipCommand("add NODE DEVICE[=WEIGHT]...", "Add devices to a node",
 			func(arguments []string, change *controlapi.MembershipChange) error {
 				return addDevices(change, arguments[0], arguments[1:])
@@ -68,6 +69,9 @@ func listDevices(in *invocation) error {
 
 func (r deviceRow) describeState() string {
 	state := selectText(r.IsNodeDown, "node down", selectText(r.IsOffline, "offline", "up"))
+	if r.IsDeclaredLost {
+		state += ", declared lost"
+	}
 	switch {
 	case r.IsDrained:
 		return state + ", drained"

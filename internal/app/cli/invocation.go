@@ -132,10 +132,14 @@ func (in *invocation) applyChange(change controlapi.AdminChange, message string)
 	return printMessage(in.Command, result, result.selectMessage(message))
 }
 
+func (in *invocation) needsConfirmation() bool {
+	return !in.isFlagTrue("yes") && !in.isFlagTrue("dry-run")
+}
+
 // requireConfirmation shows the output of writePlan and requires the operator to type expectedAnswer,
 // unless the command has --yes or --dry-run.
 func (in *invocation) requireConfirmation(expectedAnswer string, writePlan func(io.Writer)) error {
-	if in.isFlagTrue("yes") || in.isFlagTrue("dry-run") {
+	if !in.needsConfirmation() {
 		return nil
 	}
 	if !isatty.IsTerminal(os.Stdin.Fd()) {

@@ -55,23 +55,32 @@ func newStatusDocument(report *admin.Report) any {
 }
 
 func writeReport(writer io.Writer, report *admin.Report) {
-	fmt.Fprintf(writer, "%s: %s\n\n", strings.ToUpper(report.Health.String()), report.Health.Summary())
+	fmt.Fprintf(writer, "%s: %s\n\n", strings.ToUpper(report.Health.String()), report.Summarize())
 	writeRow(writer, "Cluster", report.ClusterID)
 	writeRow(writer, "Version", report.ClusterVersion)
 	writeRow(writer, "Controllers", describeControllers(report.Status))
 	writeRow(writer, "Nodes", fmt.Sprintf("%d up, %d down", report.UpNodeCount, report.DownNodeCount))
+	if report.FaultTolerance != nil {
+		writeRow(writer, "Layout", "survives "+report.FaultTolerance.String())
+	}
 	writeRow(writer, "Space",
 		formatUsage(controlapi.DeviceStatus{UsedBytes: report.Space.UsedBytes, CapacityBytes: report.Space.CapacityBytes}))
 	writeRow(writer, "Ring",
 		fmt.Sprintf("epoch %d, %d partitions to move", report.Epoch, report.MovingPartitionCount+report.HeldPartitionCount))
 	writeRow(writer, "Objects", fmt.Sprintf("%d degraded, %d lost", report.Statistics.DegradedObjectCount, report.Statistics.LostObjectCount))
 	writeRow(writer, "Unconfirmed", fmt.Sprintf("%d partitions", report.Statistics.ScanningPartitionCount))
-	writeRow(writer, "Removals",
-		fmt.Sprintf("%s, %d refused", selectText(report.AreRemovalsPaused, "paused", "running"), report.RefusedRemovalCount))
+	writeRow(writer, "Removals", fmt.Sprintf("%s, %d refused", describeRemovalState(report.Status), report.RefusedRemovalCount))
 	for _, finding := range report.Findings {
 		label := selectText(finding.Severity == admin.HealthOK, "note", finding.Severity.String())
 		fmt.Fprintf(writer, "\n[%s] %s\n  next: %s\n", label, finding.Message, finding.Action)
 	}
+}
+
+func describeRemovalState(status *controlapi.Status) string {
+	if status.IsHalted() {
+		return "halted"
+	}
+	return selectText(status.AreRemovalsPaused, "paused", "running")
 }
 
 func describeControllers(status *controlapi.Status) string {

@@ -29,6 +29,8 @@ interface ClusterStatus {
   held_partitions: number;
   moves_held: boolean;
   redundancy: { unsurveyed_partitions: number };
+  fork_evidence?: string;
+  state_disputed: boolean;
   removals_paused: boolean;
   refused_removals: number;
   cluster_breaker_tripped: boolean;
@@ -65,6 +67,7 @@ interface DeviceStatus {
   name: string;
   weight: number;
   offline: boolean;
+  declared_lost: boolean;
   out: boolean;
   removed: boolean;
   drained: boolean;

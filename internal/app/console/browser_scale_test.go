@@ -30,7 +30,7 @@ func makeLargeOverview() overview {
 		})
 	}
 	report := admin.Assess(status, m)
-	return overview{Status: report, Summary: report.Health.Summary(), Rings: describeRings(m, nil)}
+	return overview{Status: report, Summary: report.Summarize(), Rings: describeRings(m, nil)}
 }
 
 func TestBrowserShowsALargeCluster(t *testing.T) {

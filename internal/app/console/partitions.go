@@ -24,8 +24,11 @@ type ringMap struct {
 	States string `json:"states"`
 }
 
-func describeRings(m *catalog.Map, reports map[rpc.Peer]*activity.Report) (rings []ringMap) {
+func describeRings(m *catalog.Map, reports map[rpc.Peer]*activity.Report, unavailable ...ring.PartitionID) (rings []ringMap) {
 	reportedStates := map[ring.PartitionID]byte{}
+	for _, partition := range unavailable {
+		reportedStates[partition] = stateUnavailable
+	}
 	for _, report := range reports {
 		for _, partition := range report.Repairing {
 			reportedStates[partition] = max(reportedStates[partition], stateRepairing)

@@ -7,6 +7,7 @@ import (
 
 	"ringstore/internal/cluster/activity"
 	"ringstore/internal/cluster/member"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/service/admin"
 )
 
@@ -86,7 +87,7 @@ func (s *sampler) sampleStatus(ctx context.Context, client *admin.Client) {
 			s.latest.Error = err.Error()
 			return
 		}
-		s.statusAt, s.latest.Status, s.latest.Summary, s.latest.Error = time.Now(), report, report.Health.Summary(), ""
+		s.statusAt, s.latest.Status, s.latest.Summary, s.latest.Error = time.Now(), report, report.Summarize(), ""
 		s.statusRequestedAt = requestedAt
 		// An abort turns moves into held ones, which are not finished.
 		s.latest.Rebalance = moves.addSample(s.statusAt, report.MovingPartitionCount+report.HeldPartitionCount)
@@ -106,7 +107,11 @@ func (s *sampler) sampleActivity(ctx context.Context, client *admin.Client) {
 		}
 		now := time.Now()
 		reports, silentCount := activity.FetchReports(connection.Environment)
-		points, rings := traffic.addReports(now, reports), describeRings(connection.Follower.Current(), reports)
+		var waiting []ring.PartitionID
+		if report := s.getOverview().Status; report != nil {
+			waiting = report.WaitingPartitions
+		}
+		points, rings := traffic.addReports(now, reports), describeRings(connection.Follower.Current(), reports, waiting...)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.latest.Traffic, s.latest.Rings, s.latest.SilentNodeCount = points, rings, silentCount

@@ -1,11 +1,14 @@
 package admin
 
-// Summary says in one sentence whether the data of a cluster with this health is safe.
-func (h Health) Summary() string {
+// Summarize says in one sentence whether the data of the cluster is safe.
+func (r *Report) Summarize() string {
+	if r.Health == HealthOK && r.FaultTolerance != nil && len(r.FaultTolerance.RequiredZones) > 0 {
+		return "every partition is confirmed fully redundant; the layout survives " + r.FaultTolerance.String() + "."
+	}
 	return [...]string{
 		HealthOK:        "data is safe; every partition is confirmed fully redundant.",
 		HealthAttention: "no copy is known to be missing, but see the findings.",
 		HealthDegraded:  "data is available, but some of it is not confirmed fully redundant.",
 		HealthCritical:  "some data may be unavailable or lost.",
-	}[h]
+	}[r.Health]
 }

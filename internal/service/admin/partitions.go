@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -32,6 +33,8 @@ type Position struct {
 	IsVoter    bool                `json:"voter"`
 	IsDown     bool                `json:"down"`
 	VoterState register.VoterState `json:"voter_state,omitempty"`
+	// IsAwaited means that the partition answers 503 until this device answers or is declared lost.
+	IsAwaited bool `json:"awaited,omitempty"`
 }
 
 // ParsePartition is the inverse of ring.PartitionID.String.
@@ -86,7 +89,7 @@ func describePositions(m *catalog.Map, policy ring.Policy, list ring.List, quoru
 		device := m.FindDevice(id)
 		positions = append(positions, Position{
 			Node: m.FindNode(device.Node).Name, Device: device.Name, IsVoter: index < policy.VoterCount(), IsDown: m.IsDeviceDown(id),
-			VoterState: quorum.Voters[id],
+			VoterState: quorum.Voters[id], IsAwaited: slices.Contains(quorum.AwaitedDevices, id),
 		})
 	}
 	return positions

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -24,14 +25,18 @@ func (c *Client) InspectQuorums(ctx context.Context, names []string) ([]Partitio
 	if err != nil {
 		return nil, err
 	}
-	environment := connection.Environment
-	partitions, err := selectPartitions(environment.Maps.Current(), names)
+	partitions, err := selectPartitions(connection.Environment.Maps.Current(), names)
 	if err != nil {
 		return nil, err
 	}
+	return partitions, inspectUntilDecided(ctx, connection.Environment, partitions)
+}
+
+// inspectUntilDecided replaces each element of partitions, of which it needs only the ID.
+func inspectUntilDecided(ctx context.Context, environment catalog.Environment, partitions []Partition) error {
 	var deadline time.Time
 	hasTimedOut := func() bool { return !deadline.IsZero() && time.Now().After(deadline) }
-	err = PollUntil(ctx, quorumInspectionInterval, func() (isDone bool, err error) {
+	return PollUntil(ctx, quorumInspectionInterval, func() (isDone bool, err error) {
 		sched.ForEach(environment.Runtime, len(partitions), quorumInspectionConcurrency, func(index int) {
 			m := environment.Maps.Current()
 			placement, found := m.FindPlacement(partitions[index].ID)
@@ -45,7 +50,6 @@ func (c *Client) InspectQuorums(ctx context.Context, names []string) ([]Partitio
 		}
 		return hasTimedOut() || !slices.ContainsFunc(partitions, Partition.isUndecided), ctx.Err()
 	})
-	return partitions, err
 }
 
 // selectPartitions returns values of which only ID is set.
@@ -75,6 +79,8 @@ func (p Partition) isUndecided() bool {
 // DescribeQuorum returns what the answers of the voters have established.
 func (p Partition) DescribeQuorum() string {
 	switch {
+	case p.isWaiting():
+		return "WAITS for " + strings.Join(listAwaitedDevices(p), ", ") + ", because the voters that are up may lack recent writes"
 	case p.PossibleLoss == register.LossNone:
 		return "a quorum is up"
 	case p.PossibleLoss == register.LossAfterMove:
@@ -94,6 +100,11 @@ func KeepLostQuorums(partitions []Partition) []Partition {
 // FindLostQuorums inspects, once, the partitions that may have lost their quorum according to status. The Map of
 // environment must be at least as new as status.
 func FindLostQuorums(environment catalog.Environment, status *controlapi.Status) []Partition {
+	return KeepLostQuorums(inspectDoubtfulQuorums(environment, status))
+}
+
+// inspectDoubtfulQuorums describes the partitions that may answer 503 according to status, although a quorum of their voters is up.
+func inspectDoubtfulQuorums(environment catalog.Environment, status *controlapi.Status) []Partition {
 	if status.Statistics.RecoveringPartitionCount == 0 && status.Statistics.DiscardedEpochCount == 0 &&
 		status.Statistics.PartialReplicaCount == 0 {
 		return nil
@@ -104,11 +115,13 @@ func FindLostQuorums(environment catalog.Environment, status *controlapi.Status)
 		hasPartialReplica[node.ID] = node.Statistics.PartialReplicaCount > 0
 	}
 	isCertainlyIntact := func(id ring.DeviceID) bool { return isRecovered(id) && !hasPartialReplica[m.FindDevice(id).Node] }
+	mayAwaitVoter := status.MakeAwaitedVoterTest(m)
 	var candidates []ring.Placement
 	for placement := range m.AllPlacements() {
 		// The only primary that took part in a rebuild may have lost its data before the others returned.
 		wasRebuilt := m.FindLatestRebuildOrder(placement.Partition) != nil
-		if (wasRebuilt || status.Statistics.DiscardedEpochCount > 0 || !placement.HasQuorum(isCertainlyIntact)) && m.HasQuorum(placement) {
+		mayBeLost := wasRebuilt || status.Statistics.DiscardedEpochCount > 0 || !placement.HasQuorum(isCertainlyIntact)
+		if mayBeLost && m.HasQuorum(placement) || mayAwaitVoter(placement) {
 			candidates = append(candidates, placement)
 		}
 	}
@@ -116,7 +129,7 @@ func FindLostQuorums(environment catalog.Environment, status *controlapi.Status)
 	sched.ForEach(environment.Runtime, len(candidates), quorumInspectionConcurrency, func(index int) {
 		partitions[index] = inspectPartition(environment, m, candidates[index])
 	})
-	return KeepLostQuorums(partitions)
+	return partitions
 }
 
 func (r *Report) addLostQuorums(partitions []Partition) {

@@ -54,6 +54,10 @@ type Report struct {
 	// Findings is ordered by falling severity.
 	Findings []Finding `json:"findings"`
 	Space    Space     `json:"space"`
+	// FaultTolerance is nil without a ring, and while the controllers are halted.
+	FaultTolerance *FaultTolerance `json:"fault_tolerance,omitempty"`
+	// WaitingPartitions answer 503 until a voter that is down answers or is declared lost.
+	WaitingPartitions []ring.PartitionID `json:"-"`
 	*controlapi.Status
 }
 
@@ -99,7 +103,9 @@ func (c *Client) AssessStatus(ctx context.Context, status *controlapi.Status) (*
 // at least as new as status. It follows the rules of package sched, so the simulation checks its verdict.
 func BuildReport(environment catalog.Environment, status *controlapi.Status) *Report {
 	report := Assess(status, environment.Maps.Current())
-	report.addLostQuorums(FindLostQuorums(environment, status))
+	partitions := inspectDoubtfulQuorums(environment, status)
+	report.addAwaitedVoters(partitions)
+	report.addLostQuorums(KeepLostQuorums(partitions))
 	report.addUndecidedKeys(environment)
 	return report
 }
@@ -120,6 +126,7 @@ func Assess(status *controlapi.Status, m *catalog.Map) *Report {
 	}
 	r.assessNodes()
 	r.assessTopology()
+	r.assessFaultTolerance(m)
 	r.assessControllers()
 	r.assessRaftGroup()
 	r.assessRedundancy(m)

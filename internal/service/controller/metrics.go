@@ -90,8 +90,8 @@ func collectRepairMetrics(samples telemetry.Samples, status *controlapi.Status) 
 }
 
 func collectAvailabilityMetrics(samples telemetry.Samples, m *catalog.Map, status *controlapi.Status) {
-	var offlineCount, withoutQuorumCount float64
-	isIntact := status.MakeIntactTest(m)
+	var offlineCount, withoutQuorumCount, waitingCount float64
+	isIntact, mayAwaitVoter := status.MakeIntactTest(m), status.MakeAwaitedVoterTest(m)
 	for device := range m.AllDevices() {
 		if device.IsOffline && !device.IsRemoved {
 			offlineCount++
@@ -101,7 +101,11 @@ func collectAvailabilityMetrics(samples telemetry.Samples, m *catalog.Map, statu
 		if !placement.HasQuorum(isIntact) {
 			withoutQuorumCount++
 		}
+		if mayAwaitVoter(placement) {
+			waitingCount++
+		}
 	}
 	samples.AddGauge("cluster_offline_devices", "Devices that their node cannot use, and that are not removed.", offlineCount)
 	samples.AddGauge("cluster_partitions_without_quorum", "Partitions with too few voters that are up with their data.", withoutQuorumCount)
+	samples.AddGauge("cluster_partitions_awaiting_voters", "Partitions whose recovery may wait for a voter that is down.", waitingCount)
 }

@@ -114,7 +114,9 @@ export function renderNodes(nodes) {
 
 /** @param {DeviceStatus} device */
 function listDeviceCells(device) {
-  const flags = /** @type {const} */ (["offline", "out", "removed", "drained"]).filter((flag) => device[flag]);
+  const flags = /** @type {const} */ (["offline", "declared_lost", "out", "removed", "drained"])
+    .filter((flag) => device[flag])
+    .map((flag) => flag.replace("_", " "));
   const usage =
     device.capacity_bytes > 0
       ? `${formatBytes(device.used_bytes)} of ${formatBytes(device.capacity_bytes)}`

@@ -56,6 +56,7 @@ export function renderRemovalControls() {
     getElement(id).toggleAttribute("disabled", isPending);
   }
   let badge = isPaused ? createBadge("attention", "paused") : createBadge("ok", "running");
+  if (status.fork_evidence || status.state_disputed) badge = createBadge("critical", "halted");
   if (isPending) badge = createBadge("moving", latestChange?.pauses ? "pausing…" : "resuming…");
   updateContent("removal-state", badge);
   updateContent("control-error", latestChange?.error);

@@ -1,0 +1,20 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/admin"
+)
+
+func TestStatusShowsRemovalsAsHaltedWithTheControllers(t *testing.T) {
+	for _, status := range []*controlapi.Status{{Revision: 1, ForkEvidence: "evidence"}, {Revision: 1, IsStateDisputed: true}} {
+		var output strings.Builder
+		writeReport(&output, admin.Assess(status, catalog.NewMap()))
+		if !strings.Contains(output.String(), "Removals\thalted") {
+			t.Errorf("status=%+v: expected halted removals in:\n%s", status, &output)
+		}
+	}
+}
