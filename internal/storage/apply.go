@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"ringstore/internal/storage/directio"
 )
 
 // applier turns durable frames into index changes. Commits and recovery share it.
@@ -209,7 +211,7 @@ func (a *applier) countBlob(key, entry []byte, sign int64) {
 		return
 	}
 	a.appliedState.blobFileBytes += sign * int64(address.size)
-	a.appliedState.paddedFileBytes += sign * roundUpToBlock(int64(address.size))
+	a.appliedState.paddedFileBytes += sign * directio.RoundUpToBlock(int64(address.size))
 	if sign < 0 {
 		a.deletedBlobFiles = append(a.deletedBlobFiles, address.id)
 	} else {

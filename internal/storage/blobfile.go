@@ -11,6 +11,8 @@ import (
 	"ringstore/internal/base/storageerr"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ringstore/internal/storage/directio"
 )
 
 // Consecutive IDs share a directory, so that concurrent writers share its syncs.
@@ -40,7 +42,7 @@ type blobFiles struct {
 	// firstDirectoryID is the first directory of this process. Files in earlier directories can
 	// never be committed anymore, so those that the index does not name are garbage.
 	firstDirectoryID uint64
-	writer           directWriter
+	writer           directio.Writer
 	// writingBytes is the size of the files that prepareBlob is writing.
 	writingBytes atomic.Int64
 
@@ -58,7 +60,7 @@ func (f *blobFiles) load(maxFileID uint64) error {
 	f.firstDirectoryID = slices.Max(append(directoryIDs, maxFileID/filesPerDirectory)) + 1
 	f.nextID = f.firstDirectoryID * filesPerDirectory
 	f.prepared = map[uint64]preparedFile{}
-	f.writer = newDirectWriter()
+	f.writer = directio.NewWriter()
 	return wrapMissing(err)
 }
 
@@ -153,7 +155,7 @@ func (f *blobFiles) writeBlobFile(fileID uint64, directory *blobDirectory, data 
 		return err
 	}
 	createdCount := directory.createdCount.Add(1)
-	if err = f.writer.writeFile(file, data); err == nil {
+	if err = f.writer.WriteFile(file, data); err == nil {
 		err = wrapSyncError(file.Sync(), path)
 	}
 	if err = errors.Join(err, file.Close()); err != nil {

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"ringstore/internal/storage/directio"
 )
 
 // MaxBatchBytes is the limit of the encoded size of a Batch.
@@ -264,7 +266,7 @@ func (c *committer) commitGroup(group []queuedBatch) {
 	}
 	// A seal never waits for space, and never takes that of the batches that use the reserve.
 	isSeal := group[0].isSeal
-	needsFrame := groupBytes > 0 || isSeal && c.log.fitsWAL(blockBytes, frameClass{share: ordinaryShare})
+	needsFrame := groupBytes > 0 || isSeal && c.log.fitsWAL(directio.BlockBytes, frameClass{share: ordinaryShare})
 	var frame frameBuffer
 	err := c.life.getFailure()
 	if err == nil && needsFrame {

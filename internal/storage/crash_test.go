@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ringstore/internal/storage/directio"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -173,7 +174,7 @@ func TestTwoTornWritesDoNotRestoreDroppedBatch(t *testing.T) {
 					if call == "sync" && name == path && filesystem == current {
 						// Both writes have the same bytes in the second sector of their block.
 						filesystem = current.cloneAfterPowerLoss(func(sector int) bool {
-							return (sector%(blockBytes/sectorBytes) == 1) == (key == "second")
+							return (sector%(directio.BlockBytes/sectorBytes) == 1) == (key == "second")
 						})
 					}
 					return nil

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/storage/directio"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -28,7 +29,7 @@ func TestElectionsCommitAfterDeletesHaveUsedTheirShare(t *testing.T) {
 	filesystem := newFaultFS()
 	options := buildFullOptions(filesystem)
 	options.tuning.minSegmentBytes = 1 << 20
-	blockCount := int(options.tuning.walBytes / blockBytes)
+	blockCount := int(options.tuning.walBytes / directio.BlockBytes)
 	testutil.RequireNoError(t, openDevice(t, options).Close())
 	filesystem.capacityBytes = 1
 	device := openDevice(t, options)

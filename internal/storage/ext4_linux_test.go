@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/storage/directio"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -94,7 +95,7 @@ func (f *loopFilesystem) fillSpace() {
 	file := testutil.MustSucceed(os.CreateTemp(f.directory, "filler"))
 	defer file.Close()
 	var offset int64
-	for size := int64(64 << 20); size >= blockBytes; size /= 2 {
+	for size := int64(64 << 20); size >= directio.BlockBytes; size /= 2 {
 		for unix.Fallocate(int(file.Fd()), 0, offset, size) == nil {
 			offset += size
 		}
@@ -226,15 +227,15 @@ func TestReadCachedRefusesPagesThatAreNotCached(t *testing.T) {
 	testutil.RequireNoError(t, os.WriteFile(path, expected, 0o600))
 	file := testutil.MustSucceed(newEnvironment(Options{}).fs.Open(path))
 	defer file.Close()
-	descriptor, data := enableCachedReads(file), make([]byte, 9000)
-	if !readCached(descriptor, data, 5001) || !bytes.Equal(data, expected[5001:][:len(data)]) {
+	descriptor, data := directio.EnableCachedReads(file), make([]byte, 9000)
+	if !directio.ReadCached(descriptor, data, 5001) || !bytes.Equal(data, expected[5001:][:len(data)]) {
 		t.Error("readCached() has not returned the cached bytes")
 	}
-	if readCached(descriptor, data, int64(len(expected)-len(data)+1)) {
+	if directio.ReadCached(descriptor, data, int64(len(expected)-len(data)+1)) {
 		t.Error("readCached() = true past the end of the file")
 	}
 	testutil.RequireNoError(t, errors.Join(file.Sync(), unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED)))
-	if readCached(descriptor, data, 5001) {
+	if directio.ReadCached(descriptor, data, 5001) {
 		t.Error("readCached() = true for pages that are only on the disk")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"ringstore/internal/storage/directio"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -19,7 +20,7 @@ func TestDefaultRingHoldsDocumentedCommitsAndStarts(t *testing.T) {
 	options := buildFaultOptions(filesystem)
 	options.tuning.walBytes, options.tuning.minSegmentBytes = defaultTuning.walBytes, defaultTuning.minSegmentBytes
 	options.tuning.writeBufferBytes = defaultTuning.writeBufferBytes
-	blockCount := int(options.tuning.walBytes / blockBytes)
+	blockCount := int(options.tuning.walBytes / directio.BlockBytes)
 	device := openDevice(t, options)
 	testutil.RequireNoError(t, errors.Join(putBlob(device, "key", []byte("data")), device.Close()))
 	filesystem.capacityBytes = 1

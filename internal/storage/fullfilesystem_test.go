@@ -12,6 +12,7 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/base/storageerr"
+	"ringstore/internal/storage/directio"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -279,7 +280,7 @@ func TestOrdinaryWritesLeaveHalfOfWALWhileSegmentsLag(t *testing.T) {
 	defer device.Close()
 	device.segmentFiles.writeMutex.Lock()
 	defer device.segmentFiles.writeMutex.Unlock()
-	for key := 0; device.log.fitsWAL(blockBytes/2, frameClass{ordinaryBytes: blockBytes / 2, share: reserveShare}); key++ {
+	for key := 0; device.log.fitsWAL(directio.BlockBytes/2, frameClass{ordinaryBytes: directio.BlockBytes / 2, share: reserveShare}); key++ {
 		testutil.RequireNoError(t, putBlob(device, fmt.Sprint(key), []byte{1}))
 		if usedBytes := device.wal.getUsedBytes(); usedBytes > options.tuning.walBytes/2 {
 			t.Fatalf("ordinary writes have taken used_bytes=%d of the write-ahead log", usedBytes)

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ringstore/internal/storage/directio"
 )
 
 const (
@@ -54,7 +56,7 @@ func (h *fileHandle) tryCachedRead(data []byte, offset int64) bool {
 		return false
 	}
 	defer h.cache.watchdog.endCall(readCall, index)
-	return readCached(h.descriptor, data, offset)
+	return directio.ReadCached(h.descriptor, data, offset)
 }
 
 // handleCache keeps segments and blob files open. It holds one reference to each handle.
@@ -83,7 +85,7 @@ func (c *handleCache) acquire(name fileName) (*fileHandle, error) {
 	if err != nil {
 		return nil, err
 	}
-	handle = &fileHandle{file: file, descriptor: enableCachedReads(file), cache: c}
+	handle = &fileHandle{file: file, descriptor: directio.EnableCachedReads(file), cache: c}
 	handle.referenceCount.Store(1)
 	if evicted := c.insertHandle(name, handle, removalCount); evicted != nil {
 		evicted.release()

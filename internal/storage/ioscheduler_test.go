@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/storage/directio"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -27,7 +28,7 @@ func newSimulatedDisk(channelCount int, serviceTime time.Duration) *simulatedDis
 }
 
 func (d *simulatedDisk) runOperation(priority Priority) {
-	defer d.scheduler.endOperation(d.scheduler.beginOperation(priority, blockBytes))
+	defer d.scheduler.endOperation(d.scheduler.beginOperation(priority, directio.BlockBytes))
 	d.channels <- struct{}{}
 	time.Sleep(d.serviceTime)
 	<-d.channels

@@ -10,6 +10,8 @@ import (
 	"ringstore/internal/base/atomicfile"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ringstore/internal/storage/directio"
 )
 
 const (
@@ -120,9 +122,9 @@ func (l layout) replaceFile(name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if len(data)%blockBytes == 0 {
+	if len(data)%directio.BlockBytes == 0 {
 		// Cached pages would slow later direct writes. data comes from allocateBlocks.
-		enableDirectIO(file)
+		directio.Enable(file)
 	}
 	sync := func(file vfs.File) error { return wrapSyncError(file.Sync(), temporaryPath) }
 	err = atomicfile.Commit(l.fs, file, temporaryPath, l.getPath(name), sync, func(file vfs.File) error {

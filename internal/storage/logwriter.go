@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"ringstore/internal/storage/directio"
 )
 
 const (
@@ -12,7 +14,7 @@ const (
 	// largeFrameBurstBytes is the size of the largest frame that takes the write-ahead log while the filesystem has space.
 	largeFrameBurstBytes = 2 << 20
 	// Records are padded, a segment may end, and a record skips at most its own size at the end of the ring.
-	overheadBytes = 8 * blockBytes
+	overheadBytes = 8 * directio.BlockBytes
 )
 
 // The shares of the write-ahead log, in sixteenths. The segments normally catch up long before

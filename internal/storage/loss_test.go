@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/storage/directio"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -28,7 +29,7 @@ func buildUncompactedDevice(t *testing.T, isClosed bool) *faultFS {
 			testutil.RequireNoError(t, device.flusher.flushBuffer())
 		}
 		// If the background has not freed the ring, the last frame goes straight to its segment, and its loss looks like a torn write.
-		if i == len(workloadBatches)-2 && !device.log.wal.hasSpaceFor(2*blockBytes, device.log.getShareBytes(ordinaryShare)) {
+		if i == len(workloadBatches)-2 && !device.log.wal.hasSpaceFor(2*directio.BlockBytes, device.log.getShareBytes(ordinaryShare)) {
 			testutil.RequireNoError(t, device.log.writeBehind())
 		}
 	}
@@ -181,9 +182,9 @@ func TestZeroedSectorDoesNotDropLastBatchUnnoticed(t *testing.T) {
 	device := openDevice(t, buildFaultOptions(filesystem))
 	testutil.RequireNoError(t, errors.Join(setValueWithReserve(device, "key", []byte("value")), device.Close()))
 	for _, name := range []string{firstSegmentPath, walPath} {
-		for offset := 0; offset < len(filesystem.findInode(name).data); offset += blockBytes {
+		for offset := 0; offset < len(filesystem.findInode(name).data); offset += directio.BlockBytes {
 			device, err := Open(buildFaultOptions(damageFile(filesystem, name, func(data []byte) []byte {
-				clear(data[offset:min(offset+blockBytes, len(data))])
+				clear(data[offset:min(offset+directio.BlockBytes, len(data))])
 				return data
 			})))
 			if errors.Is(err, ErrCorrupt) {

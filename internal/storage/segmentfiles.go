@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ringstore/internal/base/buffer"
+	"ringstore/internal/storage/directio"
 )
 
 const (
@@ -53,7 +54,7 @@ type segmentFiles struct {
 	file       vfs.File
 	fileID     uint64
 	// syncer is nil before the first segment is opened, and if the file or the kernel does not support an asyncWriter.
-	syncer *asyncWriter
+	syncer *directio.AsyncWriter
 }
 
 // addPending adds the frame at position, which follows all pending ones. It copies a small frame, and one without memory.
@@ -175,8 +176,8 @@ func (s *segmentFiles) writeChunks(chunks []pendingChunk, isBackground bool) err
 func (s *segmentFiles) syncSegment(isBackground bool) error {
 	if isBackground {
 		syncer, file := s.syncer, s.file
-		err := s.watchdog.runWrite(s.options.Directory, func() error { return syncer.syncData(file) })
-		if !errors.Is(err, errNotWritten) {
+		err := s.watchdog.runWrite(s.options.Directory, func() error { return syncer.SyncData(file) })
+		if !errors.Is(err, directio.ErrNotWritten) {
 			return err
 		}
 	}
@@ -200,7 +201,7 @@ func (s *segmentFiles) openSegment(segmentID uint64) error {
 	}
 	s.file, s.fileID = file, segmentID
 	if s.syncer == nil && file.Fd() != vfs.InvalidFd {
-		s.syncer = newAsyncWriter()
+		s.syncer = directio.NewAsyncWriter()
 	}
 	return nil
 }

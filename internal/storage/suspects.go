@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"ringstore/internal/storage/directio"
 )
 
 // suspectsName is the file that holds the suspects of a replay, as a JSON array of keys in base64, until they are acknowledged.
@@ -101,7 +103,7 @@ func (d *Device) saveSuspects() error {
 		return err
 	}
 	// replaceFile would use direct I/O for whole blocks, and encoded is not aligned.
-	if len(encoded)%blockBytes == 0 {
+	if len(encoded)%directio.BlockBytes == 0 {
 		encoded = append(encoded, '\n')
 	}
 	d.suspects.hasFile = true

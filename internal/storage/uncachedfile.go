@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ringstore/internal/base/buffer"
+	"ringstore/internal/storage/directio"
 )
 
 // uncachedFile is a file whose ReadAt bypasses the page cache.
@@ -21,19 +22,19 @@ func (e *environment) openUncached(path string, priority Priority) (*uncachedFil
 	if err != nil {
 		return nil, err
 	}
-	if !enableDirectIO(file) {
-		evictCachedPages(file)
+	if !directio.Enable(file) {
+		directio.EvictCachedPages(file)
 	}
 	return &uncachedFile{File: file, disk: &e.disk, priority: priority}, nil
 }
 
 // ReadAt reads the whole blocks around data, as O_DIRECT requires.
 func (f *uncachedFile) ReadAt(data []byte, offset int64) (int, error) {
-	skippedBytes := int(offset % blockBytes)
-	length := int(roundUpToBlock(int64(skippedBytes + len(data))))
-	memory := buffer.Get(length + blockBytes)
+	skippedBytes := int(offset % directio.BlockBytes)
+	length := int(directio.RoundUpToBlock(int64(skippedBytes + len(data))))
+	memory := buffer.Get(length + directio.BlockBytes)
 	defer memory.Release()
-	blocks := alignToBlock(memory.Data)[:length]
+	blocks := directio.AlignToBlock(memory.Data)[:length]
 	defer f.disk.endOperation(f.disk.beginOperation(f.priority, length))
 	readBytes, err := f.File.ReadAt(blocks, offset-int64(skippedBytes))
 	if copiedBytes := copy(data, blocks[min(skippedBytes, readBytes):readBytes]); copiedBytes < len(data) {

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ringstore/internal/storage/directio"
 )
 
 const (
@@ -29,7 +31,7 @@ type writeAheadLog struct {
 	file      vfs.File
 	fileBytes int64
 	// recordWriter and headerWriter are nil if the file or the kernel does not support an asyncWriter.
-	recordWriter, headerWriter *asyncWriter
+	recordWriter, headerWriter *directio.AsyncWriter
 	// head and tail are ring offsets, which never wrap. The records between them are live.
 	head, tail atomic.Int64
 	lossFlags  atomic.Uint32
@@ -41,21 +43,21 @@ type writeAheadLog struct {
 	header      walHeader
 }
 
-func (w *writeAheadLog) getRingBytes() int64 { return w.fileBytes - 2*blockBytes }
+func (w *writeAheadLog) getRingBytes() int64 { return w.fileBytes - 2*directio.BlockBytes }
 
 func (w *writeAheadLog) getUsedBytes() int64 { return w.head.Load() - w.tail.Load() }
 
 func (w *writeAheadLog) getFileOffset(ringOffset int64) int64 {
-	return blockBytes + ringOffset%w.getRingBytes()
+	return directio.BlockBytes + ringOffset%w.getRingBytes()
 }
 
 func (w *writeAheadLog) getHeaderOffset(generation uint64) int64 {
-	return int64(generation%2) * (w.fileBytes - blockBytes)
+	return int64(generation%2) * (w.fileBytes - directio.BlockBytes)
 }
 
 // placeRecord returns the ring offsets of the next record, which never spans the end of the file.
 func (w *writeAheadLog) placeRecord(frameBytes int) (start, end int64) {
-	start, size := w.head.Load(), roundUpToBlock(walRecordHeaderBytes+int64(frameBytes))
+	start, size := w.head.Load(), directio.RoundUpToBlock(walRecordHeaderBytes+int64(frameBytes))
 	if remainingBytes := w.getRingBytes() - start%w.getRingBytes(); size > remainingBytes {
 		start += remainingBytes
 	}
@@ -82,10 +84,10 @@ func (w *writeAheadLog) appendRecord(frame frameBuffer, position logPosition) er
 	return nil
 }
 
-func (w *writeAheadLog) writeAndSync(writer *asyncWriter, blocks []byte, offset int64) error {
+func (w *writeAheadLog) writeAndSync(writer *directio.AsyncWriter, blocks []byte, offset int64) error {
 	file := w.file
-	err := w.watchdog.runWrite(w.options.Directory, func() error { return writer.writeDurably(file, blocks, offset) })
-	if !errors.Is(err, errNotWritten) {
+	err := w.watchdog.runWrite(w.options.Directory, func() error { return writer.WriteDurably(file, blocks, offset) })
+	if !errors.Is(err, directio.ErrNotWritten) {
 		return err
 	}
 	if _, err := w.file.WriteAt(blocks, offset); err != nil {
@@ -111,7 +113,7 @@ func (w *writeAheadLog) updateHeader(update func(*walHeader)) error {
 	defer w.headerMutex.Unlock()
 	update(&w.header)
 	w.header.generation++
-	block := allocateBlocks(blockBytes)
+	block := directio.AllocateBlocks(directio.BlockBytes)
 	encodeWALHeader(block, &w.header, w.salt)
 	return w.writeBlocks(block, w.getHeaderOffset(w.header.generation))
 }
@@ -136,9 +138,9 @@ func (w *writeAheadLog) createFile() error {
 	if err := w.close(); err != nil {
 		return err
 	}
-	w.fileBytes = min(w.options.tuning.walBytes, max(roundUpToBlock(w.space.measure().totalBytes/walsPerDevice), minWALBytes))
+	w.fileBytes = min(w.options.tuning.walBytes, max(directio.RoundUpToBlock(w.space.measure().totalBytes/walsPerDevice), minWALBytes))
 	w.header = walHeader{fileBytes: w.fileBytes, lossFlags: w.lossFlags.Load()}
-	image := allocateBlocks(w.fileBytes)
+	image := directio.AllocateBlocks(w.fileBytes)
 	for generation := range uint64(2) {
 		w.header.generation = generation
 		encodeWALHeader(image[w.getHeaderOffset(generation):], &w.header, w.salt)
@@ -155,8 +157,8 @@ func (w *writeAheadLog) openFile() (err error) {
 		w.file, err = w.fs.Open(path)
 		return err
 	}
-	if w.file, err = w.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err == nil && enableDirectIO(w.file) {
-		w.recordWriter, w.headerWriter = newAsyncWriter(), newAsyncWriter()
+	if w.file, err = w.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err == nil && directio.Enable(w.file) {
+		w.recordWriter, w.headerWriter = directio.NewAsyncWriter(), directio.NewAsyncWriter()
 	}
 	return err
 }
@@ -172,13 +174,13 @@ func (w *writeAheadLog) loadRecords() (records []walRecord, isIntact bool, err e
 		return nil, false, err
 	}
 	w.fileBytes = info.Size()
-	if w.fileBytes%blockBytes != 0 || w.fileBytes <= 2*blockBytes || w.fileBytes > maxWALBytes {
+	if w.fileBytes%directio.BlockBytes != 0 || w.fileBytes <= 2*directio.BlockBytes || w.fileBytes > maxWALBytes {
 		return nil, false, nil
 	}
 	if err := w.openFile(); err != nil {
 		return nil, false, err
 	}
-	image := allocateBlocks(w.fileBytes)
+	image := directio.AllocateBlocks(w.fileBytes)
 	if _, err := w.file.ReadAt(image, 0); err != nil {
 		return nil, false, fmt.Errorf("read %q: %w", w.paths.getPath(walName), err)
 	}
@@ -206,8 +208,8 @@ func (w *writeAheadLog) loadRecords() (records []walRecord, isIntact bool, err e
 
 // decodeRecords returns every record of image, live or not, in the order of the file.
 func (w *writeAheadLog) decodeRecords() (records []walRecord) {
-	ringEnd := int64(len(w.image)) - blockBytes
-	for offset := int64(blockBytes); offset < ringEnd; offset += blockBytes {
+	ringEnd := int64(len(w.image)) - directio.BlockBytes
+	for offset := int64(directio.BlockBytes); offset < ringEnd; offset += directio.BlockBytes {
 		if record, isValid := decodeWALRecord(w.image[offset:ringEnd], w.salt); isValid && w.getFileOffset(record.ringOffset) == offset {
 			records = append(records, record)
 		}
@@ -228,10 +230,10 @@ func (w *writeAheadLog) eraseRecordsFrom(end logPosition) error {
 		return nil
 	}
 	for _, record := range erased {
-		clear(record.blocks[:blockBytes])
+		clear(record.blocks[:directio.BlockBytes])
 	}
 	first, last := w.getFileOffset(erased[0].ringOffset), w.getFileOffset(erased[len(erased)-1].ringOffset)
-	return w.writeBlocks(w.image[first:last+blockBytes], first)
+	return w.writeBlocks(w.image[first:last+directio.BlockBytes], first)
 }
 
 // resumeAt continues the log at end. liveRecords is the result of loadRecords.

@@ -4,6 +4,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"ringstore/internal/base/buffer"
+	"ringstore/internal/storage/directio"
 )
 
 // docs/storage.md gives the byte layout of the write-ahead log.
@@ -94,7 +95,7 @@ func encodeWALRecordHeader(blocks []byte, r walRecord, salt uint64) {
 // decodeWALRecord checks only the header of the record at the start of blocks. A frame has its own checksums.
 func decodeWALRecord(blocks []byte, salt uint64) (record walRecord, isValid bool) {
 	frameBytes := int64(byteOrder.Uint32(blocks[4:]))
-	size := roundUpToBlock(walRecordHeaderBytes + frameBytes)
+	size := directio.RoundUpToBlock(walRecordHeaderBytes + frameBytes)
 	if !hasValidChecksum(blocks[:walRecordHeaderBytes], walRecordMagic, salt) || size > int64(len(blocks)) {
 		return walRecord{}, false
 	}
@@ -113,8 +114,8 @@ type frameBuffer struct {
 
 // newFrameBuffer returns a frame of frameHeaderBytes, whose data can grow by payloadBytes.
 func newFrameBuffer(payloadBytes int) frameBuffer {
-	size := int(roundUpToBlock(int64(walRecordHeaderBytes + frameHeaderBytes + payloadBytes)))
-	memory := buffer.Get(size + blockBytes)
-	record := alignToBlock(memory.Data)[:size:size]
+	size := int(directio.RoundUpToBlock(int64(walRecordHeaderBytes + frameHeaderBytes + payloadBytes)))
+	memory := buffer.Get(size + directio.BlockBytes)
+	record := directio.AlignToBlock(memory.Data)[:size:size]
 	return frameBuffer{memory: memory, record: record, data: record[walRecordHeaderBytes:][:frameHeaderBytes]}
 }

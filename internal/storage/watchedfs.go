@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ringstore/internal/base/buffer"
+	"ringstore/internal/storage/directio"
 )
 
 // watchedFS passes every call that can wait for the disk to a watchdog.
@@ -115,8 +116,8 @@ type watchedFile struct {
 
 // readThroughBuffer gives read its own memory, because an abandoned read may fill it after data has been reused.
 func (f *watchedFile) readThroughBuffer(data []byte, read func([]byte) (int, error)) (int, error) {
-	memory := buffer.Get(len(data) + blockBytes)
-	aligned := alignToBlock(memory.Data)[:len(data)]
+	memory := buffer.Get(len(data) + directio.BlockBytes)
+	aligned := directio.AlignToBlock(memory.Data)[:len(data)]
 	readBytes, err := runCall(f.watchdog, readCall, f.path, func() (int, error) { return read(aligned) })
 	if !errors.Is(err, ErrOffline) {
 		copy(data, aligned[:readBytes])
@@ -169,13 +170,13 @@ func (f *watchedFile) Fd() uintptr  { return f.file.Fd() }
 func (f *watchedFile) Close() error { return f.watchdog.runClose(f.openClass, f.path, f.file.Close) }
 
 // closeWriter keeps writer open while an abandoned request may use it.
-func (w *watchdog) closeWriter(writer *asyncWriter) {
+func (w *watchdog) closeWriter(writer *directio.AsyncWriter) {
 	if !w.isStalled() {
-		writer.close()
+		writer.Close()
 		return
 	}
 	w.deferClose(func() error {
-		writer.close()
+		writer.Close()
 		return nil
 	})
 }

@@ -1,4 +1,4 @@
-package storage
+package directio
 
 import (
 	"os"
@@ -11,9 +11,9 @@ import (
 
 var pageBytes = int64(os.Getpagesize())
 
-// enableCachedReads returns the descriptor for readCached, or vfs.InvalidFd. It sets O_NOATIME, because
+// EnableCachedReads returns the descriptor for ReadCached, or vfs.InvalidFd. It sets O_NOATIME, because
 // updating the access time can wait for the filesystem's journal.
-func enableCachedReads(file vfs.File) uintptr {
+func EnableCachedReads(file vfs.File) uintptr {
 	descriptor := file.Fd()
 	if descriptor == vfs.InvalidFd {
 		return descriptor
@@ -24,10 +24,10 @@ func enableCachedReads(file vfs.File) uintptr {
 	return descriptor
 }
 
-// readCached fills data if the page cache holds it. Since Linux 6.12, RWF_NOWAIT starts the read of a missing
+// ReadCached fills data if the page cache holds it. Since Linux 6.12, RWF_NOWAIT starts the read of a missing
 // page, which can wait for the disk, so cachestat (Linux 6.5) checks the pages first. A page can still be evicted
 // in between, so preadv2 is not a raw system call, which on a hung disk would stop the garbage collector.
-func readCached(descriptor uintptr, data []byte, offset int64) bool {
+func ReadCached(descriptor uintptr, data []byte, offset int64) bool {
 	span := unix.CachestatRange{Off: uint64(offset), Len: uint64(len(data))}
 	pageCount := (offset+int64(len(data))-1)/pageBytes - offset/pageBytes + 1
 	var status unix.Cachestat_t

@@ -1,4 +1,4 @@
-package storage
+package directio
 
 import (
 	"os"
@@ -38,11 +38,11 @@ type aioEvent struct {
 	_      int64
 }
 
-// asyncWriter writes and syncs files with Linux AIO, one request at a time. The goroutine waits for an eventfd in the
+// AsyncWriter writes and syncs files with Linux AIO, one request at a time. The goroutine waits for an eventfd in the
 // network poller. A blocking system call would keep its processor idle until Go's monitor thread wakes, for up to 20 ms.
 //
-// The methods of a nil asyncWriter return errNotWritten.
-type asyncWriter struct {
+// The methods of a nil AsyncWriter return ErrNotWritten.
+type AsyncWriter struct {
 	context         uintptr
 	eventFile       *os.File
 	eventDescriptor uint32
@@ -59,13 +59,13 @@ type asyncWriter struct {
 	submitError syscall.Errno
 }
 
-// newAsyncWriter returns nil if the kernel refuses AIO, as some sandboxes do.
-func newAsyncWriter() *asyncWriter {
+// NewAsyncWriter returns nil if the kernel refuses AIO, as some sandboxes do.
+func NewAsyncWriter() *AsyncWriter {
 	eventDescriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	if err != nil {
 		return nil
 	}
-	w := &asyncWriter{eventFile: os.NewFile(uintptr(eventDescriptor), "aio"), eventDescriptor: uint32(eventDescriptor)}
+	w := &AsyncWriter{eventFile: os.NewFile(uintptr(eventDescriptor), "aio"), eventDescriptor: uint32(eventDescriptor)}
 	w.connection, _ = w.eventFile.SyscallConn() // It fails only for a nil file.
 	if _, _, errno := syscall.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&w.context)), 0); errno != 0 {
 		_ = w.eventFile.Close() // It was never used.
@@ -75,22 +75,22 @@ func newAsyncWriter() *asyncWriter {
 	return w
 }
 
-// writeDurably returns once the disk has data durably. file has O_DIRECT, and data and offset are aligned to blockBytes.
-func (w *asyncWriter) writeDurably(file vfs.File, data []byte, offset int64) error {
+// WriteDurably returns once the disk has data durably. file has O_DIRECT, and data and offset are aligned to BlockBytes.
+func (w *AsyncWriter) WriteDurably(file vfs.File, data []byte, offset int64) error {
 	return w.runRequest(file, aioRequest{
 		keyAndFlags: unix.RWF_DSYNC << 32, command: aioCommandWrite,
 		address: uint64(uintptr(unsafe.Pointer(&data[0]))), length: uint64(len(data)), offset: offset,
 	}, data)
 }
 
-// syncData is fdatasync.
-func (w *asyncWriter) syncData(file vfs.File) error {
+// SyncData is fdatasync.
+func (w *AsyncWriter) SyncData(file vfs.File) error {
 	return w.runRequest(file, aioRequest{command: aioCommandSyncData}, nil)
 }
 
-func (w *asyncWriter) runRequest(file vfs.File, request aioRequest, data []byte) error {
+func (w *AsyncWriter) runRequest(file vfs.File, request aioRequest, data []byte) error {
 	if w == nil {
-		return errNotWritten
+		return ErrNotWritten
 	}
 	request.descriptor, request.flags, request.eventDescriptor = uint32(file.Fd()), aioFlagEventFD, w.eventDescriptor
 	w.request, w.data, w.isSubmitted = request, data, false
@@ -102,13 +102,13 @@ func (w *asyncWriter) runRequest(file vfs.File, request aioRequest, data []byte)
 	case w.submitError == 0 && w.event.result < 0:
 		return syscall.Errno(-w.event.result)
 	case w.submitError != 0 || w.event.result != int64(len(data)):
-		return errNotWritten
+		return ErrNotWritten
 	}
 	return nil
 }
 
 // advanceRequest reports whether the request has ended. The poller is edge-triggered, so the eventfd is never read.
-func (w *asyncWriter) advanceRequest(uintptr) bool {
+func (w *AsyncWriter) advanceRequest(uintptr) bool {
 	if !w.isSubmitted {
 		w.isSubmitted = true
 		// Not a raw system call: it waits for the filesystem's journal to update the modification time, and
@@ -122,8 +122,8 @@ func (w *asyncWriter) advanceRequest(uintptr) bool {
 	return count == 1
 }
 
-// close requires that no request is pending.
-func (w *asyncWriter) close() {
+// Close requires that no request is pending.
+func (w *AsyncWriter) Close() {
 	if w == nil {
 		return
 	}

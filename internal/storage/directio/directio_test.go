@@ -1,4 +1,4 @@
-package storage
+package directio
 
 import (
 	"bytes"
@@ -14,16 +14,16 @@ import (
 )
 
 func TestDirectWriterPadsWithZeros(t *testing.T) {
-	writer, directory := newDirectWriter(), t.TempDir()
+	writer, directory := NewWriter(), t.TempDir()
 	var group sync.WaitGroup
-	for index, size := range []int{2*stagingBytes + 1, stagingBytes, stagingBytes - 1, 1<<20 + 128, blockBytes + 1, blockBytes, 1} {
+	for index, size := range []int{2*stagingBytes + 1, stagingBytes, stagingBytes - 1, 1<<20 + 128, BlockBytes + 1, BlockBytes, 1} {
 		group.Go(func() {
-			expected := make([]byte, (size+blockBytes-1)/blockBytes*blockBytes)
+			expected := make([]byte, (size+BlockBytes-1)/BlockBytes*BlockBytes)
 			_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(expected[:size])
 			path := filepath.Join(directory, strconv.Itoa(size))
 			file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 			if err == nil {
-				err = errors.Join(writer.writeFile(file, expected[:size]), file.Close())
+				err = errors.Join(writer.WriteFile(file, expected[:size]), file.Close())
 			}
 			if actual, readErr := os.ReadFile(path); err != nil || !bytes.Equal(actual, expected) {
 				t.Errorf("size=%d: the file with file_size=%d differs, error=%v", size, len(actual), errors.Join(err, readErr))

@@ -1,4 +1,4 @@
-package storage
+package directio
 
 import (
 	"reflect"
@@ -10,8 +10,8 @@ import (
 
 const hugePageBytes = 2 << 20
 
-// enableDirectIO reports whether it has set O_DIRECT. A filesystem that refuses it takes the same writes through its cache.
-func enableDirectIO(file vfs.File) bool {
+// Enable reports whether it has set O_DIRECT. A filesystem that refuses it takes the same writes through its cache.
+func Enable(file vfs.File) bool {
 	descriptor := file.Fd()
 	if descriptor == vfs.InvalidFd {
 		return false
@@ -20,8 +20,8 @@ func enableDirectIO(file vfs.File) bool {
 	return err == nil
 }
 
-// evictCachedPages covers the whole file, because the kernel keeps a large folio that a range covers only in part.
-func evictCachedPages(file vfs.File) {
+// EvictCachedPages covers the whole file, because the kernel keeps a large folio that a range covers only in part.
+func EvictCachedPages(file vfs.File) {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
 		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) // It fails only for a pipe or an invalid argument.
 	}

@@ -1,0 +1,67 @@
+// Package directio reads and writes files without the page cache, or without blocking a thread, where Linux permits that.
+package directio
+
+import (
+	"errors"
+	"reflect"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// BlockBytes is the alignment of direct I/O, and the most that a torn write is assumed to damage around itself.
+	BlockBytes = 4096
+	// stagingBytes takes a replica of 4 MiB with its block checksums in one write.
+	stagingBytes       = 4<<20 + BlockBytes
+	stagingBufferCount = 3
+)
+
+// ErrNotWritten means that an AsyncWriter has not written all bytes or begun its sync, and that a blocking call should follow.
+var ErrNotWritten = errors.New("asynchronous write was refused or short")
+
+func RoundUpToBlock(size int64) int64 { return (size + BlockBytes - 1) &^ (BlockBytes - 1) }
+
+// AlignToBlock returns the part of memory that starts at a multiple of BlockBytes.
+func AlignToBlock(memory []byte) []byte {
+	return memory[-reflect.ValueOf(&memory[0]).Pointer()%BlockBytes:]
+}
+
+// AllocateBlocks returns size zero bytes that are aligned for direct I/O.
+func AllocateBlocks(size int64) []byte { return AlignToBlock(make([]byte, size+BlockBytes))[:size] }
+
+// stagingBuffer has no data until its first use. data is valid only while the stagingBuffer is reachable.
+type stagingBuffer struct{ data []byte }
+
+// Writer bypasses the page cache, which costs several times more CPU (journal/storage-log.md).
+//
+// It copies the bytes to physically contiguous memory, so that a write is a few large disk requests. The
+// buffers also bound the writes that the kernel queues ahead of the log's syncs, and serve the others in
+// arrival order (journal/large-object-transfers.md).
+type Writer struct{ idleBuffers chan *stagingBuffer }
+
+func NewWriter() Writer {
+	w := Writer{make(chan *stagingBuffer, stagingBufferCount)}
+	for range stagingBufferCount {
+		w.idleBuffers <- new(stagingBuffer)
+	}
+	return w
+}
+
+// WriteFile pads the file with zeros to a whole block.
+func (w Writer) WriteFile(file vfs.File, data []byte) error {
+	Enable(file)
+	staging := <-w.idleBuffers
+	defer func() { w.idleBuffers <- staging }()
+	if staging.data == nil && !staging.mapHugePages() {
+		staging.data = AllocateBlocks(stagingBytes)
+	}
+	for offset := 0; offset < len(data); offset += stagingBytes {
+		length := copy(staging.data, data[offset:])
+		paddedLength := RoundUpToBlock(int64(length))
+		clear(staging.data[length:paddedLength])
+		if _, err := file.WriteAt(staging.data[:paddedLength], int64(offset)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
