@@ -54,7 +54,7 @@ func (f *bloomFilter) mayContain(key []byte) bool {
 }
 
 // recordFilter proves in memory that a record is absent, as that of every new object is. Pebble would
-// open a table in each level and read a data block of the last (journal/storage-density.md).
+// open a table in each level and read a data block of the last (journal/storage/storage-density.md).
 //
 // Invariant: current holds every key with PrefixRecord that the index has, or that it is applying.
 type recordFilter struct {

@@ -31,7 +31,7 @@ type bufferEntry struct {
 }
 
 // writeBuffer holds the changes of the index since its last flush, in place of Pebble's memtable. A write or a lookup
-// costs one probe of a hash table instead of a search of a skip list (journal/storage-write-buffer.md).
+// costs one probe of a hash table instead of a search of a skip list (journal/storage/storage-write-buffer.md).
 //
 // It has one writer. Entries never change, and a reader sees those below the end that it has loaded, so lookups take no lock.
 type writeBuffer struct {

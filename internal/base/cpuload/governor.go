@@ -3,7 +3,7 @@
 // Under many small requests, a quarter or more of the CPU time goes to waking threads and to moving data between their
 // caches. While one processor suffices, the governor therefore runs all requests on it, and lets it poll the network once
 // per tick instead of waking for every message. Under any other load the scheduler runs unchanged
-// (journal/processor-governor.md, journal/single-poller.md).
+// (journal/performance/processor-governor.md, journal/performance/single-poller.md).
 package cpuload
 
 import (

@@ -39,7 +39,7 @@ const (
 type stepPace struct{ rateFactor, minConcurrency float64 }
 
 // The copying and the verification of a move each have a Pacer. A move that restores redundancy yields early, which keeps the
-// tail of a moderate load short, but not without limit (journal/move-cost.md).
+// tail of a moderate load short, but not without limit (journal/performance/move-cost.md).
 var (
 	scanPace      = stepPace{rateFactor: 1, minConcurrency: 0.25}
 	movePace      = stepPace{rateFactor: 2.5, minConcurrency: 0.4}

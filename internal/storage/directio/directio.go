@@ -32,11 +32,11 @@ func AllocateBlocks(size int64) []byte { return AlignToBlock(make([]byte, size+B
 // stagingBuffer has no data until its first use. data is valid only while the stagingBuffer is reachable.
 type stagingBuffer struct{ data []byte }
 
-// Writer bypasses the page cache, which costs several times more CPU (journal/storage-log.md).
+// Writer bypasses the page cache, which costs several times more CPU (journal/storage/storage-log.md).
 //
 // It copies the bytes to physically contiguous memory, so that a write is a few large disk requests. The
 // buffers also bound the writes that the kernel queues ahead of the log's syncs, and serve the others in
-// arrival order (journal/large-object-transfers.md).
+// arrival order (journal/performance/large-object-transfers.md).
 type Writer struct{ idleBuffers chan *stagingBuffer }
 
 func NewWriter() Writer {

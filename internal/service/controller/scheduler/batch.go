@@ -11,7 +11,7 @@ import (
 const maxMargin = ring.ParityFragmentCount
 
 // Each start of a move costs its partition an election. One epoch therefore starts the moves of only a
-// fraction of a ring's healthy partitions (journal/repair-pacing.md).
+// fraction of a ring's healthy partitions (journal/repair/repair-pacing.md).
 const (
 	healthyStartDivisor  = 32
 	minHealthyStartCount = 48

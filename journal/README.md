@@ -1,0 +1,492 @@
+# Journal
+
+One entry for each decision or bug: the problem, every option with its numbers, and the wrong guesses. An entry describes the code
+of its day; [docs/](../docs) describes the present. After adding one, run `scripts/index-journal > journal/README.md`.
+
+## access
+
+- [Root keys, key scopes and policies that cannot apply](access/access-key-scopes.md)
+- [BlockPublicAcls, ownership and quotas were checked only when a write began](access/acl-and-quota-at-commit.md)
+- [An append-only key replaced the parts of other uploads](access/append-only-parts.md)
+- [Catalog lease](access/catalog-lease.md)
+- [A conditional write kept a read permission that had been withdrawn](access/comparison-access-at-commit.md)
+- [CompleteMultipartUpload ignored a later denial of a header](access/completion-ignored-denied-header.md)
+- [CompleteMultipartUpload committed attributes that the policy denied](access/completion-ignored-new-denial.md)
+- [Policy conditions did not see what a request does](access/condition-key-values.md)
+- [If-Match disclosed objects to a requester who may not read them](access/conditional-write-disclosure.md)
+- [A running console kept an expired certificate](access/console-certificate-renewal.md)
+- [GetObjectAcl reported grants that were not in effect](access/disabled-acls-were-reported.md)
+- [An interrupted join used up its token](access/interrupted-join-used-token.md)
+- [Joining hosts, and the life of their certificates](access/join-tokens.md)
+- [Credentials issued without tokens ignored `certificate_lifetime`](access/offline-certificate-lifetime.md)
+- [QuotaExceeded disclosed the owner's usage](access/quota-error-disclosed-usage.md)
+- [A repeated catalog change succeeded before it was in force](access/repeated-change-was-not-in-force.md)
+- [A repeated completion ignored a denied ACL header](access/repeated-completion-ignored-denial.md)
+- [A used token gave a revoked host the credentials of its replacement](access/repeated-join-obtained-other-node.md)
+- [A repeated join permitted the format of an unmounted disk](access/repeated-join-permitted-format.md)
+- [A policy that required an ACL refused multipart uploads](access/required-acl-refused-multipart-uploads.md)
+- [Not changed: a policy that requires a tag or a lock refuses multipart uploads](access/required-tag-refuses-multipart-uploads.md)
+- [Reinstating a write took a round for each tenant](access/revision-confirmation-per-tenant.md)
+- [Empty controllers served a revoked administrator](access/revoked-administrator-rejoined.md)
+- [A gateway without controllers answered a revoked key](access/revoked-key-at-stale-gateway.md)
+- [A revoked gateway or node was ready](access/revoked-process-was-ready.md)
+- [Authorization that depends on the object](access/s3-authorization.md)
+- [Controllers with slow disks issued no token](access/slow-controllers-issued-no-credentials.md)
+- [A gateway without controllers answered from its stale catalog](access/stale-catalog-answers.md)
+- [A gateway without controllers kept applying a removed Deny](access/stale-denial.md)
+- [A stale gateway showed that a key was absent](access/stale-gateway-disclosed-absence.md)
+- [A gateway without controllers kept refusing under removed settings](access/stale-refusals.md)
+- [A node exited just after its revocation was canceled](access/stale-revocation-at-follower.md)
+- [One use of a token admitted several hosts](access/token-reused-by-hosts.md)
+- [An unsigned DeleteObjects took gigabytes through any bucket with a policy](access/unauthorized-delete-objects.md)
+- [The packaged gateway could read the node's credentials](access/units-shared-credentials.md)
+
+## controller
+
+- [Controllers that go back in time](controller/catalog-forks.md)
+- [Why 385 MB of bucket documents cost 4 to 6 GB](controller/catalog-memory.md)
+- [An earlier release could receive a catalog of cluster version 3](controller/catalog-reply-after-activation.md)
+- [A node exited if it needed a catalog snapshot on a full filesystem](controller/catalog-snapshot-on-full-filesystem.md)
+- [A controller exited on a full filesystem](controller/controller-full-filesystem.md)
+- [Checksums and digests for the controllers' state](controller/controller-log-format.md)
+- [Upgrading the controllers from format 1](controller/controller-migration.md)
+- [How a controller with an old or empty disk rejoins](controller/controller-rejoin.md)
+- [What goes through the Raft log](controller/controller-volatile-state.md)
+- [A delayed start request ended the next process](controller/delayed-start-request.md)
+- [Deleted buckets used up `tenant-catalog-bytes`](controller/deleted-buckets-fill-catalog.md)
+- [A disk that was emptied after a discarded move voted as intact](controller/discarded-disk-losses.md)
+- [Moves that waited for a rebuild order used up the move limits](controller/discarded-moves-used-limits.md)
+- [A node with a failed state directory kept its partitions](controller/failed-state-directory.md)
+- [Faster suspicion, and disks that answer late](controller/failure-detection.md)
+- [Every upload by ffmpeg was discarded](controller/ffmpeg-uploads-discarded.md)
+- [A forced restore discarded the newest catalog](controller/forced-restore-dropped-catalog.md)
+- [A restore after a fork locked nodes out](controller/fork-restore-locked-out-nodes.md)
+- [After the restore of a fork, emptied former voters voted as intact](controller/forked-disk-losses.md)
+- [The last heartbeat of a dead node counted as new](controller/heartbeat-dated-after-arrival.md)
+- [Without controllers, a disk that had hung never served again](controller/hung-disk-without-controllers.md)
+- [A hung disk on the leader stopped the control plane](controller/hung-leader-disk.md)
+- [A restore hid the loss of a disk whose start was interrupted](controller/interrupted-start-hid-loss.md)
+- [A stopping leader abandoned a late transfer](controller/late-leadership-transfer.md)
+- [Controllers and nodes wrote their state into a bare mount point](controller/lazily-unmounted-state.md)
+- [A move let the voters of a discarded placement serve old objects](controller/move-after-discarded-placement.md)
+- [Finding nodes that run but cannot be reached](controller/node-reachability.md)
+- [Original disks restore no quorum after a restore of the controllers](controller/original-disks-after-restore.md)
+- [A pending bucket creation was never confirmed](controller/pending-creation-was-never-confirmed.md)
+- [Concurrent heartbeats could lower the Raft term](controller/raft-heartbeat-term-race.md)
+- [Random bucket IDs exceeded the gap of a restore](controller/random-ids-above-restore-gap.md)
+- [Refused bucket documents passed through Raft](controller/refused-documents-in-raft.md)
+- [rclone could not upload a file without controllers](controller/repeated-creation-needed-controllers.md)
+- [`scenario chaos` passed after a node had crashed](controller/restart-hid-crash.md)
+- [A restore without the nodes' catalogs reused epochs and IDs](controller/restore-below-disk-epochs.md)
+- [A backup from before cluster version 3 gave stale reads](controller/restore-below-version-3.md)
+- [Successive restores ran ahead of the clock's ring epoch](controller/restore-gaps-accumulated.md)
+- [The restore of a newer backup stayed below the epochs of an earlier restore](controller/restore-of-newer-backup.md)
+- [An abort after a restore let the former voters serve old objects](controller/restored-moves.md)
+- [A restored rebuild order permitted a second rebuild](controller/restored-rebuild-order.md)
+- [A rollback reused a bucket ID](controller/reused-bucket-id.md)
+- [A forced restore issued a node ID again](controller/reused-node-id.md)
+- [Ring: exact balance against movement](controller/ring-movement.md)
+- [Zones: an even spread against weighted shares](controller/ring-zones.md)
+- [Rolled-back controllers acknowledged changes](controller/rolled-back-controllers-acknowledged.md)
+- [A slow disk on the leading controller stopped all changes](controller/slow-leader-disk.md)
+- [A device stayed offline if its disk was slow during its start](controller/slow-restart-was-not-repeated.md)
+- [A slow state directory made its node go down and up without end](controller/slow-state-directory-flapped.md)
+- [A controller installed one snapshot in a loop](controller/snapshot-install-loop.md)
+- [Old down marks failed every PUT without a controller majority](controller/stale-down-marks.md)
+- [Two old controller logs elect a leader](controller/two-old-controller-logs.md)
+- [A working node stayed marked unreachable](controller/unreachable-mark-after-start.md)
+
+## gateway
+
+- [An abandoned DeleteObjects deleted paged versions](gateway/abandoned-batch-delete.md)
+- [Adaptive admission](gateway/adaptive-admission.md)
+- [One admission controller](gateway/admission-pools.md)
+- [Concurrent uploads that could not all fit were all admitted](gateway/concurrent-oversized-uploads.md)
+- [A copy sent no keep-alive while it waited for memory](gateway/copy-silent-during-memory-wait.md)
+- [A tenant at its limit of downloads could not list](gateway/downloads-block-listings.md)
+- [Pauses that preceded a pipelined write expired it](gateway/earlier-pauses-expired-pipelined-write.md)
+- [The HTTP server](gateway/http-server.md)
+- [Idle unsigned forms blocked all form uploads](gateway/idle-forms.md)
+- [What limits multipart uploads and uncached large GETs](gateway/large-transfer-limits.md)
+- [One tenant's listings reset another tenant's slow uploads](gateway/listings-reset-slow-uploads.md)
+- [A backlog of listings starved large transfers](gateway/listings-starved-transfers.md)
+- [A DeleteBucket of over 25 s never succeeded](gateway/long-work-counted-as-pause.md)
+- [Thousands of headers made one request expensive](gateway/many-headers.md)
+- [Overload: the test bed, the pieces, and what remains](gateway/overload-isolation.md)
+- [Recovery from overload on 1,000 nodes](gateway/overload-recovery.md)
+- [One policy or CORS rule starved a node's processors](gateway/pattern-matching-cost.md)
+- [A pause during a body escaped the age limit](gateway/pause-during-body.md)
+- [A resumed gateway committed requests that their clients had abandoned](gateway/paused-gateway-committed-abandoned-requests.md)
+- [Short pauses of a gateway expired uploads that were still running](gateway/pauses-expired-active-uploads.md)
+- [A write expired behind a long download](gateway/pipelined-write-behind-download.md)
+- [Behind nginx, pyarrow could not copy a large object](gateway/proxy-buffered-keep-alive.md)
+- [A PUT that waited for admission committed after its client had left](gateway/put-committed-after-client-left.md)
+- [A refused empty PUT made the AWS CLI hang](gateway/refused-empty-put-kept-connection.md)
+- [The memory that a request touches](gateway/request-memory.md)
+- [A tenant exceeded three quarters of a gateway's memory](gateway/share-exceeded-by-one-reservation.md)
+- [Open: a slow download with a large receive buffer is cut off](gateway/slow-download-in-large-steps.md)
+- [Open: one tenant's slow downloads limit another's transfers](gateway/slow-downloads-limit-another-tenant.md)
+- [Slow downloads made a gateway refuse another tenant's listings](gateway/slow-downloads-refused-listings.md)
+- [An upload above the minimum rate timed out](gateway/slow-upload-timed-out.md)
+- [A gateway committed abandoned writes after a suspension of its host](gateway/suspended-gateway-commits-late.md)
+- [Trickling uploads kept their memory while other tenants waited](gateway/trickling-transfers.md)
+- [Unread writes outlived a suspension, and short pauses were not summed](gateway/unread-request-outlives-suspension.md)
+- [Unread responses exhausted a node's memory](gateway/unread-responses.md)
+- [One tenant's downloads excluded other tenants' public downloads](gateway/unsigned-minimum-share.md)
+- [Public downloads of one tenant excluded those of others](gateway/unsigned-request-accounts.md)
+- [Unsigned downloads excluded every signed tenant](gateway/unsigned-requests-sum.md)
+
+## listing
+
+- [Listings held all decoded pages of a key](listing/decoded-pages-in-listings.md)
+- [The listing feed acknowledged a change that it had dropped](listing/dropped-change-acknowledged.md)
+- [The eviction of an ended session discarded acknowledged updates](listing/evicted-session-lost-updates.md)
+- [Evicting an ended session hid acknowledged keys](listing/eviction-dropped-handover.md)
+- [A failed hint let a much later write skip its listing wait](listing/failed-hint-skipped-listing-wait.md)
+- [A former primary was forgotten before its listing handover](listing/former-primary-forgotten-before-handover.md)
+- [A shard on full disks forgot changes that pages had shown](listing/full-shard-forgot-listed-changes.md)
+- [A listing shard on full disks refused deletes](listing/full-shard-refused-deletes.md)
+- [A shard dropped a hint that it had not read](listing/hint-dropped-under-overload.md)
+- [An idle shard refused writes after space had been freed](listing/idle-shard-stayed-full.md)
+- [`rebuild-index` gave up while shards merged](listing/index-rebuild-during-merges.md)
+- [An index rebuild never listed revived objects](listing/index-rebuild-omitted-revived-objects.md)
+- [One failed link between two primaries ended listings](listing/link-failure-blocked-listings.md)
+- [A large listing backlog converged after more than 60 s](listing/listing-backlog-converges-late.md)
+- [A listing shard is a log and sorted blocks](listing/listing-blocks.md)
+- [Listings after crashes under a saturating write load](listing/listing-catch-up.md)
+- [A listing shard acknowledges from memory](listing/listing-feed.md)
+- [A connection reset hid acknowledged keys from listings](listing/listing-handover-after-connection-reset.md)
+- [A second ballot after a move skipped the listing handover](listing/listing-handover-after-move.md)
+- [A graceful stop could lose uncommitted listing updates](listing/listing-handover-at-graceful-stop.md)
+- [Stale listings without a failure](listing/listing-handover.md)
+- [A listing whose prefix starts with the byte 0xFF looped for 15 s](listing/listing-prefix-loop.md)
+- [Splits copy first and freeze last](listing/listing-splits.md)
+- [Listings stayed wrong after a crash during a move](listing/listing-stale-during-move.md)
+- [Lost writes were listed after the index had been rebuilt](listing/lost-writes-listed-after-index-rebuild.md)
+- [An overloaded listing shard counted as failed](listing/overloaded-shard-counted-as-failed.md)
+- [A relayed handover was skipped under overload](listing/relayed-handover-skipped.md)
+- [A repeated CompleteMultipartUpload succeeded before its key was listed](listing/repeated-complete-before-listing.md)
+- [A shard's compaction exhausted the reserve of full disks](listing/shard-compaction-exhausted-the-reserve.md)
+- [A shard that deletes had emptied split at an invalid name](listing/split-of-emptied-shard.md)
+- [A partition without a quorum blocked the splits of other shards](listing/split-target-without-quorum.md)
+- [Listings were wrong with status 200 after a partition rebuild](listing/stale-index-after-partition-rebuild.md)
+- [A stopping node acknowledged writes that no shard had](listing/stopping-node-acknowledged-unlisted-writes.md)
+- [An undecided key blocked the listing feed of other keys](listing/undecided-key-blocked-listing-feed.md)
+- [Undecided keys blocked a merge of many uncertain keys](listing/undecided-keys-blocked-a-merge.md)
+- [A failed read of the usage disabled a quota](listing/unknown-usage.md)
+- [Usage of noncurrent versions and open uploads](listing/usage-accounting.md)
+- [One stopped node stalled every write under a quota](listing/usage-count-waited-for-handover.md)
+- [A bucket was counted twice after its root shard moved](listing/usage-counted-twice-after-move.md)
+- [A deletion that a version page had shown disappeared from listings](listing/version-page-ahead-of-index.md)
+
+## measurements
+
+- [240 machines, and the last runs on smaller clusters](measurements/240-machines.md)
+- [Measuring faults, overload and repair](measurements/final-fault-measurements.md)
+- [The final measurements](measurements/final-measurements.md)
+- [The first end-to-end commit](measurements/first-end-to-end.md)
+- [Figures of the first release](measurements/first-release-figures.md)
+- [Scaling figures of the first release](measurements/first-release-scaling.md)
+- [Latency, repair and slow disks on separate machines](measurements/measurements-on-machines.md)
+- [Bottlenecks on 30 to 1,000 nodes](measurements/scale-bottlenecks.md)
+- [Measuring the second release](measurements/second-release-measurements.md)
+- [Review of the second speed pass](measurements/second-speed-review.md)
+- [Review of the speed changes](measurements/speed-review.md)
+- [Sustained small-object load](measurements/sustained-load.md)
+- [Measuring sustained rates](measurements/sustained-measurements.md)
+- [Health, power loss and the upgrade on separate machines](measurements/upgrade-and-health-on-machines.md)
+
+## objects
+
+- [A small cold PUT became visible without all data fragments](objects/cold-put-visible-without-data-fragment.md)
+- [Tagging old versions wrote a quadratic amount of data](objects/edited-page-growth.md)
+- [A failed PUT was completed after its fragments were gone](objects/late-put-without-blob.md)
+- [A lost page of versions could never be removed](objects/lost-pages.md)
+- [A lost page blocked the writes to a key with many pages](objects/merge-of-lost-page.md)
+- [Hashing and caching at the gateway](objects/object-data-path.md)
+- [Deleting a paged version sets a bit](objects/object-page-bitmap.md)
+- [Old versions live in immutable pages](objects/object-version-pages.md)
+- [A PUT counted copies on nodes that had died during its upload](objects/put-counted-lost-copies.md)
+- [Losers of racing conditional writes got 503 instead of 412](objects/racing-conditional-writes.md)
+- [One restart failed a large PUT after its whole body](objects/restart-failed-large-put.md)
+- [A small hot PUT counted a replica on a dead node](objects/slow-round-counted-dead-replica.md)
+- [A slow small PUT and a repeated Complete counted lost copies](objects/small-put-counted-lost-replicas.md)
+- [Sparse pages made a key refuse writes](objects/sparse-pages-filled-key.md)
+- [A gateway's crash left a part uncounted](objects/uncounted-part-after-gateway-crash.md)
+
+## operations
+
+- [The audit follows a period, disk by disk](operations/audit-period.md)
+- [`can-stop` counted a full device as writable](operations/can-stop-full-device.md)
+- [`can-stop` ignored recent cold writes](operations/can-stop-ignored-recent-cold-writes.md)
+- [`can-stop` approved a partly drained device](operations/can-stop-partly-drained-device.md)
+- [`can-stop` approved a device that was still draining](operations/can-stop-undrained-device.md)
+- [Concurrent `device stop` commands all passed their check](operations/concurrent-device-stops.md)
+- [The console's data and sessions](operations/console-and-monitoring.md)
+- [The console showed an old pause state and dropped login links](operations/console-pause-and-login.md)
+- [A readable object counted as lost, and was never repaired](operations/corrupt-copies-counted-as-lost.md)
+- [Replacing a disk without restarting its node](operations/disk-replacement.md)
+- [A drain counted copies on a node that had died since](operations/drain-counts-failed-holder.md)
+- [A drain counted handoff copies that had been removed since](operations/drain-counts-removed-handoff-copies.md)
+- [A drain was called safe while another node refilled an empty disk](operations/drain-verdict-after-disk-replacement.md)
+- ["Safe to switch off" ignored the outage of another node](operations/drain-verdict-during-another-outage.md)
+- [Empty controllers were not critical](operations/empty-controllers-not-critical.md)
+- [`status` reported a lost quorum for a key that a voter held](operations/false-lost-quorum-after-skipped-key.md)
+- [Paced, resumable verification with a fixity report](operations/fixity-reports.md)
+- [Health as positive evidence](operations/health-evidence.md)
+- [The metric of hedged requests was absent until the first hedge](operations/hedge-metric-absent.md)
+- [`locate` said that a GET answers 503 while that GET succeeded](operations/locate-gave-up-on-slow-nodes.md)
+- [The quorum alert was silent while the voters ran with empty disks](operations/quorum-metric-empty-disks.md)
+- [A reload directly after `device add` failed](operations/reload-with-cached-catalog.md)
+- [A device whose name was reused could not be opened again](operations/reused-device-name.md)
+- [`can-stop` and `node revoke` overlooked a node whose name was reused](operations/reused-node-name.md)
+- [`node reweight` reported success and left the node removed](operations/reweight-without-effect.md)
+- [The runbook tests overlooked a gateway that stalled for under 30 s](operations/runbook-gateway-stalls.md)
+- [`status` advised a rebuild because of a slow voter](operations/slow-voter-reported-lost.md)
+- [The certificate alert was silent while the renewed file could not be saved](operations/unsaved-renewal-alert.md)
+- [The memory settings of a gateway were not validated](operations/unvalidated-memory-settings.md)
+- [Leads on quorum verdicts and node starts](operations/verdict-leads.md)
+- [Verification trusted cached bytes](operations/verification-reads-the-disk.md)
+- [`verify` reported overwritten multipart objects as unavailable](operations/verify-of-replaced-manifests.md)
+- [Verification stalled on a full filesystem](operations/verify-on-full-filesystem.md)
+- [`verify` overwrote a report that appeared while it ran](operations/verify-overwrote-late-report.md)
+
+## performance
+
+- [Background work waits until it can share its calls](performance/background-calls.md)
+- [The cost of a catch-up](performance/catch-up-cost.md)
+- [Latency with one faulty node](performance/faulty-node-latency.md)
+- [One hedging engine](performance/hedging-engine.md)
+- [Large objects](performance/large-object-transfers.md)
+- [The cost of the moves off a dead node](performance/move-cost.md)
+- [Open: slow answers in an overload, and refusals below the peak](performance/overload-latency-and-early-refusals.md)
+- [Few processors, and batching at the receiver](performance/processor-governor.md)
+- [The register's share of a small request](performance/register-request-path.md)
+- [The cost of a repaired copy](performance/repair-cost.md)
+- [A second response of a handler could answer another request](performance/second-rpc-response.md)
+- [One poller, also at saturation](performance/single-poller.md)
+- [Small cold objects](performance/small-cold-objects.md)
+- [The small-object request path](performance/small-object-path.md)
+- [Tail latency during faults](performance/tail-latency.md)
+- [System calls and wake-ups in the transport](performance/transport-system-calls.md)
+- [Uncached reads: one replica reads the record](performance/uncached-reads.md)
+- [The sequential waits of a write](performance/write-latency.md)
+
+## protocol
+
+- [An acknowledged write was declared obsolete](protocol/acknowledged-write-declared-obsolete.md)
+- [A checkpoint covered a busy key that repair had not seen](protocol/busy-keys-in-checkpoints.md)
+- [A checkpoint voided a write that only the handoffs held](protocol/checkpoint-voided-write-on-handoffs.md)
+- [Contending primaries never skipped a dead third one](protocol/contention-with-silent-primary.md)
+- [A failed write replaced the last copy of the record before it](protocol/crashed-write-lost-its-predecessor.md)
+- [A coordinator without controllers stamped versions early](protocol/cut-off-coordinator-stamps.md)
+- [A disk image voted to drop a proposal](protocol/disk-image-voted-to-drop-a-proposal.md)
+- [Two primaries without a link deposed each other](protocol/election-contention-without-third-primary.md)
+- [An emptied handoff ends the wait of a checkpoint (open)](protocol/emptied-handoff-ends-checkpoint-wait.md)
+- [A device that failed to load ended its node](protocol/failed-load-ended-node.md)
+- [Freeing the blob of a failed write](protocol/failed-writes.md)
+- [A forgotten write was dropped while its only intact copy was on a device that was down](protocol/forgotten-write-down-holder.md)
+- [A revoked key's PUT replaced a version after the revocation](protocol/late-write-after-revocation.md)
+- [One lost blob voided all votes of its device](protocol/lost-blobs-keep-votes.md)
+- [One lost small object made its partition unavailable](protocol/lost-inline-blob.md)
+- [An obsolete write was completed while its predecessor was on a stopped node](protocol/obsolete-write-completed-too-early.md)
+- [Recognizing old disks and superseded processes](protocol/old-disk-detection.md)
+- [One failed PUT made its whole partition unreadable](protocol/one-key-blocked-its-partition.md)
+- [One undecided key kept restarted voters from recovering](protocol/one-key-blocked-recoveries.md)
+- [Rebuilding a partition so that returning voters change nothing](protocol/partition-rebuild.md)
+- [A proposal that no primary had synced took effect late](protocol/proposal-that-no-primary-had-synced.md)
+- [A rebuild revived a deleted key that recoveries had skipped](protocol/rebuild-revived-a-skipped-key.md)
+- [A recent disk image voided the writes of two intact replicas](protocol/recent-disk-image.md)
+- [Changes to the register protocol as first designed](protocol/register-protocol.md)
+- [A reinstated write replaced a redundant object with a single copy](protocol/reinstated-blob-without-redundancy.md)
+- [Reinstatement gave wrong answers after crashes alone](protocol/reinstatement-after-crashes.md)
+- [A replaced coordinator reported its partition as settled](protocol/replaced-coordinator-reported-settlement.md)
+- [A request panicked if a restore dropped its bucket](protocol/request-to-dropped-bucket.md)
+- [Retried writes kept a returned disk from recovering](protocol/retried-writes-starved-recovery.md)
+- [Original disks that returned after a start on empty ones restored no quorum](protocol/returned-original-disks.md)
+- [A replica with a silently older record was not outvoted](protocol/silently-older-records.md)
+- [Skipped keys could exceed the size of a reply](protocol/skipped-keys-exceeded-a-reply.md)
+- [A slow process is not a failed one](protocol/slow-is-not-failed.md)
+- [A PUT got 503 just after two paused nodes resumed](protocol/unknown-outcome-after-resume.md)
+- [One skipped key let the failed write of another take effect](protocol/unproven-range-completed-a-failed-write.md)
+- [An emptied disk whose partitions left before it recovered voted as intact after a restore](protocol/unrecovered-disk-losses.md)
+- [Work that can wait between its check and its effect](protocol/work-that-waits.md)
+- [Open: a write in progress can take effect after a revocation](protocol/write-in-progress-outlives-revocation.md)
+- [A write built on the coordinator's silently older record](protocol/write-on-older-record.md)
+- [A write started after its deadline](protocol/write-started-after-its-deadline.md)
+
+## removals
+
+- [The hourly and the daily limit added up](removals/breaker-limits-added-up.md)
+- [An hour's removals exceeded the breaker's limit](removals/breaker-window-exceeded.md)
+- [Breakers that pass ordinary work, and time that cannot be skipped](removals/breakers-and-time-gaps.md)
+- [A bucket counted twice towards the breakers' limits](removals/bucket-counted-twice-in-breaker-limit.md)
+- [A canceled removal hid the last copies of objects](removals/canceled-removal-hides-copies.md)
+- [One removal tripped a breaker after an ordinary expiry](removals/combined-limit-shrank-after-expiry.md)
+- [Leads on drains, purges and restarts](removals/daemon-leads.md)
+- [Midnight opens a new daily limit, and a lifted hold is a backlog](removals/daily-limit-at-midnight.md)
+- [Removals before a deferral count for two windows (open)](removals/deferred-removals-stay-in-window.md)
+- [A due current version kept all older versions in the trash](removals/due-current-version-blocked-restore.md)
+- [An expiry removed a null version that no rule matched](removals/expiry-replaced-null-version.md)
+- [A removal took effect after its purge was cancelled](removals/late-removal-after-cancel.md)
+- [A paused node's restore revived keys that clients deleted later](removals/late-restore.md)
+- [A gateway that missed purge cancel answered NoSuchBucket](removals/missed-purge-cancel.md)
+- [Locks and ages do not count skipped time](removals/object-ages.md)
+- [The trash of a key is part of its record](removals/object-trash.md)
+- [A restore blamed clients for the lag of cluster time](removals/old-trash-blamed-clients.md)
+- [Restoring the trash of 20e8039 revived a deleted key](removals/old-trash-revived-delete.md)
+- [A rebuild order that b0d198e had restored outlasted the upgrade](removals/order-restored-by-earlier-release.md)
+- [Parts were collected at once after a rebuild had lost their record](removals/parts-collected-after-rebuild.md)
+- [A raised fence kept the time of an old tombstone](removals/raised-fence-kept-old-time.md)
+- [A reclaimed tombstone shortened `orphan-age` after a rebuild](removals/reclaimed-tombstone-after-rebuild.md)
+- [Records of a bucket that a restore had dropped crashed nodes and blocked repair](removals/records-of-dropped-buckets.md)
+- [Refused uploads were not freed after the bound on abandonments](removals/refused-uploads-were-not-freed.md)
+- [A steady rule's delete markers counted as a backlog](removals/removable-versions-counted-as-backlog.md)
+- [Finding garbage](removals/removal-candidates.md)
+- [Fencing the daemons](removals/removal-fencing.md)
+- [`removals log` omitted a drained node](removals/removal-log-of-drained-node.md)
+- [`removals log` was "complete" after a disk replacement](removals/removal-log-of-replaced-disk.md)
+- [The removals log by time and size](removals/removal-log.md)
+- [Only evidence, permit and commit stay in package removal](removals/removal-packages.md)
+- [Certificates expired during stage 1 of an authority replacement](removals/replacement-stage-expiry.md)
+- [A restore from the trash failed in a cluster of two releases](removals/restore-digest-across-releases.md)
+- [A restore returned the delete marker of the expiry](removals/restore-returned-expiry-marker.md)
+- [A restore revived a null version that was deleted by its internal ID](removals/restore-revived-null-version.md)
+- [`trash restore` undid a conditional DELETE](removals/restore-undid-conditional-delete.md)
+- [A returning node tripped the breaker](removals/returning-node-tripped-breaker.md)
+- [A rollback renewed a spent allowance](removals/rollback-renewed-allowance.md)
+- [A second restore made an overwritten version current](removals/second-restore-exposed-old-version.md)
+- [A purge behind a slow link can take over 180 s](removals/slow-purge-behind-slow-link.md)
+- [Stopped clocks prolonged the catalog lease](removals/stopped-clock-prolongs-lease.md)
+- [A suspension prolonged leases and permits](removals/suspended-host-lease.md)
+- [A time step emptied the breakers' window](removals/time-step-emptied-breaker-window.md)
+- [A repeated failed PUT left a tombstone from 1970](removals/tombstone-without-time.md)
+- [A restore moves descriptors back in one update](removals/trash-restore.md)
+- [A delete that `--undelete` had undone blocked a later restore](removals/undone-delete-blocked-restore.md)
+- [Breakers counted attempts](removals/unused-permits-tripped-breakers.md)
+- [The breakers ignored the bytes of uploads](removals/upload-bytes-in-breakers.md)
+- [A steady rule in a versioned bucket tripped the breaker](removals/versioned-rule-tripped-breaker.md)
+
+## repair
+
+- [An overdue comparison was lost with its node](repair/comparison-lost-with-node.md)
+- [A weekly comparison was skipped if no daemon ran in its slot](repair/comparison-slot-without-daemon.md)
+- [Confirmed receipts aged during the wait for a silent holder](repair/confirmations-aged-behind-silent-holder.md)
+- [A corrupt copy of a dropped bucket kept the health degraded](repair/corrupt-copy-of-dropped-bucket.md)
+- [A corrupt copy waited for the retry delay of an outage](repair/corrupt-copy-waited-for-retry-delay.md)
+- [Taking over from a silent daemon](repair/daemon-takeover.md)
+- [Corrupt copies were found and then forgotten](repair/durable-quarantine.md)
+- [The wait for silent handoffs stopped the repair of records](repair/handoff-wait-stopped-record-repair.md)
+- [Daemons logged `invalid progress` at the first start](repair/invalid-progress.md)
+- [A move skipped blobs whose removed holders were restarting](repair/move-skipped-restarting-holders.md)
+- [Open: a move to three emptied disks stays unavailable](repair/move-to-emptied-disks.md)
+- [A restarted daemon forgot its overdue comparisons](repair/overdue-comparisons.md)
+- [A stalled move suspended the repair of its partition](repair/repair-during-moves.md)
+- [Repair behind clients, and slow devices](repair/repair-pacing.md)
+- [What remembers that an object needs repair](repair/repair-progress.md)
+- [A copy that was corrupted again waited for the retry delay of an outage](repair/repeated-corruption-waited.md)
+- [`uninspected_writes` lasted for minutes beside a full device](repair/uninspected-writes-beside-a-full-device.md)
+
+## s3
+
+- [An upload listing restarted a key after a closed upload](s3/closed-upload-marker.md)
+- [The retry of an interrupted DeleteBucket failed for 2 minutes](s3/delete-bucket-retry.md)
+- [A version listing restarted a key after a deleted null version](s3/deleted-null-marker.md)
+- [The last uploads of ffmpeg's persistent connection were dropped](s3/ffmpeg-pipelined-uploads-dropped.md)
+- [Open: ffmpeg's uploads can take effect out of order](s3/ffmpeg-uploads-out-of-order.md)
+- [The filename variable of forms was unbounded and incomplete](s3/form-filename.md)
+- [Clients could not parse a result that repeated an unusual key](s3/ill-formed-keys-in-results.md)
+- [An interrupted DeleteBucket made objects unreadable for 2 minutes](s3/interrupted-delete-bucket.md)
+- [A copy ignored a source condition that it could not parse](s3/invalid-copy-conditions.md)
+- [ListObjects left its Prefix unencoded](s3/list-objects-prefix-encoding.md)
+- [aws s3 sync --exact-timestamps downloaded everything in every run](s3/listed-milliseconds.md)
+- [Open: a long copy has no version ID header](s3/long-copy-lacks-version-header.md)
+- [`mc mv` took a failed long copy for a success](s3/mc-took-copy-error-for-success.md)
+- [Serving ordinary clients](s3/ordinary-clients.md)
+- [GetObjectAttributes and partNumber numbered parts differently](s3/part-number-gaps.md)
+- [Partly open: the checksum of an empty body in a URL was not verified](s3/presigned-empty-checksum.md)
+- [pyarrow timed out on a large copy, and every attempt was committed](s3/pyarrow-large-copy-timeout.md)
+- [A repeated Complete ignored the part numbers](s3/repeated-complete-ignored-numbers.md)
+- [Refusing what is not implemented](s3/s3-strict-requests.md)
+- [A copy within one key undid a write during an upgrade](s3/self-copy-before-version-3.md)
+- [A copy within one key committed after the deletion of its paged source](s3/self-copy-of-deleted-paged-version.md)
+- [A copy onto its source undid a concurrent write](s3/self-copy-undid-concurrent-write.md)
+- [A tab in a signed header got SignatureDoesNotMatch](s3/signed-header-tab.md)
+- [A tag with a control character made the tags unreadable](s3/tag-control-characters.md)
+- [pyarrow's `move` deleted the source of a copy whose gateway had crashed](s3/truncated-copy-was-success.md)
+- [Pages of uploads disagreed during a rolling upgrade](s3/upload-order-during-upgrade.md)
+- [A reference to a surrogate deleted another key](s3/xml-character-references.md)
+- [Checking XML against a shape](s3/xml-shapes.md)
+
+## storage
+
+- [`device stop` succeeded while an abandoned opening held the disk](storage/abandoned-device-open.md)
+- [Blob layout and hedging](storage/blob-layout.md)
+- [Log replay found corrupt blobs and only logged them](storage/corruption-found-by-replay.md)
+- [A delete marker was refused on full disks](storage/delete-marker-on-full-disks.md)
+- [On full disks a DELETE was refused together with a PUT](storage/delete-refused-with-put.md)
+- [A full device refuses deletes while its index is compacted (open)](storage/deletes-refused-during-index-compaction.md)
+- [Failed writes exhausted the reserve of full devices](storage/failed-writes-exhausted-the-reserve.md)
+- [Without controllers, hung reads used up a node's request limit](storage/fetches-behind-hung-read.md)
+- [A damaged disk that hung late in the start blocked its node](storage/hang-in-loss-acknowledgement.md)
+- [Three system calls could cost more than their disk](storage/hung-and-interrupted-system-calls.md)
+- [A hung disk kept the other disks from opening](storage/hung-disk-directory-lock.md)
+- [A node exited if its only disk hung during the start](storage/hung-disk-during-start.md)
+- [A hung disk stopped the repair by its node's daemon](storage/hung-disk-repair.md)
+- [A hung disk used up the request limits of its node](storage/hung-disk-request-limits.md)
+- [A hung disk crashed its node at 10,000 threads](storage/hung-disk-threads.md)
+- [A hung disk was never reported](storage/hung-disk-unreported.md)
+- [A hung read stopped its node's heartbeat](storage/hung-read-heartbeat.md)
+- [A disk whose reads hung kept its coordinators](storage/hung-reads-coordinator.md)
+- [An index compaction took all free space](storage/index-compaction-took-all-space.md)
+- [Disks that opened late multiplied the memory for plain copies](storage/late-disks-exceeded-cache-budget.md)
+- [A lazily unmounted device wrote into the bare mount point](storage/lazily-unmounted-device.md)
+- [A node exited if all its disks were slow at its start](storage/node-exited-on-slow-disks.md)
+- [Overwrites exhausted the reserve of a shard's full disks](storage/overwrites-exhausted-the-reserve.md)
+- [Parts used up the reserve of a full listing shard](storage/parts-exhaust-reserve.md)
+- [A restart ended all reads after deletes on full filesystems](storage/restart-after-deletes-on-full-filesystem.md)
+- [Reads without a primary failed on full disks](storage/settlement-on-full-disks.md)
+- [A slow disk was taken for a hung one while it opened](storage/slow-disk-never-opened.md)
+- [The first PUT after space was freed got SlowDown](storage/slowdown-after-space-is-freed.md)
+- [Small cold objects: index lookups and the commit window](storage/storage-commit-window.md)
+- [Storage: a device that knows what it has lost](storage/storage-data-loss.md)
+- [Storage: 15 million replicas on a device](storage/storage-density.md)
+- [Storage: starting on a full filesystem](storage/storage-full-filesystem.md)
+- [Storage: the cost of the index](storage/storage-index.md)
+- [Storage: priorities, large frames, and one log for each device](storage/storage-io-scheduler.md)
+- [Storage: writing the log and large blobs](storage/storage-log.md)
+- [Storage under sustained load: the disk, the commits and the index](storage/storage-sustained-load.md)
+- [Storage: a write-ahead log in front of the segments](storage/storage-write-ahead-log.md)
+- [Storage: a hash table in place of Pebble's memtable](storage/storage-write-buffer.md)
+- [A delete of a noncurrent null version was refused on full disks](storage/suspended-delete-on-full-disks.md)
+
+## testing
+
+- [`bench` exited with 0 when its bucket was missing](testing/bench-missing-bucket.md)
+- [Load generator: verifying every answer cheaply](testing/bench-verification.md)
+- [Bugs found, and what found them](testing/bugs-found.md)
+- [Review of the tests that lost lines after the second release](testing/changed-tests-review.md)
+- [The chaos scenario waited for a node without changes](testing/chaos-waited-for-idle-node.md)
+- [Daemon tests timed out on a deferred checkpoint](testing/checkpoint-timeout-in-daemon-tests.md)
+- [Review of the control path and the disk](testing/control-path-review.md)
+- [An independent reading of the data path](testing/data-path-review.md)
+- [Review of the code against the design](testing/design-review.md)
+- [`dev` could not resume on other ports](testing/dev-on-other-ports.md)
+- [`dev` could not resume after `node revoke`](testing/dev-with-revoked-node.md)
+- [Two storage tests failed now and then](testing/intermittent-storage-tests.md)
+- [Running a local cluster as separate processes](testing/local-cluster-processes.md)
+- [Second reading of the reused memory, the storage and the swap of disks](testing/memory-reuse-review.md)
+- [A test gathered the metrics of other tests](testing/metrics-of-parallel-tests.md)
+- [Mutation check](testing/mutation-check.md)
+- [The operator in the simulation and in chaos](testing/operator-in-the-tests.md)
+- [Parser tests read bodies without a connection](testing/parser-tests-lacked-connection.md)
+- [Promise check of the second release](testing/promise-check-second-release.md)
+- [Independent check of the promises](testing/promise-check.md)
+- [Faults and checks on real processes](testing/scenario-faults.md)
+- [Three copies of one fragment confirmed a cold blob](testing/simulated-write-without-data-fragment.md)
+- [How protocol code runs in the simulation](testing/simulation-runtime.md)
+- [Storage: crash tests](testing/storage-crash-tests.md)
+- [A test lost its ports while it waited for processors](testing/test-port-reservation.md)
+- [A test restored a hook without waiting for its reader](testing/test-restored-hook-during-probe.md)
+- [Observations that remain unexplained](testing/unexplained-observations.md)
+- [The upgrade from 20e8039, and ceph/s3-tests, checked on the release candidate](testing/upgrade-check.md)
