@@ -1,18 +1,24 @@
 package register
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
 
+// maxUncertainTombstoneCount bounds the keys of one replica that a node reads in order to rule out its partition.
+const maxUncertainTombstoneCount = 64
+
 // FindBucketPartitions returns the partitions in which bucket may have a live object or part record.
-// In every other partition a quorum of voters had reached revision, and then held none. The cost is
-// two requests per node, whatever the number of partitions.
+// In every other partition a quorum of voters had reached revision, and then held none, nor an unchosen
+// tombstone of one. The cost is two requests per node, and its reads of the last deletes of each partition since the checkpoint.
 func (c *Client) FindBucketPartitions(bucket catalog.BucketID, revision catalog.Revision) ([]ring.PartitionID, error) {
 	before, err := c.waitForRevision(revision)
 	if err != nil {
@@ -106,33 +112,60 @@ func (s *Server) handleFindBucket(caller rpc.Peer, request *bucketRequest) (*buc
 	if bucket == nil {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "bucket_id=%d does not exist", request.Bucket)
 	}
-	reply := &bucketReply{}
+	reply, readDeadline := &bucketReply{}, s.environment.Runtime.Now().Add(callTimeout/2)
 	for _, d := range s.devices.ListValues() {
 		// A device that is superseded, fails or hangs gives no answer, and so counts for no quorum.
 		if m.CheckIncarnation(catalog.Route{Device: d.ID}, d.Incarnation) != nil || d.Store.Status().HasDelayedReads {
 			continue
 		}
-		if partitions, err := d.findBucketPartitions(bucket); err == nil {
-			reply.Devices = append(reply.Devices, devicePartitions{d.ID, partitions})
+		if partitions, uncertainKeys, err := d.findBucketPartitions(bucket); err == nil {
+			partitions = append(partitions, s.findLivePartitions(uncertainKeys, readDeadline)...)
+			slices.Sort(partitions)
+			reply.Devices = append(reply.Devices, devicePartitions{d.ID, slices.Compact(partitions)})
 		}
 	}
 	reply.Revision = s.environment.Maps.Current().Revision
 	return reply, nil
 }
 
-func (d *device) findBucketPartitions(bucket *catalog.Bucket) (partitions []ring.PartitionID, err error) {
+// findLivePartitions returns the partitions in which a quorum does not show all of keys as deleted. It starts no read after deadline.
+func (s *Server) findLivePartitions(keys map[ring.PartitionID][]catalog.Key, deadline time.Time) (live []ring.PartitionID) {
+	partitions, mayBeLive := slices.Sorted(maps.Keys(keys)), make([]bool, len(keys))
+	sched.ForEach(s.environment.Runtime, len(partitions), backgroundConcurrency, func(index int) {
+		mayBeLive[index] = s.environment.Runtime.Now().After(deadline)
+		if !mayBeLive[index] {
+			entries, err := s.client.ReadBatch(partitions[index], keys[partitions[index]], ReadOptions{WithUndecided: true})
+			mayBeLive[index] = err != nil || slices.ContainsFunc(entries, func(read Entry) bool { return read.IsUndecided || read.Record.IsLive() })
+		}
+	})
+	for index, partition := range partitions {
+		if mayBeLive[index] {
+			live = append(live, partition)
+		}
+	}
+	return live
+}
+
+// findBucketPartitions returns the partitions in which d has, or may have lost, a live record of bucket. uncertainKeys holds the
+// tombstones of the other partitions that are not known to be chosen. Each may have replaced a chosen live record on d alone.
+func (d *device) findBucketPartitions(
+	bucket *catalog.Bucket,
+) (partitions []ring.PartitionID, uncertainKeys map[ring.PartitionID][]catalog.Key, err error) {
+	checkpoints, progresses := map[ring.PartitionID]version.Version{}, map[ring.PartitionID]progress{}
 	// The mutex orders this call after every accept that was checked against an older Map.
 	for _, r := range d.listReplicas(func(r *replica) bool {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
+		checkpoints[r.partition], progresses[r.partition] = r.visible.Load().markers.CompleteThrough, r.progress.clone()
 		return r.isRecovering.Load() ||
 			slices.ContainsFunc(r.state.SkippedKeys, func(skipped skippedKey) bool { return skipped.Key.Bucket() == bucket.ID })
 	}) {
 		partitions = append(partitions, r.partition)
 	}
 	if err := d.drain(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	uncertainKeys = map[ring.PartitionID][]catalog.Key{}
 	lower, upper := catalog.MakeObjectRange(bucket.ID)
 	first, end := makeRecordKey(ring.MakePartitionID(bucket.Policy, 0), lower), makeRecordKey(ring.MakePartitionID(bucket.Policy+1, 0), "")
 	err = seekStore(d.Store, first, end, func(storageKey, value []byte) ([]byte, bool, error) {
@@ -141,13 +174,21 @@ func (d *device) findBucketPartitions(bucket *catalog.Bucket) (partitions []ring
 			return makeRecordKey(partition, lower), true, nil
 		}
 		if key < upper {
-			if record, err := decodeRecord(value, false); err != nil || !record.IsLive() {
-				return nil, true, err
+			record, err := decodeRecord(value, false)
+			switch known := progresses[partition]; {
+			case err != nil:
+				return nil, false, err
+			case record.IsLive():
+			case !checkpoints[partition].Less(record.Version) || known.isChosen(record.Version):
+				return nil, true, nil
+			case len(uncertainKeys[partition]) < maxUncertainTombstoneCount:
+				uncertainKeys[partition] = append(uncertainKeys[partition], key)
+				return nil, true, nil
 			}
+			delete(uncertainKeys, partition)
 			partitions = append(partitions, partition)
 		}
 		return makeRecordKey(partition+1, lower), true, nil
 	})
-	slices.Sort(partitions)
-	return slices.Compact(partitions), err
+	return partitions, uncertainKeys, err
 }
