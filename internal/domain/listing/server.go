@@ -89,6 +89,8 @@ func NewServer(
 	removeBoundaryMethod.Handle(mux, s.handleRemoveBoundary)
 	handoverMethod.Handle(mux, s.handleHandover)
 	relayHandoverMethod.Handle(mux, s.handleRelayHandover)
+	commitMethod.Handle(mux, s.handleCommit)
+	flushMethod.Handle(mux, s.handleFlush)
 	absorbMethod.Handle(mux, s.handleAbsorb)
 	repairMethod.Handle(mux, s.handleRepair)
 	listShardsMethod.Handle(mux, s.handleListShards)
@@ -157,7 +159,7 @@ func (s *Server) findStore(peer rpc.Peer, address shardAddress, access catalog.A
 		return shardStore{}, rpc.Errorf(rpc.CodeNotFound, "bucket_id=%d has been deleted", key.bucket)
 	}
 	coordinator, err := s.coordinators.FindLocalCoordinator(peer, address.Route)
-	return shardStore{s.Runtime, coordinator, key}, err
+	return shardStore{s.Runtime, coordinator, key, address.Route.Partition}, err
 }
 
 // openShard returns the session of the shard at address, and starts one if necessary.

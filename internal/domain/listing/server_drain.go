@@ -22,10 +22,19 @@ func (s *Server) Drain() {
 	var isDrained sched.Event
 	s.Runtime.Go(func() {
 		// After a failure the Feeders send the updates again.
-		sched.ForEach(s.Runtime, len(sessions), maxFanOut, func(index int) { _ = sessions[index].commitAcknowledged() })
+		sched.ForEach(s.Runtime, len(sessions), maxFanOut, func(index int) { _ = sessions[index].drainUpdates() })
 		isDrained.Set()
 	})
 	isDrained.Wait(s.Runtime, s.makeDeadline(drainTimeout))
+}
+
+// drainUpdates commits the acknowledged updates. If the session or its ballot has ended, the next session takes them.
+func (s *shard) drainUpdates() error {
+	err := s.commitAcknowledged()
+	if err != nil && s.needsFlush() {
+		return s.flushUpdates(s.server.makeDeadline(drainTimeout))
+	}
+	return err
 }
 
 func (s *Server) checkDraining() error {

@@ -22,6 +22,8 @@ type shard struct {
 	shardStore
 	server *Server
 	ballot version.Ballot
+	// mayDepart means that the commit or abort of a move would remove the device of ballot from the primaries.
+	mayDepart bool
 	// wakeUp wakes the commit task.
 	wakeUp sched.Signal
 	// ready is set when the session can serve scans or has ended, ended when it has ended, and stopped
@@ -58,6 +60,7 @@ func startShard(server *Server, store shardStore, unapplied []update) *shard {
 		headerLock: sched.NewSemaphore(store.runtime, 1), memtable: table.MakeMemtable(0),
 		feed: feedState{sessionID: store.runtime.Uint64(), unapplied: unapplied}, log: logState{generation: 1},
 	}
+	s.mayDepart = !server.keepsPrimary(s.key, s.ballot)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.startTaskLocked(func() {

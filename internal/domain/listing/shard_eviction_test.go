@@ -56,7 +56,7 @@ func TestEvictedSessionKeepsHintDuringLongOverload(t *testing.T) {
 	session.closeWithError(rpc.Errorf(rpc.CodeNoReply, "injected timeout of a commit"))
 	evictSessions, dropFeed := exceedSessionMemory(session), c.network.Intercept
 	c.network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
-		return 0, method == &feedMethod.Descriptor || method == &scanMethod.Descriptor
+		return 0, method == &feedMethod.Descriptor || method == &scanMethod.Descriptor || method == &commitMethod.Descriptor
 	}
 	for range 3 {
 		c.world.RunFor(2 * handoverRetention)

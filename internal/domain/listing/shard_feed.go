@@ -101,17 +101,24 @@ func (s *shard) acceptUpdatesLocked(call feedCall) (*feedReply, error) {
 		s.markPublishedLocked()
 	}
 	hasEntry := slices.ContainsFunc(updates, func(change update) bool { return !change.isHint() })
+	requiresDurability := s.requiresDurability()
+	if requiresDurability && hasEntry && s.directory == nil {
+		// A request that waited for the catch-up of the replica could time out, which counts as silence.
+		return nil, rpc.Errorf(rpc.CodeOverloaded, "%v is loading", s.key)
+	}
 	s.log.isGenerationUsed = s.log.isGenerationUsed || hasEntry || s.isFullLocked()
 	reply := &feedReply{
 		Next: s.header.Next, MinObserved: s.feed.minObserved, Observed: s.observeVersion(),
 		Session: s.feed.sessionID, Generation: s.log.generation, CommittedGeneration: s.log.committedGeneration,
-		IsCongested: s.exceedsLimitsLocked(congestionDivisor), HoldsHints: call.request.IsSplitCopy || s.acceptsHintsLocked(),
-		IsFull: s.isFullLocked(),
+		IsCongested: s.exceedsLimitsLocked(congestionDivisor), IsFull: s.isFullLocked(),
+		HoldsHints: call.request.IsSplitCopy || !requiresDurability && s.acceptsHintsLocked(),
 	}
 	if !reply.HoldsHints {
 		updates = slices.DeleteFunc(slices.Clone(updates), func(change update) bool { return change.isHint() })
 	}
 	switch {
+	case requiresDurability && len(updates) > 0:
+		s.respondWhenDurableLocked(call, reply, slices.ContainsFunc(updates, func(change update) bool { return change.isHint() }))
 	case call.request.IsSplitCopy:
 		s.log.waiters = append(s.log.waiters, func(err error) { call.respond(reply, err) })
 	case call.request.AwaitsCommit && hasEntry && s.directory != nil:

@@ -35,7 +35,7 @@ func (s *shard) collectHandovers() error {
 		return err
 	}
 	progress := &handoverProgress{}
-	devices := s.addHandoverDevices(progress, slices.Concat(placement.Primaries(), s.coordinator.FormerPrimaries()))
+	devices := s.addHandoverDevices(progress, slices.Concat(placement.Primaries(), s.listFormerPrimaries()))
 	return s.collectFromDevices(placement, progress, devices)
 }
 
@@ -96,7 +96,7 @@ func (s *shard) applyHandoverLocked(updates []update) {
 	s.applyUpdatesLocked(updates)
 }
 
-// fetchHandover returns no updates if device is down, or has been silent for maxClientDelay. The Feeders then send them again.
+// fetchHandover returns no updates if the node of device is down, or has been silent for maxClientDelay. The Feeders then send them again.
 // A refused connection counts as silence, because the transport also reports one while it dials again after a reset.
 // An overloaded device or relay is not silence.
 // onUnreachable follows each request that fails while device is suspected.
@@ -112,7 +112,7 @@ func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, of
 			s.closeWithError(rpc.Errorf(rpc.CodeNotLeader, "ballot=%v of %v has ended", s.ballot, s.key))
 		}
 		m := s.server.Maps.Current()
-		if s.server.IsKnownDown(m, device) || s.getFailure() != nil {
+		if s.server.isNodeAbsent(m, device) || s.getFailure() != nil {
 			if retryCount > 0 && s.getFailure() != nil {
 				s.startSilenceProbes(placement, device)
 			}
@@ -140,12 +140,33 @@ func (s *shard) requestHandover(
 	placement ring.Placement, request *handoverRequest, retryCount int, relayDeadline time.Time, onUnreachable func(),
 ) (*handoverReply, error) {
 	route := request.Address.Route
-	reply, err := quorum.CallDevice(s.server.Environment, handoverMethod, route, request, s.server.makeDeadline(attemptTimeout))
-	if err != nil && !s.server.IsReachable(s.server.Maps.Current(), route.Device) {
+	reply, err := callPrimary(s.server, handoverMethod, route, request, s.server.makeDeadline(attemptTimeout))
+	if m := s.server.Maps.Current(); err != nil && !s.server.IsReachable(m, route.Device) && !s.server.isOnlyDeviceDown(m, route.Device) {
 		onUnreachable()
 		reply, err = s.relayHandover(placement, request, retryCount, sched.Earliest(s.server.makeDeadline(attemptTimeout), relayDeadline))
 	}
 	return reply, err
+}
+
+// isOnlyDeviceDown reports whether device has stopped or failed while its node runs. That node still holds its sessions.
+func (s *Server) isOnlyDeviceDown(m *catalog.Map, device ring.DeviceID) bool {
+	entry := m.FindDevice(device)
+	return entry != nil && entry.IsOffline && !m.FindNode(entry.Node).IsDown && !s.Transport.IsSuspected(m.DevicePeer(device))
+}
+
+// isNodeAbsent reports whether the sessions of device are known to be out of reach.
+func (s *Server) isNodeAbsent(m *catalog.Map, device ring.DeviceID) bool {
+	return s.IsKnownDown(m, device) && !s.isOnlyDeviceDown(m, device)
+}
+
+// callPrimary is quorum.CallDevice for a request that a node answers from memory, also while route.Device is offline.
+func callPrimary[Request, Reply rpc.Message](
+	s *Server, method *rpc.Method[Request, Reply], route catalog.Route, request Request, deadline time.Time,
+) (Reply, error) {
+	if m := s.Maps.Current(); s.isOnlyDeviceDown(m, route.Device) {
+		return method.Call(s.Runtime, s.Transport, m.DevicePeer(route.Device), request, deadline)
+	}
+	return quorum.CallDevice(s.Environment, method, route, request, deadline)
 }
 
 // handleHandover ends a session of a lower ballot, so that it acknowledges nothing that the reply lacks.
@@ -157,7 +178,7 @@ func (s *Server) handleHandover(peer rpc.Peer, request *handoverRequest) (*hando
 	}
 	route := request.Address.Route
 	s.LearnFromRoute(peer, route)
-	reply := &handoverReply{FormerPrimaries: s.coordinators.ListFormerPrimaries(route.Device, route.Partition)}
+	reply := s.makeHandoverReply(route)
 	previous := s.findSession(key)
 	if previous == nil || !previous.ballot.Less(request.Ballot) {
 		return reply, nil
@@ -167,8 +188,9 @@ func (s *Server) handleHandover(peer rpc.Peer, request *handoverRequest) (*hando
 	previous.closeLocked(rpc.Errorf(rpc.CodeNotLeader, "ballot=%v has taken over %v", request.Ballot, key))
 	updates := previous.getUnappliedLocked()
 	updates = updates[min(request.Offset, len(updates)):]
-	// A session requests the final, empty page only after it has applied the others.
-	previous.feed.isHandedOver = previous.feed.isHandedOver || len(updates) == 0
+	// A session requests the final, empty page only after it has applied the others. A move may remove its device before
+	// it has committed them.
+	previous.feed.isHandedOver = previous.feed.isHandedOver || len(updates) == 0 && s.keepsPrimary(key, request.Ballot)
 	reply.Updates = updates[:countUpdateBatch(updates)]
 	return reply, nil
 }
@@ -185,24 +207,10 @@ func (s *shard) closeForEviction() bool {
 	if len(s.feed.unapplied) > 0 && isExpired && !s.feed.isHandedOver {
 		s.feed.unappliedExpiresAt = s.server.makeDeadline(handoverRetention)
 		// This is no task of the session, because the next session of its ballot would wait for it.
-		s.runtime.Go(s.openNextSession)
+		// After a failure, a later eviction repeats it.
+		s.runtime.Go(func() { _ = s.flushUpdates(s.server.makeDeadline(callTimeout)) })
 	}
 	return len(s.getUnappliedLocked()) == 0 || isExpired && s.feed.isHandedOver
-}
-
-// openNextSession sends the shard a scan of no names, which succeeds only after a later session has collected its handovers.
-func (s *shard) openNextSession() {
-	_, err := callShard(s.server.caller, scanMethod, s.key, s.server.makeDeadline(callTimeout),
-		func(_ *catalog.Map, address shardAddress) (*scanRequest, error) {
-			return &scanRequest{Address: address, From: table.EndOfNames, Limit: 1}, nil
-		})
-	// These codes mean that the shard or its bucket is gone, or that the index needs a rebuild.
-	code := rpc.GetCode(err)
-	if err == nil || code == rpc.CodeNotFound || code == rpc.CodeCorrupt || s.server.Maps.Current().FindBucket(s.key.bucket) == nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.feed.isHandedOver, s.feed.unappliedExpiresAt = true, time.Time{}
-	}
 }
 
 // getUnappliedLocked returns the uncommitted updates of an ended session.

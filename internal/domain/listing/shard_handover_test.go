@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/testing/sim"
@@ -107,27 +108,6 @@ func TestDrainedServerNeedsNoHandover(t *testing.T) {
 	})
 }
 
-func TestHandoverSurvivesBallotWithoutSessionAfterMove(t *testing.T) {
-	runSeeds(t, 4, func(t *testing.T, seed uint64) {
-		c := newObjectCluster(t, seed)
-		spare := ring.DeviceID(len(c.Nodes))
-		c.Publisher.Publish(catalogtest.StartReplacement(c.Map(), c.rootPartition, 0, spare))
-		c.World.RunFor(time.Second)
-		runTask(t, c.Node(1).Process, func() error {
-			return c.Node(1).Records.SynchronizeMove(catalogtest.GetPlacement(c.Map(), c.rootPartition))
-		})
-		c.putUncommitted()
-		c.Publisher.Publish(catalogtest.CommitMove(c.Map(), c.rootPartition))
-		c.World.RunFor(c.Publisher.MaxDelay)
-		runTask(t, c.daemon.Process, func() error {
-			_, err := c.daemon.Records.FindCoordinator(c.rootPartition, c.client.makeDeadline(callTimeout))
-			return err
-		})
-		c.resignDevice(spare)
-		c.checkIndex()
-	})
-}
-
 // checkUsageWithin reads the usage without a preceding page, which would wait for the handover.
 func (c *objectCluster) checkUsageWithin(timeout time.Duration) {
 	c.t.Helper()
@@ -167,4 +147,54 @@ func TestUsageWaitsForHandoverOfReachablePrimary(t *testing.T) {
 	}
 	c.resignDevice(catalogtest.GetPlacement(c.Map(), c.rootPartition).Current[0])
 	c.checkUsageWithin(maxClientDelay)
+}
+
+// stopDevice does what `device stop` and the next heartbeat do. The node keeps running.
+func (c *objectCluster) stopDevice(device ring.DeviceID) {
+	node, offline := c.Node(ring.NodeID(device)), *c.Map().FindDevice(device)
+	node.Process.Run(time.Minute, func() { node.Server.RemoveDisk(device) })
+	offline.IsOffline = true
+	c.Publisher.Publish(catalogtest.Apply(c.Map(), catalog.Delta{Devices: []*catalog.Device{&offline}}))
+	c.World.RunFor(time.Second)
+}
+
+func TestHandoverReachesNodeOfStoppedDevice(t *testing.T) {
+	for _, overload := range []time.Duration{0, 2 * maxClientDelay} {
+		c := newObjectCluster(t, 1)
+		c.putUncommitted()
+		stopped := c.getRootPlacement().Current[0]
+		c.stopDevice(stopped)
+		overloadEnd := c.World.Now().Add(overload)
+		c.refuseRequests(func(peer rpc.Peer, method *rpc.Descriptor) bool {
+			return method == &handoverMethod.Descriptor && peer == c.Map().DevicePeer(stopped) && c.World.Now().Before(overloadEnd)
+		})
+		c.Network.Intercept = func(from, to rpc.Peer, method *rpc.Descriptor, message rpc.Message) (time.Duration, bool) {
+			if method == &handoverMethod.Descriptor {
+				return 100 * time.Millisecond, false
+			}
+			return dropFeedRequests(from, to, method, message)
+		}
+		c.checkIndex()
+	}
+}
+
+func TestMoveFlushesNodeOfStoppedDevice(t *testing.T) {
+	c := newObjectCluster(t, 1)
+	c.putUncommitted()
+	c.stopDevice(c.getRootPlacement().Current[0])
+	c.replaceRootCoordinator(ring.DeviceID(len(c.Nodes)), func() {})
+	c.checkIndex()
+}
+
+func TestDrainFlushesSessionOfEndedBallot(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		c := newObjectCluster(t, seed)
+		c.putUncommitted()
+		stopped := c.getRootPlacement().Current[0]
+		c.stopDevice(stopped)
+		node := c.Node(ring.NodeID(stopped))
+		node.Process.Run(time.Minute, c.servers[node].Drain)
+		c.Kill(node.ID)
+		c.checkIndex()
+	})
 }

@@ -1,16 +1,19 @@
 package listing
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/register/registertest"
+	"ringstore/internal/replication/version"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
@@ -18,13 +21,14 @@ import (
 // TestMoveOfCoordinatorHidesNoWrite uses the production register, because the model has no placement epochs.
 func TestMoveOfCoordinatorHidesNoWrite(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		servers := map[ring.NodeID]*Server{}
 		c := registertest.NewCluster(registertest.Options{
 			Seed: seed, Machine: &object.Machine{}, Catalog: catalogtest.Options{SpareNodeCount: 1, PartitionCount: 8},
 			NewFeed: func(node *registertest.Node) register.Feed {
 				return NewFeeder(node.Environment, node.Records, node.Records)
 			},
 			OnStart: func(node *registertest.Node) {
-				NewServer(node.Environment, node.Server, node.Records, node.Mux, ServerOptions{})
+				servers[node.ID] = NewServer(node.Environment, node.Server, node.Records, node.Mux, ServerOptions{})
 			},
 		})
 		defer c.Close()
@@ -38,7 +42,8 @@ func TestMoveOfCoordinatorHidesNoWrite(t *testing.T) {
 			c.Publisher.Publish(catalogtest.StartReplacement(c.Map(), partition, 0, spare))
 			c.World.RunFor(2 * c.Publisher.MaxDelay)
 			runTask(t, c.Node(1).Process, func() error {
-				return c.Node(1).Records.SynchronizeMove(catalogtest.GetPlacement(c.Map(), partition))
+				placement := catalogtest.GetPlacement(c.Map(), partition)
+				return cmp.Or(c.Node(1).Records.SynchronizeMove(placement), servers[1].FlushDepartingPrimaries(placement))
 			})
 			runTask(t, gateway.Process, func() error {
 				target := object.Target{Bucket: testBucket, Name: formatName(index), Authorizer: registertest.Authorizer{}}
@@ -58,77 +63,52 @@ func TestMoveOfCoordinatorHidesNoWrite(t *testing.T) {
 	})
 }
 
-// replaceRootCoordinator moves the first position of the root shard's partition to device, and returns the device that has left it.
-func (c *objectCluster) replaceRootCoordinator(device ring.DeviceID, beforeCommit func()) ring.DeviceID {
-	former := catalogtest.GetPlacement(c.Map(), c.rootPartition).Current[0]
+func (c *objectCluster) getRootPlacement() ring.Placement {
+	return catalogtest.GetPlacement(c.Map(), c.rootPartition)
+}
+
+// startRootMove starts to move the first position of the root shard's partition to device, and synchronizes the records.
+func (c *objectCluster) startRootMove(device ring.DeviceID) {
 	c.Publisher.Publish(catalogtest.StartReplacement(c.Map(), c.rootPartition, 0, device))
 	c.World.RunFor(time.Second)
-	runTask(c.t, c.Node(1).Process, func() error {
-		return c.Node(1).Records.SynchronizeMove(catalogtest.GetPlacement(c.Map(), c.rootPartition))
+	node := c.findStayingNode()
+	runTask(c.t, node.Process, func() error { return node.Records.SynchronizeMove(c.getRootPlacement()) })
+}
+
+func (c *objectCluster) findStayingNode() *registertest.Node {
+	return c.Node(ring.NodeID(c.getRootPlacement().Current[1]))
+}
+
+func (c *objectCluster) flushRootPrimaries() (err error) {
+	node := c.findStayingNode()
+	runTask(c.t, node.Process, func() error {
+		err = c.servers[node].FlushDepartingPrimaries(c.getRootPlacement())
+		return nil
 	})
+	return err
+}
+
+func (c *objectCluster) finishRootMove(beforeCommit func()) {
+	c.t.Helper()
+	if err := c.flushRootPrimaries(); err != nil {
+		c.t.Fatal(err)
+	}
 	beforeCommit()
 	c.Publisher.Publish(catalogtest.CommitMove(c.Map(), c.rootPartition))
 	c.World.RunFor(c.Publisher.MaxDelay)
+}
+
+// replaceRootCoordinator moves the first position of the root shard's partition to device, and returns the device that has left it.
+func (c *objectCluster) replaceRootCoordinator(device ring.DeviceID, beforeCommit func()) ring.DeviceID {
+	former := c.getRootPlacement().Current[0]
+	c.startRootMove(device)
+	c.finishRootMove(beforeCommit)
 	return former
 }
 
-func (c *objectCluster) electRootCoordinator() {
-	runTask(c.t, c.daemon.Process, func() error {
-		_, err := c.daemon.Records.FindCoordinator(c.rootPartition, c.client.makeDeadline(callTimeout))
-		return err
-	})
-}
-
-func TestHandoverReachesFormerPrimaryUnderSecondBallot(t *testing.T) {
-	runSeeds(t, 4, func(t *testing.T, seed uint64) {
-		c := newObjectCluster(t, seed)
-		spare := ring.DeviceID(len(c.Nodes))
-		c.replaceRootCoordinator(spare, c.putUncommitted)
-		c.electRootCoordinator()
-		c.resignDevice(spare)
-		c.checkIndex()
-	})
-}
-
-func TestHandoverReachesFormerPrimaryLongAfterMove(t *testing.T) {
-	runSeeds(t, 4, func(t *testing.T, seed uint64) {
-		c := newObjectCluster(t, seed)
-		c.replaceRootCoordinator(ring.DeviceID(len(c.Nodes)), c.putUncommitted)
-		c.World.RunFor(3 * time.Minute)
-		c.checkIndex()
-	})
-}
-
-func TestHandoverReachesFormerPrimaryAfterTwoMoves(t *testing.T) {
-	runSeeds(t, 4, func(t *testing.T, seed uint64) {
-		c := newObjectClusterWithCatalog(t, seed, catalogtest.Options{SpareNodeCount: 2, PartitionCount: testPartitionCount})
-		c.replaceRootCoordinator(ring.DeviceID(len(c.Nodes)), c.putUncommitted)
-		c.replaceRootCoordinator(ring.DeviceID(len(c.Nodes)-1), func() {})
-		c.checkIndex()
-	})
-}
-
-func TestHandoverForgetsFormerPrimaryThatIsDown(t *testing.T) {
-	c := newObjectCluster(t, 1)
-	former := ring.NodeID(c.replaceRootCoordinator(ring.DeviceID(len(c.Nodes)), func() {}))
-	// The first election after the move renews the retention of its former coordinator.
-	c.electRootCoordinator()
-	c.Kill(former)
-	c.SetDown(former, true)
-	c.World.RunFor(3 * time.Minute)
-	for _, node := range c.Nodes {
-		node.Source.IsDisconnected = true
-	}
-	start := c.World.Now()
-	c.checkIndex()
-	if elapsed := c.World.Now().Sub(start); elapsed >= maxClientDelay {
-		t.Errorf("simulated elapsed=%v, expected no wait for node=%d", elapsed, former)
-	}
-}
-
-func TestHandoverMissesFormerPrimaryAfterRollingRestart(t *testing.T) {
-	c := newObjectCluster(t, 1)
-	c.replaceRootCoordinator(ring.DeviceID(len(c.Nodes)), c.putUncommitted)
+// checkIndexAfterRollingRestart restarts each primary of the root shard while no Feeder can send its updates again.
+func (c *objectCluster) checkIndexAfterRollingRestart() {
+	c.t.Helper()
 	// Unlike silence, overload does not count as a failure.
 	isOverloaded := true
 	isRefused := func(_ rpc.Peer, method *rpc.Descriptor) bool { return isOverloaded && method == &feedMethod.Descriptor }
@@ -139,7 +119,7 @@ func TestHandoverMissesFormerPrimaryAfterRollingRestart(t *testing.T) {
 	}
 	c.Network.Intercept = nil
 	refuseFeedRequests()
-	for _, device := range catalogtest.GetPlacement(c.Map(), c.rootPartition).Primaries() {
+	for _, device := range c.getRootPlacement().Primaries() {
 		node := c.Node(ring.NodeID(device))
 		node.Process.Run(time.Minute, c.servers[node].Drain)
 		c.resignDevice(device)
@@ -148,14 +128,125 @@ func TestHandoverMissesFormerPrimaryAfterRollingRestart(t *testing.T) {
 		refuseFeedRequests()
 		c.World.RunFor(10 * time.Second)
 	}
-	var sizes map[string]int64
-	runTask(t, c.daemon.Process, func() (err error) {
-		sizes, err = listSizes(c.client, MaxPageSize)
-		return err
-	})
+	c.checkIndex()
 	isOverloaded = false
 	c.World.RunFor(time.Minute)
 	c.checkIndex()
-	testutil.ExpectFailure(t, "a page omits a write that only a former primary holds, after all current ones have restarted",
-		len(sizes) == 1 && sizes["committed"] == 1)
+}
+
+func TestDepartingPrimaryAcknowledgesOnlyDurableUpdates(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		c := newObjectCluster(t, seed)
+		c.replaceRootCoordinator(ring.DeviceID(len(c.Nodes)), c.putUncommitted)
+		c.checkIndexAfterRollingRestart()
+	})
+}
+
+func TestMoveFlushesDepartingPrimary(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		c := newObjectCluster(t, seed)
+		c.putUncommitted()
+		c.replaceRootCoordinator(ring.DeviceID(len(c.Nodes)), func() {})
+		c.checkIndexAfterRollingRestart()
+	})
+}
+
+func TestMoveWaitsForOverloadedFlush(t *testing.T) {
+	for _, refused := range []*rpc.Descriptor{&flushMethod.Descriptor, &commitMethod.Descriptor, &handoverMethod.Descriptor} {
+		t.Run(refused.Name, func(t *testing.T) {
+			c, isOverloaded := newObjectCluster(t, 1), true
+			c.putUncommitted()
+			c.startRootMove(ring.DeviceID(len(c.Nodes)))
+			c.resignDevice(c.getRootPlacement().Current[0])
+			c.refuseRequests(func(_ rpc.Peer, method *rpc.Descriptor) bool { return isOverloaded && method == refused })
+			for range 3 {
+				if err := c.flushRootPrimaries(); rpc.GetCode(err) != rpc.CodeOverloaded {
+					t.Fatalf("error=%v, expected code=%v", err, rpc.CodeOverloaded)
+				}
+				c.World.RunFor(handoverRetention)
+			}
+			isOverloaded = false
+			c.finishRootMove(func() {})
+			c.checkIndexAfterRollingRestart()
+		})
+	}
+}
+
+func TestFlushNeedsCurrentMap(t *testing.T) {
+	c := newObjectCluster(t, 1)
+	request := &shardRequest{shardAddress{Route: catalog.Route{Partition: c.rootPartition, Epoch: c.Map().Epoch + 1}}}
+	if _, err := c.servers[c.Node(1)].handleFlush(rpc.Peer{}, request); rpc.GetCode(err) != rpc.CodeOverloaded {
+		t.Errorf("error=%v, expected code=%v", err, rpc.CodeOverloaded)
+	}
+}
+
+func TestMoveSkipsFailedPrimary(t *testing.T) {
+	for _, isMarkedDown := range []bool{false, true} {
+		c := newObjectCluster(t, 1)
+		c.putUncommitted()
+		departing := ring.NodeID(c.getRootPlacement().Current[0])
+		c.Kill(departing)
+		c.SetDown(departing, isMarkedDown)
+		c.startRootMove(ring.DeviceID(len(c.Nodes)))
+		start := c.World.Now()
+		c.finishRootMove(func() {})
+		if elapsed := c.World.Now().Sub(start); (elapsed < maxClientDelay) != isMarkedDown {
+			t.Errorf("the flush took simulated elapsed=%v with is_marked_down=%t", elapsed, isMarkedDown)
+		}
+		c.Network.Intercept = nil
+		c.World.RunFor(time.Minute)
+		c.checkIndex()
+	}
+}
+
+func TestStayingPrimaryAcknowledgesFromMemory(t *testing.T) {
+	c := newObjectCluster(t, 1)
+	c.Publisher.Publish(catalogtest.StartReplacement(c.Map(), c.rootPartition, 2, ring.DeviceID(len(c.Nodes))))
+	c.World.RunFor(time.Second)
+	c.putUncommitted()
+	if !c.findRootSession(c.getRootPlacement().Current[0]).needsFlush() {
+		t.Error("the write has waited for a commit of the index")
+	}
+}
+
+func (c *objectCluster) findRootSession(device ring.DeviceID) *shard {
+	return c.servers[c.Node(ring.NodeID(device))].findSession(shardKey{testBucket, rootShard})
+}
+
+func TestHandoverToJoiningPrimaryAllowsNoEviction(t *testing.T) {
+	c := newObjectCluster(t, 1)
+	c.putUncommitted()
+	joining, session := ring.DeviceID(len(c.Nodes)), c.findRootSession(c.getRootPlacement().Current[0])
+	c.startRootMove(joining)
+	placement := c.getRootPlacement()
+	lastPage := &handoverRequest{
+		Address: shardAddress{c.Map().MakeRoute(placement, placement.Current[0]), testBucket, rootShard},
+		Ballot:  version.Ballot{Epoch: placement.Epoch, Counter: 9, Device: joining}, Offset: maxUncommittedCount,
+	}
+	testutil.MustSucceed(session.server.handleHandover(rpc.NodePeer(ring.NodeID(joining)), lastPage))
+	c.Publisher.Publish(catalogtest.AbortMove(c.Map(), c.rootPartition))
+	c.World.RunFor(2 * handoverRetention)
+	exceedSessionMemory(session)()
+	c.checkIndex()
+}
+
+// The hint of a split's source has already answered its client, so the target cannot refuse it.
+func TestDepartingSplitTargetCommitsHintedRecords(t *testing.T) {
+	c := newObjectCluster(t, 1)
+	c.Network.Intercept = func(_, _ rpc.Peer, _ *rpc.Descriptor, message rpc.Message) (time.Duration, bool) {
+		request, isFeed := message.(*feedRequest)
+		return 0, isFeed && !request.IsSplitCopy
+	}
+	c.putObject("hinted")
+	c.replaceRootCoordinator(ring.DeviceID(len(c.Nodes)), func() {
+		hints := []update{{Name: "hinted", Proposed: version.Version{Sequence: 1}}}
+		runTask(t, c.daemon.Process, func() error {
+			_, err := callShard(c.client.caller, feedMethod, shardKey{testBucket, rootShard}, c.client.makeDeadline(freezeTimeout),
+				func(_ *catalog.Map, address shardAddress) (*feedRequest, error) {
+					return &feedRequest{Address: address, Updates: hints, IsSplitCopy: true}, nil
+				})
+			return err
+		})
+	})
+	c.checkIndex()
 }

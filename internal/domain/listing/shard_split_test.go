@@ -120,7 +120,7 @@ func (c *testCluster) checkMovedEntriesAreErased() error {
 	for start := rootOnlyMap[0]; start.Name != table.EndOfNames; start = c.readHeader(start.Shard).Next {
 		key, stored := shardKey{testBucket, start.Shard}, c.readHeader(start.Shard)
 		_, partition, _ := c.locateKey(key.makeHeaderKey())
-		store := shardStore{c.gateway, modelCoordinator{modelAccess{cluster: c, process: c.gateway}, partition, partition.latest.Ballot}, key}
+		store := shardStore{runtime: c.gateway, coordinator: modelCoordinator{modelAccess{cluster: c, process: c.gateway}, partition, partition.latest.Ballot}, key: key}
 		entries, _, err := store.replayLog(stored.Compacted.LogStart)
 		listed, directoryErr := store.readDirectory(stored.Compacted)
 		if err = errors.Join(err, directoryErr); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/listing/table"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/version"
@@ -19,6 +20,7 @@ type shardStore struct {
 	runtime     sched.Runtime
 	coordinator register.Coordinator
 	key         shardKey
+	partition   ring.PartitionID
 }
 
 func encodeState(message rpc.Message) *register.State {

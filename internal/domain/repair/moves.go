@@ -139,7 +139,12 @@ func (s *Server) verifyPage(state *moveState) error {
 		state.recordHolders(objects)
 		isComplete = isComplete && !slices.ContainsFunc(objects, func(inspected Object) bool { return inspected.ComputeHealth(m) != Complete })
 	})
-	if err = cmp.Or(err, blockingErr); err == nil {
+	err = cmp.Or(err, blockingErr)
+	// The flush follows the last page, so that it delays no copy.
+	if err == nil && next == "" && s.FlushListings != nil {
+		err = s.FlushListings(state.placement)
+	}
+	if err == nil {
 		state.cursor, state.hasIncompleteObjects = next, !isComplete
 	}
 	return err

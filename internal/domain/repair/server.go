@@ -20,6 +20,9 @@ type Reporter interface {
 // Server is the part of repair that has the authority of a node. It finishes moves and drains only on a daemon's
 // requests, and takes no fact about them from it.
 type Server struct {
+	// FlushListings, unless it is nil, is listing.Server.FlushDepartingPrimaries. It is set before the first request.
+	FlushListings func(joint ring.Placement) error
+
 	environment  catalog.Environment
 	inspector    *Inspector
 	replicas     *register.Server

@@ -85,6 +85,7 @@ func NewServices(
 	s.Records.Register(mux)
 	s.Repairs.Register(mux)
 	s.shards = listing.NewServer(d.Environment, s.Records, d.Records, mux, shardOptions)
+	s.Repairs.FlushListings = s.shards.FlushDepartingPrimaries
 	return s, nil
 }
 

@@ -10,6 +10,9 @@ import (
 	"ringstore/internal/cluster/ring"
 )
 
+// Until rpc.GateDurableShardMove, a move may remove a primary whose listing sessions hold acknowledged updates. A move that
+// was verified before the activation can commit after it, so a device tracks former primaries until its next start.
+
 // successionRetention is the time after which a former primary is forgotten if it is marked down. One that runs is never forgotten,
 // because overload can delay the handover of its listing sessions for any time.
 const successionRetention = time.Minute
@@ -28,6 +31,9 @@ func (r *replica) recordJointPrimaries(placement ring.Placement) {
 }
 
 func (r *replica) recordFormerPrimaries(devices ...ring.DeviceID) {
+	if !r.device.tracksFormerPrimaries {
+		return
+	}
 	if r.succession.Load() == nil {
 		r.succession.CompareAndSwap(nil, &succession{expiresAt: map[ring.DeviceID]time.Time{}})
 	}
