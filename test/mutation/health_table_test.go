@@ -12,7 +12,8 @@ var healthGroups = []mutationGroup{
 		{"abort-ends-evidence", "service/controller/state", "keepsCopies", "slices.Equal(placement.Current, former.Next) && ", ""},
 	}},
 	{[]string{"internal/service/daemon"}, []mutation{
-		{"overdue-comparison-is-stored", "service/daemon", "saveLocked", "< rpc.ClusterVersion3", ">= rpc.ClusterVersion3"},
+		{"overdue-comparison-is-stored", "service/daemon", "saveLocked",
+			".Writer = b.writer", ".Writer, signed[index].IsComparisonDue = b.writer, false"},
 		{"survey-keeps-comparison-time", "service/controller/state", "ApplyReports", "survey.GetComparedAt()", "clusterTime"},
 		{"comparison-time-needs-version-3", "service/controller/state", "ApplyReports", "m.ClusterVersion >= rpc.ClusterVersion3", "true"},
 		{"due-comparison-is-not-reported", "service/daemon", "hasUnreportedComparison", " && !progress.IsComparisonDue", ""},

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 
 	"ringstore/internal/base/sched"
-	"ringstore/internal/transport/rpc"
 )
 
 // A node stores the latest cluster time, so that it can show a rollback of the controllers after its own restart. The file
@@ -44,9 +43,9 @@ func (f *Follower) startClusterTimeWriter() {
 	go func() {
 		defer file.Close()
 		for stored := f.storedClusterTime; sched.SleepContext(f.lifetime, HeartbeatInterval); {
-			if clusterTime, m := f.ClusterTime().UnixMilli(), f.Current(); clusterTime > stored && m.ClusterVersion >= rpc.ClusterVersion3 {
+			if clusterTime := f.ClusterTime().UnixMilli(); clusterTime > stored {
 				// A failed write is repeated in the next interval.
-				if _, err := file.WriteAt(encodeClusterTime(m.Fingerprint(), clusterTime), 0); err == nil {
+				if _, err := file.WriteAt(encodeClusterTime(f.Current().Fingerprint(), clusterTime), 0); err == nil {
 					stored = clusterTime
 				}
 			}

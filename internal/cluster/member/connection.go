@@ -26,9 +26,9 @@ type Connection struct {
 	stopRenewal context.CancelFunc
 }
 
-// Connect waits until the controllers answer, the cluster is initialized and the catalog is current. ctx
-// bounds only that wait. stateDirectory is where a node persists the catalog, and is empty for other
-// roles. The caller must Close the result.
+// Connect waits until the controllers answer, the cluster is initialized and the catalog is current. All roles but the administrator
+// also wait for rpc.MinClusterVersion. ctx bounds only those waits. stateDirectory is where a node persists the catalog,
+// and is empty for other roles. The caller must Close the result.
 func Connect(ctx context.Context, settings config.Cluster, role rpc.Role, stateDirectory string) (*Connection, error) {
 	credentials, err := settings.LoadCredentials(role)
 	if err != nil {
@@ -62,6 +62,10 @@ func ConnectWithCredentials(
 	} else {
 		err = follower.Start(ctx, endpoint)
 	}
+	// An administrator must be able to find and revoke the nodes that prevent the activation.
+	if err == nil && credentials.Peer().Role != rpc.RoleAdmin {
+		err = waitForMinClusterVersion(ctx, follower)
+	}
 	if err != nil {
 		connection.Close()
 		return nil, err
@@ -71,6 +75,19 @@ func ConnectWithCredentials(
 	}
 	connection.Client = follower.Client()
 	return connection, nil
+}
+
+// waitForMinClusterVersion relies on the polls of follower, whose connection tells the leader which version this process supports.
+func waitForMinClusterVersion(ctx context.Context, follower *controlapi.Follower) error {
+	versionErr := follower.Current().ClusterVersion.CheckMinimum()
+	if versionErr == nil {
+		return nil
+	}
+	slog.Warn("waiting for the activation of a cluster version", "error", versionErr)
+	if _, err := follower.WaitUntil(ctx, func(m *catalog.Map) bool { return m.ClusterVersion.CheckMinimum() == nil }); err != nil {
+		return fmt.Errorf("%w: %w", versionErr, err)
+	}
+	return nil
 }
 
 func logEpochChange(previous, current *catalog.Map) {

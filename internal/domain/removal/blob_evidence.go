@@ -12,7 +12,6 @@ import (
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/version"
-	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -262,7 +261,7 @@ func (i *inspection) findFencedOrphans(absent []*candidate) {
 	}
 	for _, c := range absent {
 		if c.headers[0].Origin.UploadStartVersion.Less(reclaimedThrough) && !i.precedesRebuild(c) {
-			c.finding, c.reason, c.isPaced = findingNeedsFence, ReasonOrphan, i.m.ClusterVersion >= rpc.ClusterVersion3
+			c.finding, c.reason, c.isPaced = findingNeedsFence, ReasonOrphan, true
 		}
 	}
 }

@@ -21,8 +21,8 @@ const (
 
 // ListLostPages reads every copy of the pages of key. It requires the administrator's role.
 func (c Client) ListLostPages(key catalog.Key) ([]LostPage, error) {
-	if version := c.Environment.Maps.Current().ClusterVersion; version < rpc.ClusterVersion3 {
-		return nil, rpc.Errorf(rpc.CodeConflict, "cluster_version=%d is below %d: finish the upgrade first", version, rpc.ClusterVersion3)
+	if err := c.Environment.Maps.Current().ClusterVersion.CheckMinimum(); err != nil {
+		return nil, err
 	}
 	reply, err := jobs.CallNode(jobs.Client(c), lostPagesMethod, &lostPagesRequest{Key: key}, jobs.StepTimeout)
 	if err != nil {

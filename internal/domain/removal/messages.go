@@ -178,7 +178,7 @@ type restoreRequest struct {
 	Undeletes bool
 	// Revision is a catalog revision that the node must know, so that it evaluates the current lifecycle rules.
 	Revision catalog.Revision
-	// Digest and Deadline are those of object.RestoreCondition. They are zero below cluster version 3.
+	// Digest and Deadline are those of object.RestoreCondition.
 	Digest   [16]byte
 	Deadline int64
 }

@@ -3,7 +3,6 @@ package removal
 import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
-	"ringstore/internal/transport/rpc"
 )
 
 // markUsed notes a removal under the current permit that has had an effect, or whose outcome is unknown.
@@ -25,7 +24,7 @@ func (r *removal) refundUnused(id controlapi.RequestID, requested []controlapi.B
 			})
 		}
 	}
-	if len(refund.Unused) > 0 && r.m.ClusterVersion >= rpc.ClusterVersion3 {
+	if len(refund.Unused) > 0 {
 		// Without the refund a breaker only trips earlier.
 		_ = r.Controller.Report(controlapi.Report{Refund: refund})
 	}

@@ -22,6 +22,9 @@ var restoreBackoff = sched.Backoff{Initial: 2 * time.Millisecond, Max: 2 * time.
 // Restore undoes the expiries and purges in the trash of key, as object.Service.Restore does. It requires the
 // administrator's role. However long its request is delayed, it changes only the state that it has seen, and only within restoreTimeout.
 func (c Client) Restore(key catalog.Key, undeletes bool) (*RestoreResult, error) {
+	if err := c.Environment.Maps.Current().ClusterVersion.CheckMinimum(); err != nil {
+		return nil, err
+	}
 	for retryCount := 0; ; retryCount++ {
 		result, err := c.attemptRestore(key, undeletes)
 		if rpc.GetCode(err) != rpc.CodeConflict || retryCount == maxRestoreRetryCount {
@@ -37,13 +40,11 @@ func (c Client) attemptRestore(key catalog.Key, undeletes bool) (*RestoreResult,
 	if bucket := c.Environment.Maps.Current().FindBucket(key.Bucket()); bucket != nil {
 		request.Revision = bucket.Revision
 	}
-	if maps := c.Environment.Maps; maps.Current().ClusterVersion >= rpc.ClusterVersion3 {
-		seen, err := jobs.CallNode(jobs.Client(c), digestMethod, &restoreRequest{Key: key, Revision: request.Revision}, jobs.StepTimeout)
-		if err != nil {
-			return nil, err
-		}
-		request.Digest, request.Deadline = seen.Digest, maps.ReferenceTime().Add(restoreTimeout).UnixMilli()
+	seen, err := jobs.CallNode(jobs.Client(c), digestMethod, &restoreRequest{Key: key, Revision: request.Revision}, jobs.StepTimeout)
+	if err != nil {
+		return nil, err
 	}
+	request.Digest, request.Deadline = seen.Digest, c.Environment.Maps.ReferenceTime().Add(restoreTimeout).UnixMilli()
 	return jobs.CallNode(jobs.Client(c), restoreMethod, request, jobs.StepTimeout)
 }
 

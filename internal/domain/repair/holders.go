@@ -80,12 +80,10 @@ func (s *Server) probeDevice(placement ring.Placement, device ring.DeviceID) *bl
 // findReplacementHolders returns the primaries unless every holder of a counted misplaced copy shows that it has removed no
 // surplus copy since. Such a removal relies on the copy of a primary, which may have been down when v counted.
 func (s *Server) findReplacementHolders(v *verification) ring.List {
-	// A holder of an earlier release always reports a count of 0. A joint partition has no removals.
-	mayOmitRemovals := s.environment.Maps.Current().ClusterVersion < rpc.ClusterVersion3 && !v.placement.IsJoint()
 	for _, device := range v.holders {
 		if recorded, found := v.surplusRemovalCounts[device]; found {
 			page := s.probeDevice(v.placement, device)
-			if mayOmitRemovals || page == nil || page.SurplusRemovalCount != recorded {
+			if page == nil || page.SurplusRemovalCount != recorded {
 				return v.placement.Target()[:v.placement.Partition.Policy().CopyCount()]
 			}
 		}

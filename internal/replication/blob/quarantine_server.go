@@ -25,9 +25,6 @@ func (s *Server) handleListCorruption(rpc.Peer, *rpc.Empty) (*corruptionReply, e
 	}
 	m := s.environment.Maps.Current()
 	owners = slices.DeleteFunc(owners, func(corrupt CorruptOwner) bool { return m.IsBucketDropped(corrupt.Owner.Bucket()) })
-	for index := 0; index < len(owners) && m.ClusterVersion < rpc.ClusterVersion3; index++ {
-		owners[index].Sequence = 0
-	}
 	return &corruptionReply{slices.Compact(owners)}, nil
 }
 

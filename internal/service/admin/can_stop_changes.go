@@ -9,7 +9,6 @@ import (
 	"ringstore/internal/domain/repair"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
-	"ringstore/internal/transport/rpc"
 )
 
 // changeInspector reports whether the objects that have changed since the last checkpoint are known to be readable without the
@@ -18,10 +17,6 @@ type changeInspector func(placement ring.Placement, isStopping func(ring.DeviceI
 
 // listEndangeredPartitions covers the writes that no survey has seen. The write rule lets them lose only toleratedNodeCount devices.
 func (j *stopJudge) listEndangeredPartitions(runtime sched.Runtime, placements []ring.Placement, inspect changeInspector) (names []string) {
-	if j.m.ClusterVersion < rpc.ClusterVersion3 {
-		// The nodes may refuse to list their changes for an administrator.
-		return nil
-	}
 	isAbsent := func(id ring.DeviceID) bool { return j.m.IsDeviceDown(id) || j.isDeviceStopping(id) }
 	isEndangered := make([]bool, len(placements))
 	sched.ForEach(runtime, len(placements), nodeQueryConcurrency, func(index int) {

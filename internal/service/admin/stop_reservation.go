@@ -31,17 +31,15 @@ func (c *Client) StopDevicesSafely(ctx context.Context, nodeName string, names [
 	if err != nil {
 		return nil, err
 	}
-	if m.ClusterVersion >= rpc.ClusterVersion3 {
-		control.ReservationID = max(environment.Runtime.Uint64(), 1)
-		// A reservation that this does not cancel expires.
-		defer func() {
-			_, _ = reserveStop(environment, nodes[0].ID, controlapi.StopReservation{ID: control.ReservationID})
-		}()
-		if _, err := reserveStop(environment, nodes[0].ID, controlapi.StopReservation{ID: control.ReservationID, Names: names}); err != nil {
-			return nil, fmt.Errorf("node=%q: %w", nodeName, err)
-		}
-		selector.reservedDevices = listReservedDevices(environment)
+	control.ReservationID = max(environment.Runtime.Uint64(), 1)
+	// A reservation that this does not cancel expires.
+	defer func() {
+		_, _ = reserveStop(environment, nodes[0].ID, controlapi.StopReservation{ID: control.ReservationID})
+	}()
+	if _, err := reserveStop(environment, nodes[0].ID, controlapi.StopReservation{ID: control.ReservationID, Names: names}); err != nil {
+		return nil, fmt.Errorf("node=%q: %w", nodeName, err)
 	}
+	selector.reservedDevices = listReservedDevices(environment)
 	verdict, err := c.CheckStop(ctx, selector, time.Now())
 	if err != nil {
 		return nil, err

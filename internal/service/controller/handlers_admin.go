@@ -38,7 +38,7 @@ func (l *leader) administer(caller rpc.Peer, change *controlapi.AdminChange) (*c
 	if change.Initialize != nil {
 		command = state.Command{
 			ID: change.ID, Initialize: &state.Initialization{Spec: *change.Initialize, ClusterID: l.options.Credentials.ClusterID()},
-			ActivateVersion: uint8(l.findCommonVersion(l.machine.getMap())),
+			ActivateVersion: uint8(max(l.getMinClusterVersion(), l.findCommonVersion(l.machine.getMap()))),
 		}
 		if err := cmp.Or(l.restoration.checkNoOffers(), l.checkMayBootstrap(caller, change.AuthorityProof),
 			binary.Read(rand.Reader, binary.LittleEndian, &command.Initialize.HashSecret)); err != nil {

@@ -11,15 +11,15 @@ import (
 )
 
 func (l *leader) startDevices(caller rpc.Peer, request *controlapi.StartRequest) (*controlapi.StartReply, error) {
+	if err := l.checkMinClusterVersion(l.machine.getMap()); err != nil {
+		return nil, err
+	}
 	node := ring.NodeID(caller.ID)
 	l.updateMonitor(func(*state.State) { l.monitor.RecordWitnessed(node, request.Witnessed) })
 	// The wait fails only at the end of the term, and then so does the proposal.
 	l.waitUntil(2*monitor.WitnessTimeout, func() bool {
 		return accessState(l, func(s *state.State) bool { return l.monitor.MayStart(s.Map(), request, time.Now()) })
 	})
-	if err := l.endRestoredOrders(); err != nil {
-		return nil, err
-	}
 	start := accessState(l, func(s *state.State) *state.Start { return l.monitor.PlanStart(s, node, request) })
 	result, err := l.propose(state.Command{ID: request.ID, Node: node, Start: start})
 	if err != nil {

@@ -173,7 +173,7 @@ func (l *leader) answerPolls(polls ...heldPoll) {
 			continue
 		}
 		reply := common
-		reply.IsUnconfirmed = poll.role == rpc.RoleAdmin && l.machine.getMap().ClusterVersion >= rpc.ClusterVersion3 && isUnconfirmed()
+		reply.IsUnconfirmed = poll.role == rpc.RoleAdmin && isUnconfirmed()
 		l.machine.history.FillReply(&reply, poll.revision, poll.role)
 		reply.WaitDuration = time.Since(poll.receivedAt)
 		poll.respond(&reply, nil)

@@ -34,12 +34,13 @@ func (l *leader) runRebalancer() {
 	var planner scheduler.Scheduler
 	var idleRevision catalog.Revision
 	var idleDiscarded, idleConfirmed map[ring.DeviceID][]ring.PartitionID
+	var idleUnreported []ring.DeviceID
 	var nextEpochAt time.Time
 	for delay := time.Duration(0); sched.SleepContext(l.lifetime, delay); {
 		input, startedAt := l.getSchedulerInput(), time.Now()
 		delay = rebalancePollInterval
 		isUnchanged := input.Map.Revision == idleRevision && maps.EqualFunc(input.DiscardedPartitions, idleDiscarded, slices.Equal) &&
-			maps.EqualFunc(input.ConfirmedMoves, idleConfirmed, slices.Equal)
+			maps.EqualFunc(input.ConfirmedMoves, idleConfirmed, slices.Equal) && slices.Equal(input.UnreportedDevices, idleUnreported)
 		if isUnchanged && len(input.FinishedMoves) == 0 || startedAt.Before(nextEpochAt) && !planner.AreAllFinished(input) {
 			continue
 		}
@@ -58,7 +59,7 @@ func (l *leader) runRebalancer() {
 		default:
 			// Unrelated revisions may keep the scheduler busy for at most half of the time.
 			idleRevision, delay = input.Map.Revision, max(delay, min(time.Since(startedAt), minEpochInterval))
-			idleDiscarded, idleConfirmed = input.DiscardedPartitions, input.ConfirmedMoves
+			idleDiscarded, idleConfirmed, idleUnreported = input.DiscardedPartitions, input.ConfirmedMoves, input.UnreportedDevices
 		}
 	}
 }
@@ -68,7 +69,7 @@ func (l *leader) getSchedulerInput() scheduler.Input {
 		return scheduler.Input{
 			Map: s.Map(), PartitionCount: s.PartitionCount(), Holds: s.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(s.Map()),
 			LateNodes: l.monitor.ListLateNodes(s.Map(), time.Now()), DiscardedPartitions: l.monitor.ListDiscardedPartitions(),
-			ConfirmedMoves: l.monitor.ListConfirmedMoves(s.Map()), UnrecordedRestoreEpoch: s.FindUnrecordedRestore(),
+			ConfirmedMoves: l.monitor.ListConfirmedMoves(s.Map()), UnreportedDevices: l.monitor.ListUnreportedDevices(s.Map()),
 		}
 	})
 }
@@ -79,11 +80,15 @@ func (l *leader) advanceRings(planner *scheduler.Scheduler, input scheduler.Inpu
 	if err != nil {
 		return false, err
 	}
+	progress := &rebalanceProgress{revision: input.Map.Revision, counts: counts}
+	if input.Map.ClusterVersion < l.getMinClusterVersion() {
+		l.progress.Store(progress)
+		return false, nil
+	}
 	change, err := planner.SelectChanges(input)
 	if err != nil {
 		return false, err
 	}
-	progress := &rebalanceProgress{revision: input.Map.Revision, counts: counts}
 	if change == nil || len(change.NewRings) == 0 {
 		l.progress.Store(progress)
 	}

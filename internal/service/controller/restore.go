@@ -238,7 +238,7 @@ func formatNodes(m *catalog.Map, ids []ring.NodeID) string {
 
 // encodeState checks the offers and selects the catalog in one critical section. backupCount is that at the start of the request.
 func (r *restoration) encodeState(
-	caller rpc.Peer, backupCount int, isForced bool, selectVersion versionSelector, logger *slog.Logger,
+	caller rpc.Peer, backupCount int, isForced bool, selectVersion func(*catalog.Map) (rpc.ClusterVersion, error), logger *slog.Logger,
 ) ([]byte, rpc.ClusterVersion, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -262,11 +262,10 @@ func (r *restoration) encodeState(
 	if err != nil {
 		return nil, 0, err
 	}
-	version, err := selectVersion(selected, r.mayLackMovesLocked(selected))
+	version, err := selectVersion(selected)
 	if err != nil {
 		return nil, 0, err
 	}
-	backup.SetRestoredVersion(version)
 	backup.SkipIssuedIDs(time.Now())
 	if incompleteErr != nil || r.nodeCatalog == nil {
 		backup.SkipDeviceIDs(selected)

@@ -205,9 +205,6 @@ func (b *backlog) saveLocked() error {
 	signed := slices.Clone(changed)
 	for index := range signed {
 		signed[index].Writer = b.writer
-		if signed[index].IsComparisonDue && b.node.Environment.Maps.Current().ClusterVersion < rpc.ClusterVersion3 {
-			signed[index].IsComparisonDue = false
-		}
 	}
 	if err := b.node.SaveProgress(signed, b.token, &b.saveSequence); err != nil {
 		b.token = 0

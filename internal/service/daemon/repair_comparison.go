@@ -11,7 +11,6 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/repair"
-	"ringstore/internal/transport/rpc"
 )
 
 // comparisonRetryDelay follows a pass in which a comparison has failed.
@@ -36,9 +35,9 @@ func (j *surveysJob) scheduleComparison(m *catalog.Map, partition ring.Partition
 }
 
 // hasUnreportedComparison reports whether the comparison that survey has made due has ended.
-func (j *surveysJob) hasUnreportedComparison(m *catalog.Map, survey controlapi.Survey, progress repair.Progress) bool {
+func (j *surveysJob) hasUnreportedComparison(survey controlapi.Survey, progress repair.Progress) bool {
 	scheduledAfter, isScheduled := j.scheduledAfter[progress.Partition]
-	return isScheduled && scheduledAfter == survey.GetComparedAt() && !progress.IsComparisonDue && m.ClusterVersion >= rpc.ClusterVersion3
+	return isScheduled && scheduledAfter == survey.GetComparedAt() && !progress.IsComparisonDue
 }
 
 func (j *comparisonJob) runPass() (hasMore bool, err error) {

@@ -9,7 +9,6 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/storage"
 	"ringstore/internal/testing/testutil"
-	"ringstore/internal/transport/rpc"
 )
 
 // beginComparisonSlot makes the weekly slot of the partition pass, by backdating its survey and its comparison.
@@ -129,15 +128,12 @@ func TestOverdueComparisonSurvivesLossOfItsNode(t *testing.T) {
 	c.requireComparisonWithin(2*time.Minute, isRestored)
 }
 
-func TestComparisonIsReportedOnceFromClusterVersion3(t *testing.T) {
-	for expectedCount, version := range []rpc.ClusterVersion{rpc.BaseClusterVersion, rpc.ClusterVersion3} {
-		c := newTestCluster(t, 1, ring.Hot)
-		c.publishClusterVersion(version)
-		isRestored := c.missComparisonSlot()
-		c.SetDown(c.getNodeID(2), false)
-		c.requireComparisonWithin(2*time.Minute, isRestored)
-		if comparedAt := c.surveys[c.policy][0].ComparedAt; c.comparisonReportCount != expectedCount || (comparedAt != 0) != (expectedCount > 0) {
-			t.Errorf("cluster_version=%d has report_count=%d compared_at=%d", version, c.comparisonReportCount, comparedAt)
-		}
+func TestComparisonIsReportedOnce(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot)
+	isRestored := c.missComparisonSlot()
+	c.SetDown(c.getNodeID(2), false)
+	c.requireComparisonWithin(2*time.Minute, isRestored)
+	if comparedAt := c.surveys[c.policy][0].ComparedAt; c.comparisonReportCount != 1 || comparedAt == 0 {
+		t.Errorf("report_count=%d compared_at=%d, expected one report with a time", c.comparisonReportCount, comparedAt)
 	}
 }

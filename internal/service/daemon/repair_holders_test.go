@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/catalog"
-	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/repair"
 	"ringstore/internal/replication/blob"
@@ -132,9 +131,7 @@ func (c *testCluster) removeHandoffCopies() {
 		node, batch := c.Node(ring.NodeID(device)), &storage.Batch{}
 		testutil.RequireNoError(c.t, node.Disk.Blobs.ScanCopies(c.partition, "", "", func(info blob.CopyInfo) bool {
 			batch.DeleteBlob(blob.Address{Partition: c.partition, Owner: info.Owner, CopyID: info.Header.CopyID()}.StorageKey())
-			if c.Map().ClusterVersion >= rpc.ClusterVersion3 {
-				node.Disk.Blobs.RecordSurplusRemoval(c.partition)
-			}
+			node.Disk.Blobs.RecordSurplusRemoval(c.partition)
 			removedCount++
 			return true
 		}))
@@ -146,25 +143,7 @@ func (c *testCluster) removeHandoffCopies() {
 }
 
 func TestDrainDoesNotCountRemovedHandoffCopies(t *testing.T) {
-	checkDrainAfterHandoffRemovals(t, rpc.SupportedClusterVersion)
-}
-
-func TestDrainDoesNotCountCopiesRemovedByEarlierRelease(t *testing.T) {
-	checkDrainAfterHandoffRemovals(t, rpc.BaseClusterVersion)
-}
-
-func (c *testCluster) publishClusterVersion(version rpc.ClusterVersion) {
-	if c.Map().ClusterVersion != version {
-		m := catalogtest.Apply(c.Map(), catalog.Delta{})
-		m.ClusterVersion = version
-		c.Publisher.Publish(m)
-	}
-}
-
-func checkDrainAfterHandoffRemovals(t *testing.T, version rpc.ClusterVersion) {
-	t.Helper()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
-		c.publishClusterVersion(version)
 		c.putObjects(4)
 		drained := c.getNodeID(1)
 		c.removeDevice(1)
@@ -194,14 +173,6 @@ func checkDrainAfterHandoffRemovals(t *testing.T, version rpc.ClusterVersion) {
 		c.requireRedundancyAtReport(func(c *testCluster, id ring.NodeID) {
 			c.stopNode(id)
 			c.Node(drained).Process.Resume()
-			if version < rpc.ClusterVersion3 {
-				c.Network.Intercept = nil
-				c.World.RunFor(time.Minute)
-				if c.isDrainReported() {
-					t.Fatalf("the drain was reported at cluster_version=%d while a primary is down", version)
-				}
-				c.publishClusterVersion(rpc.ClusterVersion3)
-			}
 		}, c.isDrainReported)
 	})
 }

@@ -126,7 +126,7 @@ func isSurveyOld(m *catalog.Map, partition ring.PartitionID, survey controlapi.S
 func (j *surveysJob) makeReport(m *catalog.Map, placement ring.Placement) controlapi.SurveyReport {
 	survey, isKnown := j.recorded[placement.Partition]
 	progress := j.backlog.getProgress(placement.Partition)
-	isCompared := j.hasUnreportedComparison(m, survey, progress)
+	isCompared := j.hasUnreportedComparison(survey, progress)
 	if !isKnown || progress.SurveyDigest == 0 && progress.Incomplete == repair.Counts(survey.Incomplete) && !isCompared {
 		return controlapi.SurveyReport{}
 	}

@@ -38,8 +38,7 @@ func (b *batch) settleJointMoves() (hasAborted bool) {
 			case b.Map.FindRebuildOrder(placement) != nil:
 				// Another epoch would end the order, perhaps in the middle of its rebuild.
 				b.countMove(placement, placement.Next)
-			case b.Map.IsRestoredMove(placement) || placement.Epoch < b.UnrecordedRestoreEpoch:
-				// No voter confirms a move before the catalog has its restore.
+			case b.Map.IsRestoredMove(placement):
 				b.renewRestoredMove(placement)
 			case b.Holds.Contains(placement.Partition) || !isFinished && b.isObsolete(placement):
 				b.addChange(placement.Partition, placement.Current, nil)
@@ -65,12 +64,23 @@ func (b *batch) isObsolete(placement ring.Placement) bool {
 // needsRebuildOrder reports whether some voters know a discarded placement, and the running others are no quorum.
 // A move of placement then does no work.
 func (b *batch) needsRebuildOrder(placement ring.Placement) bool {
-	isDiscarded := func(device ring.DeviceID) bool {
-		_, found := slices.BinarySearch(b.DiscardedPartitions[device], placement.Partition)
-		return found
-	}
+	isDiscarded := func(device ring.DeviceID) bool { return b.isDiscarded(device, placement.Partition) }
 	return len(b.DiscardedPartitions) > 0 && slices.ContainsFunc(placement.Voters(), isDiscarded) &&
 		!placement.HasQuorum(func(device ring.DeviceID) bool { return isUp(b.Map, device) && !isDiscarded(device) })
+}
+
+// awaitsReports reports whether placement predates a restore, and no quorum has shown that it knows no discarded placement. Releases
+// before cluster version 3 recorded no skipped epochs, so their discarded ballots are recognizable only under the restored epoch.
+func (b *batch) awaitsReports(placement ring.Placement) bool {
+	return placement.Epoch < b.Map.GetRestoreEpoch() && !placement.HasQuorum(func(device ring.DeviceID) bool {
+		_, isUnreported := slices.BinarySearch(b.UnreportedDevices, device)
+		return !isUnreported && !b.isDiscarded(device, placement.Partition)
+	})
+}
+
+func (b *batch) isDiscarded(device ring.DeviceID, partition ring.PartitionID) bool {
+	_, found := slices.BinarySearch(b.DiscardedPartitions[device], partition)
+	return found
 }
 
 func isUp(m *catalog.Map, device ring.DeviceID) bool {
@@ -105,7 +115,7 @@ func getMargin(placement ring.Placement, isDeviceUp []bool) int {
 // canStart reports whether a move can finish with the devices that are up, within their limits.
 func (b *batch) canStart(placement ring.Placement, target ring.List, isDeviceUp []bool) bool {
 	policy := placement.Partition.Policy()
-	if placement.IsJoint() || b.Holds.Contains(placement.Partition) || b.needsRebuildOrder(placement) {
+	if placement.IsJoint() || b.Holds.Contains(placement.Partition) || b.needsRebuildOrder(placement) || b.awaitsReports(placement) {
 		return false
 	}
 	for position, device := range target {

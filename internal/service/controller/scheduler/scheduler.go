@@ -25,8 +25,8 @@ type Input struct {
 	DiscardedPartitions map[ring.DeviceID][]ring.PartitionID
 	// ConfirmedMoves holds, in order, the restored moves in which each device is an active voter and knows no discarded placement.
 	ConfirmedMoves map[ring.DeviceID][]ring.PartitionID
-	// UnrecordedRestoreEpoch is the result of state.State.FindUnrecordedRestore.
-	UnrecordedRestoreEpoch ring.Epoch
+	// UnreportedDevices holds, in order, the devices whose DiscardedPartitions of the latest restore are unknown or truncated.
+	UnreportedDevices []ring.DeviceID
 }
 
 // Scheduler caches the plan of one membership. The zero value is ready for use.

@@ -75,13 +75,13 @@ func cancelOpenOrders(m *catalog.Map) (orders []*catalog.RebuildOrder) {
 	return orders
 }
 
-// PlanOrderCancellations returns the commands that end the open orders from before FindUnrecordedRestore, which the lost
+// PlanOrderCancellations returns the commands that end the open orders from before findUnrecordedRestore, which the lost
 // controllers may have finished. They are reports of primaries, so that controllers of earlier releases apply them too.
 func (s *State) PlanOrderCancellations() (commands []Command) {
 	if len(s.current.RebuildOrders) == 0 {
 		return nil
 	}
-	restoreEpoch, ordersByNode := s.FindUnrecordedRestore(), map[ring.NodeID][]controlapi.PartitionEpoch{}
+	restoreEpoch, ordersByNode := s.findUnrecordedRestore(), map[ring.NodeID][]controlapi.PartitionEpoch{}
 	for _, order := range s.current.RebuildOrders {
 		placement, found := s.current.FindPlacement(order.Partition)
 		if found && order.Epoch < restoreEpoch && s.current.FindRebuildOrder(placement) == order {

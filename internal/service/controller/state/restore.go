@@ -20,19 +20,14 @@ const (
 	leaseTokenShift = 20
 )
 
-// SetRestoredVersion precedes SkipDeviceIDs and PrepareRestore. version is the ActivateVersion of the Command that restores s.
-func (s *State) SetRestoredVersion(version rpc.ClusterVersion) { s.restoredVersion = version }
-
 // PrepareRestore returns the Command.Restore for a backup and the newest catalog that a node holds,
 // or that of the backup. After a fork, branches holds the catalogs of all its sides. It changes backup.
+// The Command must activate at least rpc.MinClusterVersion.
 func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map) ([]byte, error) {
 	snapshot, persistent := newest.Snapshot(), &backup.persistent
 	snapshot.Revision += revisionGap
-	isRangeRecorded := max(newest.ClusterVersion, backup.restoredVersion) >= rpc.ClusterVersion3
-	snapshot.Epoch = backup.selectRestoreEpoch(newest.Epoch, isRangeRecorded)
-	if isRangeRecorded {
-		snapshot.SkippedEpochs = append(slices.Clip(snapshot.SkippedEpochs), catalog.EpochRange{After: newest.Epoch, Before: snapshot.Epoch})
-	}
+	snapshot.Epoch = backup.selectRestoreEpoch(newest.Epoch)
+	snapshot.SkippedEpochs = append(slices.Clip(snapshot.SkippedEpochs), catalog.EpochRange{After: newest.Epoch, Before: snapshot.Epoch})
 	snapshot.NodeIDFloor = max(snapshot.NodeIDFloor, uint32(backup.nodeIDFloor))
 	snapshot.Hashes = nil
 	backup.discardForeignPositions(newest)

@@ -10,19 +10,18 @@ import (
 //
 // It normally depends only on the clock, which advances faster than the scheduler. So it passes the epochs that have followed
 // any earlier restore, and no later restore stays below it. A clock that has not passed catalogEpoch bounds nothing.
-// Without isRangeRecorded, recordEarlierRestore relies on a full epochGap.
-func (s *State) selectRestoreEpoch(catalogEpoch ring.Epoch, isRangeRecorded bool) ring.Epoch {
-	if epoch := s.clockEpoch + epochGap; isRangeRecorded && s.clockEpoch > 0 && epoch > catalogEpoch {
+func (s *State) selectRestoreEpoch(catalogEpoch ring.Epoch) ring.Epoch {
+	if epoch := s.clockEpoch + epochGap; s.clockEpoch > 0 && epoch > catalogEpoch {
 		return epoch
 	}
 	return max(catalogEpoch, s.skippedEpoch, s.clockEpoch) + epochGap
 }
 
-// FindUnrecordedRestore returns the ring epoch of the latest restore below rpc.ClusterVersion3, if the catalog lacks its range and
+// findUnrecordedRestore returns the ring epoch of the latest restore below rpc.ClusterVersion3, if the catalog lacks its range and
 // a placement predates it. Otherwise it returns 0.
 //
 // Every release has set all UnlistedEpochs at a restore. Nothing else gives a device an entry above the epoch of a placement that lists it.
-func (s *State) FindUnrecordedRestore() ring.Epoch {
+func (s *State) findUnrecordedRestore() ring.Epoch {
 	if s.current.ClusterVersion >= rpc.ClusterVersion3 || s.current.GetRestoreEpoch() > 0 || s.persistent.IncarnationFloor == 0 {
 		return 0
 	}
@@ -34,9 +33,9 @@ func (s *State) FindUnrecordedRestore() ring.Epoch {
 	return 0
 }
 
-// recordEarlierRestore adds the range of FindUnrecordedRestore to the catalog. Every release has skipped at least epochGap epochs.
+// recordEarlierRestore adds the range of findUnrecordedRestore to the catalog. Every release has skipped at least epochGap epochs.
 func (t *transaction) recordEarlierRestore() {
-	if epoch := t.FindUnrecordedRestore(); epoch > epochGap {
+	if epoch := t.findUnrecordedRestore(); epoch > epochGap {
 		t.editCatalog().SkippedEpochs = []catalog.EpochRange{{After: epoch - epochGap, Before: epoch}}
 	}
 }

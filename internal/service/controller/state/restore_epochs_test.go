@@ -21,7 +21,6 @@ func TestRestoreRecordsSkippedEpochs(t *testing.T) {
 	for _, clusterVersion := range []rpc.ClusterVersion{0, rpc.BaseClusterVersion, rpc.ClusterVersion3} {
 		backup, snapshot := testutil.MustSucceed(state.Decode(d.Snapshot().Encode())), d.Map().Snapshot()
 		snapshot.ClusterVersion = uint8(clusterVersion)
-		backup.SetRestoredVersion(rpc.ClusterVersion3)
 		encoded := testutil.MustSucceed(state.PrepareRestore(backup, testutil.MustSucceed(catalog.NewMapFromSnapshot(snapshot))))
 		restored := state.New()
 		_, _, err := restored.Apply(&state.Command{Restore: encoded, ActivateVersion: uint8(rpc.ClusterVersion3)})
@@ -35,22 +34,15 @@ func TestRestoreRecordsSkippedEpochs(t *testing.T) {
 	}
 }
 
-// downgradeCatalog returns the catalog of d under cluster version 2.
-func downgradeCatalog(d *statetest.Driver) *catalog.Map {
-	snapshot := d.Map().Snapshot()
-	snapshot.ClusterVersion = uint8(rpc.BaseClusterVersion)
-	return testutil.MustSucceed(catalog.NewMapFromSnapshot(snapshot))
-}
-
-// restoreAsEarlierRelease applies the command that a leader without cluster version 3 proposes, whichever nodes are silent.
-func restoreAsEarlierRelease(t *testing.T, d *statetest.Driver) (skipped catalog.EpochRange) {
+// restoreAsEarlierRelease applies the command that release b0d198e proposes, which records no range and ends no rebuild order.
+func restoreAsEarlierRelease(d *statetest.Driver) (skipped catalog.EpochRange) {
 	backup, after := testutil.MustSucceed(state.Decode(d.Snapshot().Encode())), d.Map().Epoch
-	restore := state.Command{Restore: testutil.MustSucceed(state.PrepareRestore(backup, downgradeCatalog(d)))}
+	testutil.MustSucceed(state.PrepareRestore(backup, d.Map()))
+	snapshot := backup.Map().Snapshot()
+	snapshot.ClusterVersion, snapshot.SkippedEpochs, snapshot.RebuildOrders = uint8(rpc.BaseClusterVersion), nil, d.Map().RebuildOrders
+	backup.SetMap(testutil.MustSucceed(catalog.NewMapFromSnapshot(snapshot)))
 	d.State = state.New()
-	d.Execute(restore, 0)
-	if m := d.Map(); m.ClusterVersion != rpc.BaseClusterVersion || len(m.SkippedEpochs) != 0 {
-		t.Fatalf("cluster_version=%d skipped_epochs=%v, expected version 2, which has no such field", m.ClusterVersion, m.SkippedEpochs)
-	}
+	d.Execute(state.Command{Restore: backup.Snapshot().Encode()}, 0)
 	return catalog.EpochRange{After: after, Before: d.Map().Epoch}
 }
 
@@ -70,7 +62,7 @@ func startReversal(d *statetest.Driver, index int) {
 
 func TestActivationRecordsEpochsThatAnEarlierReleaseSkipped(t *testing.T) {
 	d := statetest.NewDriver(t, 5, 8)
-	expected := []catalog.EpochRange{restoreAsEarlierRelease(t, d)}
+	expected := []catalog.EpochRange{restoreAsEarlierRelease(d)}
 	startReversal(d, 0)
 	d.Execute(state.Command{ActivateVersion: uint8(rpc.ClusterVersion3)}, 0)
 	if m := d.Map(); m.ClusterVersion != rpc.ClusterVersion3 || !slices.Equal(m.SkippedEpochs, expected) {
@@ -80,7 +72,7 @@ func TestActivationRecordsEpochsThatAnEarlierReleaseSkipped(t *testing.T) {
 
 func TestActivationTakesNoDrainForARestore(t *testing.T) {
 	d := statetest.NewDriver(t, 6, 8)
-	restoreAsEarlierRelease(t, d)
+	restoreAsEarlierRelease(d)
 	for _, weight := range []uint32{0, 1} {
 		reweight := controlapi.DeviceWeight{Selector: controlapi.DeviceSelector{Node: "node-1"}, Weight: weight}
 		d.ChangeMembership(controlapi.MembershipChange{Reweight: []controlapi.DeviceWeight{reweight}}, 0)
@@ -95,29 +87,37 @@ func TestActivationTakesNoDrainForARestore(t *testing.T) {
 	}
 }
 
-func TestMoveThatAnEarlierReleaseRestoredIsNotAbortedBeforeTheActivation(t *testing.T) {
-	d := statetest.NewDriver(t, 5, 8)
-	startReversal(d, 0)
-	restoreAsEarlierRelease(t, d)
-	d.Administer(controlapi.AdminChange{AbortMoves: &controlapi.MoveAbort{IsAll: true}}, 0)
-	input := scheduler.Input{Map: d.Map(), PartitionCount: 8, Holds: d.Holds(), UnrecordedRestoreEpoch: d.FindUnrecordedRestore()}
+func selectChanges(d *statetest.Driver, input scheduler.Input) *state.EpochChange {
+	input.Map, input.PartitionCount, input.Holds = d.Map(), d.PartitionCount(), d.Holds()
 	var planner scheduler.Scheduler
 	testutil.MustSucceed(planner.UpdatePlan(input))
-	if change := testutil.MustSucceed(planner.SelectChanges(input)); change != nil {
+	return testutil.MustSucceed(planner.SelectChanges(input))
+}
+
+func TestMoveThatAnEarlierReleaseRestoredIsNotAbortedWithoutConfirmation(t *testing.T) {
+	d := statetest.NewDriver(t, 5, 8)
+	startReversal(d, 0)
+	restoreAsEarlierRelease(d)
+	d.Administer(controlapi.AdminChange{AbortMoves: &controlapi.MoveAbort{IsAll: true}}, 0)
+	d.Execute(state.Command{ActivateVersion: uint8(rpc.MinClusterVersion)}, 0)
+	if change := selectChanges(d, scheduler.Input{}); change != nil {
 		t.Errorf("change=%+v, expected none", change)
 	}
 }
 
-func TestMoveStartsBeforeTheActivationWithoutReportsOfItsVoters(t *testing.T) {
+// The activation records the range of only the second restore.
+func TestMoveAfterRestoresByAnEarlierReleaseWaitsForReportsOfAQuorum(t *testing.T) {
 	d := statetest.NewDriver(t, 6, 8)
 	d.ChangeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{{Node: "node-1"}}}, 0)
-	restoreAsEarlierRelease(t, d)
-	// Nodes of an earlier release report no discarded placement, and vote in any later epoch.
-	input := scheduler.Input{Map: d.Map(), PartitionCount: 8, UnrecordedRestoreEpoch: d.FindUnrecordedRestore()}
-	var planner scheduler.Scheduler
-	testutil.MustSucceed(planner.UpdatePlan(input))
-	testutil.ExpectFailure(t, "a placement that an earlier release may have discarded moves before cluster version 3 is active",
-		testutil.MustSucceed(planner.SelectChanges(input)) != nil)
+	restoreAsEarlierRelease(d)
+	restoreAsEarlierRelease(d)
+	d.Execute(state.Command{ActivateVersion: uint8(rpc.MinClusterVersion)}, 0)
+	if change := selectChanges(d, scheduler.Input{UnreportedDevices: []ring.DeviceID{1, 2, 3, 4}}); change != nil {
+		t.Errorf("change=%+v with the reports of two devices, expected none", change)
+	}
+	if selectChanges(d, scheduler.Input{UnreportedDevices: []ring.DeviceID{1, 2}}) == nil {
+		t.Error("no move started with the reports of four devices")
+	}
 }
 
 func TestRestoreOfANewerBackupPassesTheEpochsOfAnEarlierRestore(t *testing.T) {
@@ -161,7 +161,7 @@ func TestRestorePassesTheEpochsOfSuccessiveRestores(t *testing.T) {
 	}
 }
 
-func TestRestoreSkipsAFullGapWithALateClockOrBelowVersion3(t *testing.T) {
+func TestRestoreSkipsAFullGapWithALateClock(t *testing.T) {
 	const expectedGap = 1024
 	d := statetest.NewDriver(t, 5, 8)
 	backup := d.Snapshot().Encode()
@@ -173,7 +173,5 @@ func TestRestoreSkipsAFullGapWithALateClockOrBelowVersion3(t *testing.T) {
 	}
 	requireGap(d.Map(), -time.Hour)
 	requireGap(d.Map(), 2*time.Hour)
-	restored, downgraded := d.Map(), downgradeCatalog(d)
-	requireGap(restored, time.Hour)
-	requireGap(downgraded, 2*time.Hour+time.Second)
+	requireGap(d.Map(), time.Hour)
 }

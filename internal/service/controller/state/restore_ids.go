@@ -6,7 +6,6 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/transport/rpc"
 )
 
 // MaxIDStep is the largest difference between the IDs of two consecutive tenants or buckets.
@@ -43,11 +42,9 @@ func (s *State) SkipIssuedIDs(now time.Time) {
 // SkipDeviceIDs precedes the PrepareRestore of a catalog that may lack devices, so that no new device accepts one of their disks.
 // It also skips node IDs, for which the certificates of dropped nodes are valid.
 func (s *State) SkipDeviceIDs(selected *catalog.Map) {
-	if max(selected.ClusterVersion, s.restoredVersion) >= rpc.ClusterVersion3 {
-		deviceIDFloor := max(s.persistent.DeviceIDFloor, ring.DeviceID(len(selected.Devices))) + deviceIDGap
-		s.persistent.DeviceIDFloor = addAgeOffset(deviceIDFloor, s.backupAge)
-		s.nodeIDFloor = addAgeOffset(max(s.current.GetNextNodeID(), selected.GetNextNodeID())+nodeIDGap, s.backupAge)
-	}
+	deviceIDFloor := max(s.persistent.DeviceIDFloor, ring.DeviceID(len(selected.Devices))) + deviceIDGap
+	s.persistent.DeviceIDFloor = addAgeOffset(deviceIDFloor, s.backupAge)
+	s.nodeIDFloor = addAgeOffset(max(s.current.GetNextNodeID(), selected.GetNextNodeID())+nodeIDGap, s.backupAge)
 }
 
 // addAgeOffset separates the IDs of two restores of one backup. The offset wraps around, because catalog.MaxMemberID bounds them.

@@ -8,45 +8,25 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/service/controller/state"
 	"ringstore/internal/service/controller/state/statetest"
 	"ringstore/internal/testing/testutil"
-	"ringstore/internal/transport/rpc"
 )
 
 func TestRestorePassesTheEpochsOfRestoresThatSkippedAFullGap(t *testing.T) {
-	for name, restoreAgain := range map[string]func(*statetest.Driver, []byte){
-		"late clock": func(d *statetest.Driver, backup []byte) { restoreAtTime(d, backup, d.Map(), time.Hour-time.Second) },
-		"cluster version 2": func(d *statetest.Driver, backup []byte) {
-			restoreAtTime(d, backup, downgradeCatalog(d), time.Hour+time.Second)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			d := statetest.NewDriver(t, 5, 8)
-			backup := d.Snapshot().Encode()
-			restoreAtTime(d, backup, d.Map(), time.Hour)
-			restoreAgain(d, backup)
-			startReversal(d, 0)
-			issued := d.Map().Epoch
-			restoreAtTime(d, backup, nil, time.Hour+time.Minute)
-			testutil.ExpectFailure(t, "a restore without node catalogs stays below an issued ring epoch", d.Map().GetRestoreEpoch() < issued)
-
-			restoreAtTime(d, backup, d.Map(), time.Hour+10*time.Minute)
-			isSkipped := func(skipped catalog.EpochRange) bool { return skipped.After < issued && issued < skipped.Before }
-			if skipped := d.Map().SkippedEpochs; !slices.ContainsFunc(skipped, isSkipped) {
-				t.Errorf("skipped_epochs=%v after a later restore, expected a range with issued_epoch=%d", skipped, issued)
-			}
-		})
-	}
-}
-
-func TestActivationRecordsEpochsOfTwoRestoresByAnEarlierRelease(t *testing.T) {
 	d := statetest.NewDriver(t, 5, 8)
-	restoreAsEarlierRelease(t, d)
-	latest := restoreAsEarlierRelease(t, d)
-	d.Execute(state.Command{ActivateVersion: uint8(rpc.ClusterVersion3)}, 0)
-	testutil.ExpectFailure(t, "the activation records the skipped epochs of only the latest restore",
-		slices.Equal(d.Map().SkippedEpochs, []catalog.EpochRange{latest}))
+	backup := d.Snapshot().Encode()
+	restoreAtTime(d, backup, d.Map(), time.Hour)
+	restoreAtTime(d, backup, d.Map(), time.Hour-time.Second)
+	startReversal(d, 0)
+	issued := d.Map().Epoch
+	restoreAtTime(d, backup, nil, time.Hour+time.Minute)
+	testutil.ExpectFailure(t, "a restore without node catalogs stays below an issued ring epoch", d.Map().GetRestoreEpoch() < issued)
+
+	restoreAtTime(d, backup, d.Map(), time.Hour+10*time.Minute)
+	isSkipped := func(skipped catalog.EpochRange) bool { return skipped.After < issued && issued < skipped.Before }
+	if skipped := d.Map().SkippedEpochs; !slices.ContainsFunc(skipped, isSkipped) {
+		t.Errorf("skipped_epochs=%v after a later restore, expected a range with issued_epoch=%d", skipped, issued)
+	}
 }
 
 func TestCancellationsEndOnlyOrdersThatAnEarlierReleaseRestored(t *testing.T) {
@@ -60,17 +40,7 @@ func TestCancellationsEndOnlyOrdersThatAnEarlierReleaseRestored(t *testing.T) {
 	}
 	isOrderOpen := func(index int) bool { return d.Map().FindRebuildOrder(d.Map().Rings[ring.Hot].Placement(index)) != nil }
 	orderRebuild(restoredIndex)
-	backup := testutil.MustSucceed(state.Decode(d.Snapshot().Encode()))
-	testutil.MustSucceed(state.PrepareRestore(backup, downgradeCatalog(d)))
-	// PrepareRestore of release b0d198e leaves RebuildOrders unchanged.
-	snapshot := backup.Map().Snapshot()
-	snapshot.RebuildOrders = d.Map().RebuildOrders
-	backup.SetMap(testutil.MustSucceed(catalog.NewMapFromSnapshot(snapshot)))
-
-	d.State = state.New()
-	d.Execute(state.Command{Restore: backup.Snapshot().Encode()}, 0)
-	testutil.ExpectFailure(t, "a rebuild order that an earlier release has restored stays open while it leads", isOrderOpen(restoredIndex))
-
+	restoreAsEarlierRelease(d)
 	orderRebuild(laterIndex)
 	for _, command := range d.PlanOrderCancellations() {
 		d.Execute(command, 0)

@@ -36,8 +36,6 @@ type State struct {
 	backupAge    time.Duration
 	// nodeIDFloor is set only in a backup, by SkipDeviceIDs.
 	nodeIDFloor ring.NodeID
-	// restoredVersion is set only in a backup, by SetRestoredVersion.
-	restoredVersion rpc.ClusterVersion
 }
 
 // persistentState is the state outside the catalog. Its field names are part of the disk format.
