@@ -9,7 +9,7 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/access"
-	"ringstore/internal/transport/rpc"
+	"ringstore/internal/service/s3/s3xml"
 )
 
 const (
@@ -92,21 +92,21 @@ func (t *target) parseACL() (access.ACL, error) {
 	case err != nil || !hasDocument:
 		return acl, err
 	}
-	root, err := parseXML(t.request.document, aclShape, "AccessControlPolicy")
+	root, err := s3xml.Parse(t.request.document, s3xml.ACLShape, "AccessControlPolicy")
 	if err != nil {
 		return nil, err
 	}
-	if owner := root.findChild("Owner"); owner != nil && owner.getToken("ID") != t.bucket.Tenant.String() {
+	if owner := root.FindChild("Owner"); owner != nil && owner.GetToken("ID") != t.bucket.Tenant.String() {
 		return nil, newError(object.CodeAccessDenied, "An ACL cannot change the owner.")
 	}
-	for _, grant := range root.findChild("AccessControlList").findChildren("Grant") {
-		entry := grant.findChild("Grantee")
-		identifiers := append(append(entry.findChildren("ID"), entry.findChildren("URI")...), entry.findChildren("EmailAddress")...)
-		permission, found := access.ParsePermission(grant.getToken("Permission"))
+	for _, grant := range root.FindChild("AccessControlList").FindChildren("Grant") {
+		entry := grant.FindChild("Grantee")
+		identifiers := append(append(entry.FindChildren("ID"), entry.FindChildren("URI")...), entry.FindChildren("EmailAddress")...)
+		permission, found := access.ParsePermission(grant.GetToken("Permission"))
 		if !found || len(identifiers) != 1 {
 			return nil, newError("MalformedACLError", "A grant requires one grantee and a valid permission.")
 		}
-		grantee, err := t.requester.parseGrantee(identifiers[0].name, entry.getToken(identifiers[0].name))
+		grantee, err := t.requester.parseGrantee(identifiers[0].Name(), entry.GetToken(identifiers[0].Name()))
 		if err != nil {
 			return nil, err
 		}
@@ -147,11 +147,9 @@ func (t *target) prepareVersionACL(acl access.ACL) ([]byte, error) {
 	}
 	t.authorizer.constraints.acl, t.authorizer.constraints.setsACL = acl, true
 	if err = t.checkACLSettings(current, acl); err == nil && !acceptsSharedVersions(t.bucket) && acl.IsShared(current.Owner) {
-		content := controlapi.PendingContent
-		if t.requester.catalog.ClusterVersion < rpc.ClusterVersion3 {
-			content = controlapi.ConfirmedContent
-		}
-		err = t.changeDocument(controlapi.SharedVersionsDocument, func(*object.Configuration) ([]byte, error) { return []byte(content), nil })
+		err = t.changeDocument(controlapi.SharedVersionsDocument, func(*object.Configuration) ([]byte, error) {
+			return []byte(controlapi.PendingContent), nil
+		})
 		t.authorizer.bucket = t.bucket
 		err = cmp.Or(err, t.authorizer.start())
 	}
@@ -232,22 +230,22 @@ func (t *target) sendACL(r *response, bucket *catalog.Bucket, encoded []byte) er
 		acl = slices.DeleteFunc(acl, func(grant access.Grant) bool { return groupURIs[grant.Grantee] != "" })
 	}
 	slices.SortStableFunc(acl, func(a, b access.Grant) int { return cmp.Compare(a.Grantee, b.Grantee) })
-	writer := newResultWriter("AccessControlPolicy")
-	writer.addTenant("Owner", t.owner())
-	writer.openElement("AccessControlList")
+	writer := s3xml.NewResultWriter("AccessControlPolicy")
+	addTenant(writer, "Owner", t.owner())
+	writer.OpenElement("AccessControlList")
 	for _, grant := range acl {
-		writer.openElement("Grant")
+		writer.OpenElement("Grant")
 		if uri, isGroup := groupURIs[grant.Grantee]; isGroup {
-			writer.openElementWithAttributes("Grantee", typeAttribute+`"Group"`)
-			writer.addText("URI", uri)
+			writer.OpenElementWithAttributes("Grantee", typeAttribute+`"Group"`)
+			writer.AddText("URI", uri)
 		} else {
-			writer.openElementWithAttributes("Grantee", typeAttribute+`"CanonicalUser"`)
-			writer.addInteger("ID", int64(grant.Grantee))
-			writer.addOptionalText("DisplayName", dereference(t.requester.catalog.FindTenant(catalog.TenantID(grant.Grantee))).Name)
+			writer.OpenElementWithAttributes("Grantee", typeAttribute+`"CanonicalUser"`)
+			writer.AddInteger("ID", int64(grant.Grantee))
+			writer.AddOptionalText("DisplayName", dereference(t.requester.catalog.FindTenant(catalog.TenantID(grant.Grantee))).Name)
 		}
-		writer.closeElement()
-		writer.addText("Permission", grant.Permission.String())
-		writer.closeElement()
+		writer.CloseElement()
+		writer.AddText("Permission", grant.Permission.String())
+		writer.CloseElement()
 	}
 	return r.sendXML(200, writer)
 }

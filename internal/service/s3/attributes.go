@@ -8,6 +8,7 @@ import (
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/object/lifecycle"
 	"ringstore/internal/service/s3/access"
+	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/service/s3/sigv4"
 )
 
@@ -46,7 +47,7 @@ func (r *request) parseTagsAndLock() error {
 		return newArgumentError("x-amz-tagging", r.header("x-amz-tagging"), "URL query parameters")
 	}
 	for _, tag := range tags {
-		if !isXMLText(tag.Name) || !isXMLText(tag.Value) {
+		if !s3xml.IsValidText(tag.Name) || !s3xml.IsValidText(tag.Value) {
 			return newError(object.CodeInvalidTag, "The tag with key=%.64q has a character that XML cannot hold.", tag.Name)
 		}
 		r.tags = append(r.tags, object.Tag{Key: tag.Name, Value: tag.Value})

@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -43,16 +44,16 @@ func bindBucket(method func(bucketHandler) error) func(*call) error {
 }
 
 // parseBucketCreation returns nil for a request without a body.
-func (r *request) parseBucketCreation() (*element, error) {
+func (r *request) parseBucketCreation() (*s3xml.Element, error) {
 	if len(r.document) == 0 {
 		return nil, nil
 	}
-	return parseXML(r.document, bucketCreationShape, "CreateBucketConfiguration")
+	return s3xml.Parse(r.document, s3xml.BucketCreationShape, "CreateBucketConfiguration")
 }
 
 // parseStoragePolicy returns the policy that the LocationConstraint of CreateBucket selects.
-func (h bucketHandler) parseStoragePolicy(root *element) (ring.Policy, error) {
-	switch location := root.getToken("LocationConstraint"); {
+func (h bucketHandler) parseStoragePolicy(root *s3xml.Element) (ring.Policy, error) {
+	switch location := root.GetToken("LocationConstraint"); {
 	case location == "" || location == "hot" || location == h.requester.catalog.Region:
 		return ring.Hot, nil
 	case location != "cold":
@@ -65,7 +66,7 @@ func (h bucketHandler) parseStoragePolicy(root *element) (ring.Policy, error) {
 }
 
 // parseInitialDocuments returns the configuration that CreateBucket states.
-func (h bucketHandler) parseInitialDocuments(root *element) (map[string][]byte, error) {
+func (h bucketHandler) parseInitialDocuments(root *s3xml.Element) (map[string][]byte, error) {
 	hasLock, lockErr := parseBoolean(h.request.Headers, "x-amz-bucket-object-lock-enabled")
 	acl, err := h.requester.parseACLHeaders(h.requester.tenant())
 	documents := map[string][]byte{}
@@ -78,9 +79,9 @@ func (h bucketHandler) parseInitialDocuments(root *element) (map[string][]byte, 
 	if ownership, found := h.request.Headers.Find("x-amz-object-ownership"); found && err == nil {
 		documents[ownershipDocument], err = encodeOwnership(ownership, acl, h.requester.tenant())
 	}
-	tags := parseTagElements(root.findChild("Tags").findChildren("Tag"))
+	tags := parseTagElements(root.FindChild("Tags").FindChildren("Tag"))
 	if len(tags) > 0 {
-		documents[taggingDocument] = formatTagging(tags).finish()
+		documents[taggingDocument] = formatTagging(tags).Finish()
 	}
 	return documents, cmp.Or(lockErr, err, object.ValidateTags(tags, maxBucketTags))
 }
@@ -93,10 +94,8 @@ func (h bucketHandler) createBucket() error {
 		return err
 	}
 	creation := &controlapi.BucketCreation{Tenant: h.requester.tenant(), Name: h.request.bucketName, Policy: policy, Configurations: documents}
-	if h.requester.catalog.ClusterVersion >= rpc.ClusterVersion3 {
-		creation.Configurations = maps.Clone(documents)
-		creation.Configurations[controlapi.CreationDocument] = []byte(controlapi.PendingContent)
-	}
+	creation.Configurations = maps.Clone(documents)
+	creation.Configurations[controlapi.CreationDocument] = []byte(controlapi.PendingContent)
 	err := h.commitCreation(creation)
 	if rpc.GetCode(err) == rpc.CodeConflict {
 		h.requester.settleOwnDeletion(h.request.bucketName)
@@ -142,9 +141,9 @@ func (h bucketHandler) headBucket() error {
 
 // getBucketLocation returns the region and not the storage policy, because clients sign with the result.
 func (h bucketHandler) getBucketLocation() error {
-	writer := newResultWriter("LocationConstraint")
+	writer := s3xml.NewResultWriter("LocationConstraint")
 	if region := h.requester.catalog.Region; region != "us-east-1" {
-		writer.writeText(region)
+		writer.WriteText(region)
 	}
 	return h.response.sendXML(200, writer)
 }
@@ -162,9 +161,9 @@ func (h bucketHandler) listBuckets() error {
 	}
 	prefix, marker, region := h.request.parameter("prefix"), h.request.parameter("continuation-token"), h.requester.catalog.Region
 	isInRegion := cmp.Or(h.request.parameter("bucket-region"), region) == region
-	writer := newResultWriter("ListAllMyBucketsResult")
-	writer.addTenant("Owner", h.requester.catalog.FindTenant(h.requester.tenant()))
-	writer.openElement("Buckets")
+	writer := s3xml.NewResultWriter("ListAllMyBucketsResult")
+	addTenant(writer, "Owner", h.requester.catalog.FindTenant(h.requester.tenant()))
+	writer.OpenElement("Buckets")
 	for _, bucket := range h.requester.listVisibleBuckets() {
 		if !isInRegion || bucket.Name <= marker || !strings.HasPrefix(bucket.Name, prefix) {
 			continue
@@ -174,16 +173,16 @@ func (h bucketHandler) listBuckets() error {
 			break
 		}
 		marker = bucket.Name
-		writer.openElement("Bucket")
-		writer.addText("Name", bucket.Name)
-		writer.addTime("CreationDate", time.UnixMilli(bucket.CreatedAt))
-		writer.addText("BucketRegion", region)
-		writer.closeElement()
+		writer.OpenElement("Bucket")
+		writer.AddText("Name", bucket.Name)
+		writer.AddTime("CreationDate", time.UnixMilli(bucket.CreatedAt))
+		writer.AddText("BucketRegion", region)
+		writer.CloseElement()
 	}
-	writer.closeElement()
+	writer.CloseElement()
 	if freeCount < 0 {
-		writer.addText("ContinuationToken", marker)
+		writer.AddText("ContinuationToken", marker)
 	}
-	writer.addOptionalText("Prefix", prefix)
+	writer.AddOptionalText("Prefix", prefix)
 	return h.response.sendXML(200, writer)
 }

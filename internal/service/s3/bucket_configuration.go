@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/s3xml"
 )
 
 var versioningNames = []string{object.Unversioned: "", object.VersioningEnabled: "Enabled", object.VersioningSuspended: "Suspended"}
@@ -48,7 +49,7 @@ func makeDocumentReader(name string, absenceCode object.Code) func(*call) error 
 		if !found {
 			return newAbsenceError(name, absenceCode)
 		}
-		return c.response.sendXML(200, &xmlWriter{data: document})
+		return c.response.sendXML(200, s3xml.NewStoredWriter(document))
 	}
 }
 
@@ -61,21 +62,46 @@ func (h configurationHandler) getBucketVersioning() error {
 	if err != nil {
 		return err
 	}
-	writer := newResultWriter("VersioningConfiguration")
-	writer.addOptionalText("Status", versioningNames[configuration.Versioning])
+	writer := s3xml.NewResultWriter("VersioningConfiguration")
+	writer.AddOptionalText("Status", versioningNames[configuration.Versioning])
 	return h.response.sendXML(200, writer)
 }
 
 func (h configurationHandler) putBucketVersioning() error {
-	root, err := parseXML(h.request.document, versioningShape, "VersioningConfiguration")
+	root, err := s3xml.Parse(h.request.document, s3xml.VersioningShape, "VersioningConfiguration")
 	if err != nil {
 		return err
 	}
-	if status := root.getToken("MfaDelete"); status != "" && status != "Disabled" {
+	if status := root.GetToken("MfaDelete"); status != "" && status != "Disabled" {
 		return newError(codeNotImplemented, "MfaDelete=%.16q is not implemented.", status)
 	}
-	state := object.Versioning(max(slices.Index(versioningNames, root.getToken("Status")), 0))
+	state := object.Versioning(max(slices.Index(versioningNames, root.GetToken("Status")), 0))
 	return h.configureBucket(200, object.VersioningDocument, func(current *object.Configuration) ([]byte, error) {
 		return current.EncodeVersioning(state)
 	})
+}
+
+// No bucket can have these configurations, so their reads answer as S3 does for a bucket that lacks them.
+const (
+	codeNoEncryption  object.Code = "ServerSideEncryptionConfigurationNotFoundError"
+	codeNoReplication object.Code = "ReplicationConfigurationNotFoundError"
+	codeNoWebsite     object.Code = "NoSuchWebsiteConfiguration"
+)
+
+func newAbsenceError(name string, code object.Code) error {
+	return newError(code, "The bucket has no %s configuration.", name)
+}
+
+func makeAbsenceReader(name string, code object.Code) func(*call) error {
+	return func(*call) error { return newAbsenceError(name, code) }
+}
+
+func makeEmptyReader(root string) func(*call) error {
+	return func(c *call) error { return c.response.sendXML(200, s3xml.NewResultWriter(root)) }
+}
+
+func (h configurationHandler) getRequestPayment() error {
+	writer := s3xml.NewResultWriter("RequestPaymentConfiguration")
+	writer.AddText("Payer", "BucketOwner")
+	return h.response.sendXML(200, writer)
 }

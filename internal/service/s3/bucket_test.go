@@ -3,6 +3,8 @@ package s3
 import (
 	"strconv"
 	"strings"
+
+	"ringstore/internal/service/s3/s3xml"
 )
 
 func testBuckets(f *fixture) {
@@ -71,7 +73,7 @@ func testBucketDocuments(f *fixture) {
 	} {
 		f.send("PUT", testCase.subresource, testCase.document).expect(testCase.status)
 		stored := f.send("GET", testCase.subresource, "").expect("200")
-		stored.body = strings.Replace(stored.body, s3Namespace, "", 1)
+		stored.body = strings.Replace(stored.body, s3xml.Namespace, "", 1)
 		stored.expect("200", testCase.document)
 		f.send("DELETE", testCase.subresource, "").expect("204")
 		f.send("GET", testCase.subresource, "").expect("404 " + testCase.absenceCode)

@@ -7,7 +7,6 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
-	"ringstore/internal/transport/rpc"
 )
 
 // confirmationHedgeDelay is the wait for a quorum after which the controllers are asked too.
@@ -50,13 +49,9 @@ func (r *requester) confirmCatalog(bucket *catalog.Bucket) (err error) {
 
 // confirmTenantBuckets brings the gateway's catalog up to every change of tenant or of one of its buckets that has returned.
 func (h *Handler) confirmTenantBuckets(tenant catalog.TenantID) error {
-	m := h.catalog.Current()
-	if m.ClusterVersion >= rpc.ClusterVersion3 {
-		tenant |= catalog.AllBucketsFlag
-	}
 	// Any bucket leads to a quorum.
-	for bucket := range m.AllBucketsByName() {
-		return h.confirmBucket(tenant, bucket.ID)
+	for bucket := range h.catalog.Current().AllBucketsByName() {
+		return h.confirmBucket(tenant|catalog.AllBucketsFlag, bucket.ID)
 	}
 	if err := h.catalog.Sync(); err != nil {
 		return newError(object.CodeServiceUnavailable, "The catalog cannot be confirmed: %v", err)
@@ -118,4 +113,14 @@ func (r *requester) confirmPurge(bucket *catalog.Bucket) error {
 		return syncErr
 	}
 	return nil
+}
+
+// findEntry returns the entry that m has for known. A bucket that a restore of the controllers has dropped counts as deleted.
+func findEntry(m *catalog.Map, known *catalog.Bucket) *catalog.Bucket {
+	if bucket := m.FindBucket(known.ID); bucket != nil {
+		return bucket
+	}
+	dropped := *known
+	dropped.State, dropped.Revision = catalog.BucketDeleted, m.Revision
+	return &dropped
 }

@@ -3,8 +3,10 @@ package s3
 import (
 	"errors"
 	"sync/atomic"
+	"testing"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/register"
@@ -65,4 +67,137 @@ func testPurgeCancelAtStaleGateway(f *fixture) {
 	client.send("GET", "/key", "").expect("503 ServiceUnavailable")
 	f.administer(controlapi.AdminChange{CancelPurge: selector})
 	client.send("GET", "/key", "").expect("404 NoSuchKey")
+}
+
+func TestRequestOutlivesDroppedBucket(t *testing.T) {
+	restored, dropped := catalogtest.NewMap(catalogtest.Options{}), &catalog.Bucket{ID: 1000, Tenant: 1000, Name: "dropped"}
+	a := authorizer{requester: &requester{credential: anonymousCredential}, bucket: dropped}
+	checkEqual(t, "code", object.GetCode(a.checkCatalog(restored)), object.CodeNoSuchBucket)
+	checkEqual(t, "quotas", quotaChecker{target: &target{bucket: dropped}}.listQuotas(restored), [2]catalog.Quota{})
+}
+
+func testBucketListAtStaleGateway(f *fixture) {
+	added := f.withBucket(f.bucket + "-added")
+	checkChange := func(change func(), expected string) {
+		f.Helper()
+		clients := map[string]*fixture{"": f.withStaleGateway(), "?usage": f.withStaleGateway()}
+		change()
+		for target, client := range clients {
+			checkEqual(f, "bucket names", client.withBucket("").send("GET", target, "").expect("200").joinElements("Name"), expected)
+		}
+	}
+	checkChange(func() { added.send("PUT", "", "").expect("200") }, f.bucket+" "+added.bucket)
+	selector := &controlapi.PurgeSelector{Bucket: added.findBucketID()}
+	checkChange(func() { f.administer(controlapi.AdminChange{OrderPurge: selector}) }, f.bucket)
+	checkChange(func() { f.administer(controlapi.AdminChange{CancelPurge: selector}) }, f.bucket+" "+added.bucket)
+	checkChange(func() { added.send("DELETE", "", "").expect("204") }, f.bucket)
+}
+
+func testTenantQuotaAtStaleGateway(f *fixture) {
+	f.administer(controlapi.AdminChange{SetQuota: &controlapi.QuotaChange{Tenant: f.key.Tenant, Quota: catalog.Quota{MaxObjectCount: 1}}})
+	client, added := f.withStaleGateway(), f.withBucket(f.bucket+"-added")
+	added.send("PUT", "", "").expect("200")
+	added.send("PUT", "/key", "content").expect("200")
+	// Only a request that has passed the quota gets 100.
+	client.sendHeaders("PUT", "/key", "Content-Length: 1", "expect: 100-continue").readReply().expect(quotaExceeded)
+}
+
+func testConfigurationAtStaleGateway(f *fixture) {
+	const origin = "origin: http://example.test"
+	// checkAnswer expects 503 in place of outcome after change.
+	checkAnswer := func(outcome string, change func(), method, target, body string, headers ...string) {
+		f.Helper()
+		client := f.withStaleGateway()
+		client.send(method, target, body, headers...).expect(outcome)
+		change()
+		client.send(method, target, body, headers...).expect("503 ServiceUnavailable")
+	}
+	makeDeletion := func(target string) func() { return func() { f.send("DELETE", target, "").expect("204") } }
+	putCORS := func() {
+		f.send("PUT", "?cors",
+			"<CORSConfiguration><CORSRule><AllowedMethod>GET</AllowedMethod><AllowedOrigin>*</AllowedOrigin></CORSRule></CORSConfiguration>").expect("200")
+	}
+	checkAnswer("200", putCORS, "GET", "?location", "", origin)
+	checkAnswer("200", makeDeletion("?cors"), "OPTIONS", "/key", "", origin, "access-control-request-method: GET")
+	f.send("PUT", "?publicAccessBlock",
+		"<PublicAccessBlockConfiguration><BlockPublicPolicy>true</BlockPublicPolicy></PublicAccessBlockConfiguration>").expect("200")
+	checkAnswer(denied, makeDeletion("?publicAccessBlock"), "PUT", "?policy",
+		`{"Statement":[{"Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::`+f.bucket+`/*"}]}`)
+	checkAnswer("409 InvalidBucketState", func() {
+		f.send("PUT", "?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>").expect("200")
+	}, "PUT", "?object-lock", "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled></ObjectLockConfiguration>")
+	successor := f.withNewTenant("successor")
+	client := successor.withStaleGateway()
+	expectedOwner := expectedOwnerHeader + ": " + successor.key.Tenant.String()
+	client.send("GET", "/key", "", expectedOwner).expect(denied)
+	f.send("DELETE", "", "").expect("204")
+	successor.send("PUT", "", "").expect("200")
+	client.send("GET", "/key", "", expectedOwner).expect("503 ServiceUnavailable")
+}
+
+func testDenialAtStaleGateway(f *fixture) {
+	for _, request := range [][3]string{{"GET", "/key", ""}, {"POST", "?delete", formatDeletion("key")}} {
+		f.putPolicy(`"Effect":"Deny","Action":["s3:GetObject","s3:DeleteObject"],"Resource":"BUCKET/key"`)
+		client := f.withStaleGateway()
+		client.send("GET", "/key", "").expect(denied)
+		f.send("DELETE", "?policy", "").expect("204")
+		client.send(request[0], request[1], request[2]).expect("503 ServiceUnavailable")
+		client.send("GET", "/key", "").expect("404 NoSuchKey")
+	}
+}
+
+func testAbsenceAtStaleGateway(f *fixture) {
+	const allowAll = `"Effect":"Allow","Action":"s3:*","Resource":"*"`
+	for _, client := range []fixture{*f, *f.withNewTenant("guest")} {
+		for _, request := range [][]string{{"DELETE", "/absent", "if-match: *"}, {"GET", "/absent"}, {"DELETE", "/absent?tagging"}} {
+			for deniedAction, expected := range map[string]string{"ListBucket": "503 ServiceUnavailable", "PutObject": "404 NoSuchKey"} {
+				f.putPolicy(allowAll)
+				delayed := &laggingCatalog{Catalog: f.dependencies.Catalog}
+				delayed.first.Store(f.dependencies.Catalog.Current())
+				client.dependencies.Catalog = delayed
+				client.startServer(ServerOptions{})
+				f.putPolicy(allowAll, `"Effect":"Deny","Resource":"*","Action":"s3:`+deniedAction+`"`)
+				client.send(request[0], request[1], "", request[2:]...).expect(expected)
+			}
+		}
+	}
+}
+
+func testRefusalsAtStaleGateway(f *fixture) {
+	checkRefusal := func(user *fixture, refusal string, removeRestriction func(), method, target string, headers ...string) {
+		client := user.withStaleGateway()
+		client.send(method, target, "", headers...).expect(refusal)
+		removeRestriction()
+		client.send(method, target, "", headers...).expect("503 ServiceUnavailable")
+	}
+	putDocument := func(target, document string) func() {
+		return func() { f.send("PUT", target, document).expect("200") }
+	}
+	checkRefusal(f, "403 AccessForbidden", putDocument("?cors",
+		"<CORSConfiguration><CORSRule><AllowedMethod>GET</AllowedMethod><AllowedOrigin>*</AllowedOrigin></CORSRule></CORSConfiguration>"),
+		"OPTIONS", "/key", "origin: http://example.test", "access-control-request-method: GET")
+	for _, setting := range [][3]string{
+		{"?publicAccessBlock", denied, "<PublicAccessBlockConfiguration><BlockPublicAcls>true</BlockPublicAcls></PublicAccessBlockConfiguration>"},
+		{
+			"?ownershipControls", "400 AccessControlListNotSupported",
+			"<OwnershipControls><Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule></OwnershipControls>",
+		},
+	} {
+		for _, target := range []string{"/key", "?acl"} {
+			putDocument(setting[0], setting[2])()
+			checkRefusal(f, setting[1], func() { f.send("DELETE", setting[0], "").expect("204") }, "PUT", target, "x-amz-acl: public-read")
+		}
+	}
+	putDocument("?versioning", "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>")()
+	checkRefusal(f.withNewKey(catalog.AccessKey{IsAppendOnly: true}), denied,
+		putDocument("?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"), "PUT", "/key")
+	for _, removal := range []controlapi.QuotaChange{{Bucket: f.findBucketID()}, {Tenant: f.key.Tenant}} {
+		restriction := removal
+		restriction.Quota.MaxByteCount = 1
+		f.administer(controlapi.AdminChange{SetQuota: &restriction})
+		client := f.withStaleGateway()
+		client.send("PUT", "/key", "content").expect("403 QuotaExceeded")
+		f.administer(controlapi.AdminChange{SetQuota: &removal})
+		client.send("PUT", "/key", "content").expect("503 ServiceUnavailable")
+	}
 }

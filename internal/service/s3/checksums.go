@@ -6,6 +6,7 @@ import (
 
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/s3xml"
 )
 
 // findAlgorithmByHeader returns checksum.None if name is not the header of a checksum.
@@ -79,8 +80,8 @@ func (r *response) setChecksumHeader(value checksum.Value) {
 	}
 }
 
-func (w *xmlWriter) addChecksum(value checksum.Value) {
+func addChecksum(w *s3xml.Writer, value checksum.Value) {
 	if value.Algorithm != checksum.None {
-		w.addText("Checksum"+value.Algorithm.String(), value.String())
+		w.AddText("Checksum"+value.Algorithm.String(), value.String())
 	}
 }

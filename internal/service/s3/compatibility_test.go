@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/admission"
+	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -175,7 +176,7 @@ func testAbsentTargets(f *fixture) {
 
 	marker := f.send("DELETE", "/key", "").expect("204").header.Get(versionIDHeader)
 	f.send("DELETE", "/key", "", "if-match: *").expect("412 PreconditionFailed")
-	createdAt, err := time.Parse(xmlTimeFormat, f.send("GET", "?versions&max-keys=1", "").joinElements("LastModified"))
+	createdAt, err := time.Parse(s3xml.TimeFormat, f.send("GET", "?versions&max-keys=1", "").joinElements("LastModified"))
 	testutil.RequireNoError(f, err)
 	f.send("HEAD", "/key?versionId="+marker, "").expect("405").
 		expectHeader("last-modified", formatHTTPTime(createdAt)).expectHeader("x-amz-delete-marker", "true")
@@ -218,7 +219,7 @@ func testCopyKeepAlive(f *fixture) {
 	f.dependencies.MaxSilence = time.Nanosecond
 	f.startServer(ServerOptions{})
 	source := f.bucket + "/source"
-	copied := f.send("PUT", "/copy", "", copySourceHeader+": "+source).expect("200", xmlDeclaration+" ", " <CopyObjectResult")
+	copied := f.send("PUT", "/copy", "", copySourceHeader+": "+source).expect("200", s3xml.Declaration+" ", " <CopyObjectResult")
 	f.send("HEAD", "/copy", "").expectHeader("etag", etag).expectHeader(versionIDHeader, copied.joinElements("VersionId"))
 	f.send("PUT", f.createUpload("/copy")+"&partNumber=1", "", copySourceHeader+": "+source).expect("200", " <CopyPartResult")
 

@@ -6,7 +6,6 @@ import (
 
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/access"
-	"ringstore/internal/transport/rpc"
 )
 
 // authorizeComparison requires the permission to read the version that a conditional write compares, because the result
@@ -28,8 +27,6 @@ func (a *authorizer) authorizeComparison(versionID object.VersionID, failsIfAbse
 	switch {
 	case err != nil && !isAbsent:
 		return nil, err
-	case a.requester.catalog.ClusterVersion < rpc.ClusterVersion3:
-		return nil, nil //nolint:nilnil // Older coordinators do not evaluate the condition.
 	case isAbsent:
 		return &object.AccessCondition{}, nil
 	}
@@ -46,8 +43,7 @@ func (a *authorizer) authorizeDeleteConditions(input *object.DeleteInput) (err e
 		a.comparedETag = conditions.IfMatch
 	}
 	// With an AccessCondition, the coordinator can distinguish an absent key from a delete marker.
-	failsIfAbsent := conditions.IfMatch != "" && rpc.ClusterVersion3 > a.requester.catalog.ClusterVersion
-	conditions.Access, err = a.authorizeComparison(input.VersionID, failsIfAbsent)
+	conditions.Access, err = a.authorizeComparison(input.VersionID, false)
 	return err
 }
 

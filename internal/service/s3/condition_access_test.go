@@ -83,3 +83,54 @@ func testEscapedPolicyVariable(f *fixture) {
 	f.send("PUT", "?policy", `{"Statement":{"Effect":"Deny","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::`+f.bucket+
 		`/\u0024{aws:userid}/*"}}`).expect("400 MalformedPolicy", "variables")
 }
+
+func testComparisonIsAuthorizedAtCommit(f *fixture) {
+	const (
+		allowsWrites = `"Effect":"Allow","Action":"s3:PutObject","Resource":"*"`
+		reads        = `"Action":"s3:GetObject","Resource":"*"`
+		taggedReads  = reads + `,"Condition":{"StringEquals":{"s3:ExistingObjectTag/state":"released"}}`
+	)
+	guest := f.withNewTenant("guest")
+	for _, testCase := range []struct {
+		allowedReads, acl, expected string
+		change                      func()
+	}{
+		{taggedReads, "private", "200", func() {}},
+		{taggedReads, "private", "503 SlowDown", func() { f.send("DELETE", "/key?tagging", "").expect("204") }},
+		{taggedReads, "private", denied, func() { f.putPolicy(allowsWrites) }},
+		{reads, "private", "503 ServiceUnavailable", func() { f.putPolicy(allowsWrites, `"Effect":"Allow",`+reads, `"Effect":"Deny",`+taggedReads) }},
+		{`"Action":"s3:GetObject","Resource":"BUCKET/other"`, "public-read", "503 SlowDown", func() {
+			f.send("PUT", "/key?acl", "", "x-amz-acl: private").expect("200")
+		}},
+	} {
+		f.putPolicy(allowsWrites, `"Effect":"Allow",`+testCase.allowedReads)
+		stored := f.send("PUT", "/key", "content", "x-amz-tagging: state=released", "x-amz-acl: "+testCase.acl).expect("200")
+		upload := guest.sendHeaders("PUT", "/key", "Content-Length: 1", "expect: 100-continue", "if-match: "+stored.header.Get("ETag"))
+		upload.readReply().expect("100")
+		testCase.change()
+		upload.write("x")
+		if upload.readReply().expect(testCase.expected).status != 200 {
+			f.send("DELETE", "?policy", "").expect("204")
+			f.send("GET", "/key", "").expect("200", "content")
+		}
+	}
+}
+
+func testComparisonWithReplacedVersion(f *fixture) {
+	f.putPolicy(`"Effect":"Allow","Action":"s3:PutObject","Resource":"*"`,
+		`"Effect":"Allow","Action":"s3:GetObject","Resource":"*","Condition":{"StringEquals":{"s3:ExistingObjectTag/state":"released"}}`)
+	var condition string
+	for expected, client := range map[string]*fixture{"412 PreconditionFailed": f, "503 SlowDown": f.withNewTenant("guest")} {
+		condition = "if-match: " + f.send("PUT", "/key", "content", "x-amz-tagging: state=released").expect("200").header.Get("ETag")
+		upload := client.sendHeaders("PUT", "/key", "Content-Length: 1", "expect: 100-continue", condition)
+		upload.readReply().expect("100")
+		f.send("PUT", "/key", "replacement").expect("200")
+		upload.write("x")
+		upload.readReply().expect(expected)
+		f.send("GET", "/key", "").expect("200", "replacement")
+	}
+	f.send("PUT", "?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>").expect("200")
+	f.send("DELETE", "/key", "").expect("204")
+	f.send("DELETE", "/key", "", condition).expect("412 PreconditionFailed")
+	f.send("DELETE", "/absent", "", condition).expect("404 NoSuchKey")
+}

@@ -10,11 +10,11 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/service/s3/sigv4"
 )
 
 const (
-	maxCORSRules      = 100
 	corsMethodHeader  = "access-control-request-method"
 	corsHeadersHeader = "access-control-request-headers"
 )
@@ -50,7 +50,7 @@ func decodeCORS(document []byte) ([]corsRule, error) {
 }
 
 func validateCORS(document []byte) error {
-	if _, err := parseXML(document, corsShape, "CORSConfiguration"); err != nil {
+	if _, err := s3xml.Parse(document, s3xml.CORSShape, "CORSConfiguration"); err != nil {
 		return err
 	}
 	rules, err := decodeCORS(document)

@@ -2,7 +2,9 @@ package s3
 
 import (
 	"crypto/sha256"
+	"encoding/xml"
 	"fmt"
+	"net/url"
 	"regexp"
 	"runtime"
 	"strings"
@@ -10,6 +12,7 @@ import (
 
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -155,22 +158,71 @@ func TestHostileDocumentsAllocateLittle(t *testing.T) {
 
 func TestLargestDocumentsAreAccepted(t *testing.T) {
 	entry := "<Object><Key>" + strings.Repeat("&quot;", maxKeyLength) + "</Key></Object>"
-	deletions, _, err := parseDeletions([]byte("<Delete" + s3Namespace + ">" + strings.Repeat(entry, maxDeleteCount) + "</Delete>"))
+	deletions, _, err := parseDeletions([]byte("<Delete" + s3xml.Namespace + ">" + strings.Repeat(entry, s3xml.MaxDeleteCount) + "</Delete>"))
 	testutil.RequireNoError(t, err)
-	checkEqual(t, "key", deletions[maxDeleteCount-1].Input.Name, strings.Repeat(`"`, maxKeyLength))
+	checkEqual(t, "key", deletions[s3xml.MaxDeleteCount-1].Input.Name, strings.Repeat(`"`, maxKeyLength))
 
 	// The shortest parts give the most elements for each byte.
 	document := []byte(formatPartList(strings.Split(strings.Repeat("a", object.MaxPartNumber), "")...))
 	var before, after runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&before)
-	root, err := parseXML(document, completionShape, completeUploadName)
+	root, err := s3xml.Parse(document, s3xml.CompletionShape, completeUploadName)
 	runtime.GC()
 	runtime.ReadMemStats(&after)
 	testutil.RequireNoError(t, err)
-	checkEqual(t, "part_count", len(root.children), object.MaxPartNumber)
+	checkEqual(t, "part_count", root.ChildCount(), object.MaxPartNumber)
 	if retained := int64(after.HeapAlloc) - int64(before.HeapAlloc); retained > 5*int64(len(document)) {
 		t.Errorf("retained_bytes=%d for document_size=%d, expected at most 5 times that", retained, len(document))
 	}
 	runtime.KeepAlive(document)
+}
+
+func formatDeletion(keyText string) string {
+	return "<Delete><Object><Key>" + keyText + "</Key></Object></Delete>"
+}
+
+func testCharacterReferences(f *fixture) {
+	f.send("PUT", "/"+url.PathEscape("a\ufffd"), "").expect("200")
+	for _, text := range []string{"a&#xD800;", "a&#57343;", "a&#x110000;", "a&#;", "a&#x;", "a&#-1;", "a&#65", "a&#X41;", "a\xff", "a\x01", "a&b;"} {
+		f.send("POST", "?delete", formatDeletion(text)).expect("400 MalformedXML")
+	}
+	for _, key := range []string{"b\x00\x01\r\n", "c&#x1;<", "d\uffffé"} {
+		f.send("PUT", "/"+url.PathEscape(key), "").expect("200")
+	}
+	for _, expected := range []string{"a\ufffd", "", "c&amp;#x1;&lt;", ""} {
+		listed := f.send("GET", "?max-keys=1", "").expect("200").joinElements("Key")
+		f.send("POST", "?delete", formatDeletion(listed)).expect("200", "<Deleted><Key>"+expected+"<")
+	}
+	f.checkBucketEmpty()
+	f.send("POST", "?delete", formatDeletion("&#38;lt;\r\n<![CDATA[&#xD800;é]]><!-- &#xD800; -->&#x1F600;")).
+		expect("200", "<Key>&amp;lt;&#xa;&amp;#xD800;é\U0001F600<")
+}
+
+func testResultsAreWellFormedForEveryKey(f *fixture) {
+	checkWellFormed := func(document string) {
+		f.Helper()
+		if err := xml.Unmarshal([]byte(document), &struct{}{}); err != nil {
+			f.Errorf("document=%q: %v", document, err)
+		}
+	}
+	for key, keyText := range map[string]string{"a\x01": "a&#x1;", "a\ufffe": "a\ufffe", "a\uffff": "a&#xFFFF;"} {
+		target := "/" + url.PathEscape(key)
+		created := f.send("POST", target+"?uploads", "").expect("200")
+		checkWellFormed(created.body)
+		upload := target + "?uploadId=" + created.joinElements("UploadId")
+		etag := f.send("PUT", upload+"&partNumber=1", "part").expect("200").header.Get("etag")
+		checkWellFormed(f.send("GET", upload, "").expect("200").body)
+		part := "<Part><PartNumber>1</PartNumber><ETag>" + etag + "</ETag></Part>"
+		checkWellFormed(f.send("POST", upload, "<CompleteMultipartUpload>"+part+"</CompleteMultipartUpload>").expect("200").body)
+		conditional := "<Delete><Object><Key>" + keyText + "</Key><Size>1</Size></Object></Delete>"
+		checkWellFormed(f.send("POST", "?delete", conditional).expect("200", "<Code>PreconditionFailed<").body)
+		checkWellFormed(f.send("POST", "?delete", formatDeletion(keyText)).expect("200", "<Deleted>").body)
+		checkWellFormed(f.send("GET", target, "").expect("404 NoSuchKey").body)
+	}
+}
+
+func testControlCharactersOutsideKeys(f *fixture) {
+	f.send("PUT", "/key", "", "x-amz-tagging: name=a%1B").expect("400 InvalidTag")
+	f.send("PUT", "?tagging", "<Tagging><TagSet><Tag><Key>&#x1;</Key><Value/></Tag></TagSet></Tagging>").expect("400 MalformedXML")
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/service/s3/sigv4"
 	"ringstore/internal/transport/rpc"
 )
@@ -97,14 +98,14 @@ func (r *response) sendError(err error) error {
 	if failure.Code == object.CodeInvalidRange {
 		r.setHeader("Content-Range", "bytes */"+strconv.FormatInt(failure.ObjectSize, 10))
 	}
-	writer := newXMLWriter("Error", "")
-	writer.addText("Code", string(failure.Code))
-	writer.addText("Message", failure.Message)
-	writer.addText("Resource", string(sigv4.AppendEscapedPath(nil, r.request.Path)))
-	writer.addText("RequestId", r.request.id)
+	writer := s3xml.NewWriter("Error", "")
+	writer.AddText("Code", string(failure.Code))
+	writer.AddText("Message", failure.Message)
+	writer.AddText("Resource", string(sigv4.AppendEscapedPath(nil, r.request.Path)))
+	writer.AddText("RequestId", r.request.id)
 	if r.isKeptAlive {
 		// mc decodes any document with status 200 as the result of its copy. It reports a failure only if this is not a time.
-		writer.addText("LastModified", string(failure.Code))
+		writer.AddText("LastModified", string(failure.Code))
 	}
 	return r.sendXML(status, writer)
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/service/s3/sigv4"
 )
 
@@ -174,12 +175,28 @@ func (h writeHandler) postObject() error {
 	case "200":
 		return h.response.sendEmpty(200)
 	case "201":
-		writer := newXMLWriter("PostResponse", "")
-		writer.addText("Location", h.request.formatObjectURL())
-		writer.addText("Bucket", h.request.bucketName)
-		writer.addRequestKey(h.request.key)
-		writer.addETag(output.ETag)
+		writer := s3xml.NewWriter("PostResponse", "")
+		writer.AddText("Location", h.request.formatObjectURL())
+		writer.AddText("Bucket", h.request.bucketName)
+		writer.AddRequestKey(h.request.key)
+		writer.AddETag(output.ETag)
 		return h.response.sendXML(201, writer)
 	}
 	return h.response.sendEmpty(204)
+}
+
+const filenameVariable = "${filename}"
+
+// expandFilename replaces filenameVariable in every field by the last component of path.
+func (f *form) expandFilename(path string) error {
+	filename, totalSize := path[strings.LastIndexAny(path, `/\`)+1:], 0
+	for index := range f.fields {
+		field := &f.fields[index]
+		totalSize += len(field.Value) + strings.Count(field.Value, filenameVariable)*(len(filename)-len(filenameVariable))
+		if totalSize > maxFormPrefixSize {
+			return newError(object.CodeInvalidArgument, "The fields exceed %d bytes once %s is replaced.", maxFormPrefixSize, filenameVariable)
+		}
+		field.Value = strings.ReplaceAll(field.Value, filenameVariable, filename)
+	}
+	return nil
 }

@@ -3,6 +3,8 @@ package s3
 import (
 	"strings"
 	"time"
+
+	"ringstore/internal/service/s3/s3xml"
 )
 
 // By default the AWS SDK for C++, which pyarrow uses, ends a request after 3 s below 1 byte/s. Other clients
@@ -34,7 +36,7 @@ func (r *response) runWithKeepAlive(interval time.Duration, work func()) {
 			r.setHeader("Content-Type", "application/xml")
 			r.setHeader("X-Accel-Buffering", "no") // By default nginx would hold the spaces back.
 			r.exchange.StartUnsizedResponse(200, r.headers)
-			r.isKeptAlive, data = true, xmlDeclaration
+			r.isKeptAlive, data = true, s3xml.Declaration
 			if r.request.isFromCppSDK() {
 				data += cppPaddingStart
 			}

@@ -7,6 +7,7 @@ import (
 
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/service/s3/s3xml"
 )
 
 // No rule has a transition, so this header has no effect. It is stored because Terraform waits until a read returns it.
@@ -25,12 +26,12 @@ func (r *response) setTransitionSizeHeader(configuration *lifecycle.Configuratio
 }
 
 func parseLifecycle(document []byte) (*lifecycle.Configuration, error) {
-	root, err := parseXML(document, lifecycleShape, "LifecycleConfiguration", "BucketLifecycleConfiguration")
+	root, err := s3xml.Parse(document, s3xml.LifecycleShape, "LifecycleConfiguration", "BucketLifecycleConfiguration")
 	if err != nil {
 		return nil, err
 	}
 	configuration := &lifecycle.Configuration{}
-	for _, entry := range root.findChildren("Rule") {
+	for _, entry := range root.FindChildren("Rule") {
 		rule, err := parseLifecycleRule(entry)
 		if err != nil {
 			return nil, err
@@ -40,60 +41,60 @@ func parseLifecycle(document []byte) (*lifecycle.Configuration, error) {
 	return configuration, nil
 }
 
-func parseLifecycleRule(entry *element) (rule lifecycle.Rule, err error) {
-	status := entry.getToken("Status")
+func parseLifecycleRule(entry *s3xml.Element) (rule lifecycle.Rule, err error) {
+	status := entry.GetToken("Status")
 	if status != "Enabled" && status != "Disabled" {
-		return rule, newMalformedXMLError("Status is %.32q, expected Enabled or Disabled.", status)
+		return rule, s3xml.NewMalformedError("Status is %.32q, expected Enabled or Disabled.", status)
 	}
-	if cmp.Or(entry.findChild("Transition"), entry.findChild("NoncurrentVersionTransition")) != nil {
+	if cmp.Or(entry.FindChild("Transition"), entry.FindChild("NoncurrentVersionTransition")) != nil {
 		return rule, newError("InvalidStorageClass", "A rule cannot have a transition: %s is the only storage class.", storageClass)
 	}
-	if (entry.findChild("Filter") == nil) == (entry.findChild("Prefix") == nil) {
-		return rule, newMalformedXMLError("A rule requires either Filter or Prefix. An empty Filter selects every object.")
+	if (entry.FindChild("Filter") == nil) == (entry.FindChild("Prefix") == nil) {
+		return rule, s3xml.NewMalformedError("A rule requires either Filter or Prefix. An empty Filter selects every object.")
 	}
-	expiration, noncurrent := entry.findChild("Expiration"), entry.findChild("NoncurrentVersionExpiration")
-	filter := entry.findChild("Filter")
-	and := filter.findChild("And")
-	if and != nil && len(filter.children) > 1 {
-		return rule, newMalformedXMLError("A Filter with And cannot have another element.")
+	expiration, noncurrent := entry.FindChild("Expiration"), entry.FindChild("NoncurrentVersionExpiration")
+	filter := entry.FindChild("Filter")
+	and := filter.FindChild("And")
+	if and != nil && filter.ChildCount() > 1 {
+		return rule, s3xml.NewMalformedError("A Filter with And cannot have another element.")
 	}
 	conditions := cmp.Or(and, filter, entry)
 	rule = lifecycle.Rule{
-		ID: cmp.Or(entry.getText("ID"), rand.Text()), IsEnabled: status == "Enabled", Filter: parseLifecycleFilter(conditions),
-		ExpiredObjectDeleteMarker: expiration.getBoolean("ExpiredObjectDeleteMarker"), HasBarePrefix: filter == nil, HasAnd: and != nil,
+		ID: cmp.Or(entry.GetText("ID"), rand.Text()), IsEnabled: status == "Enabled", Filter: parseLifecycleFilter(conditions),
+		ExpiredObjectDeleteMarker: expiration.GetBoolean("ExpiredObjectDeleteMarker"), HasBarePrefix: filter == nil, HasAnd: and != nil,
 	}
-	rule.HasEmptyPrefix = conditions.findChild("Prefix") != nil && rule.Filter.Prefix == ""
-	rule.HasFalseMarkerFlag = expiration.findChild("ExpiredObjectDeleteMarker") != nil && !rule.ExpiredObjectDeleteMarker
-	if date := expiration.findTime("Date"); date != nil {
+	rule.HasEmptyPrefix = conditions.FindChild("Prefix") != nil && rule.Filter.Prefix == ""
+	rule.HasFalseMarkerFlag = expiration.FindChild("ExpiredObjectDeleteMarker") != nil && !rule.ExpiredObjectDeleteMarker
+	if date := expiration.FindTime("Date"); date != nil {
 		rule.ExpirationDate = date.UnixMilli()
 		if rule.ExpirationDate == 0 {
-			return rule, newArgumentError("Date", expiration.getToken("Date"), "a date after 1970")
+			return rule, newArgumentError("Date", expiration.GetToken("Date"), "a date after 1970")
 		}
 	}
 	for _, field := range []struct {
-		parent      *element
+		parent      *s3xml.Element
 		name        string
 		destination *int32
 	}{
 		{expiration, "Days", &rule.ExpirationDays},
 		{noncurrent, "NoncurrentDays", &rule.NoncurrentDays},
 		{noncurrent, "NewerNoncurrentVersions", &rule.NewerNoncurrentVersions},
-		{entry.findChild("AbortIncompleteMultipartUpload"), "DaysAfterInitiation", &rule.AbortUploadDays},
+		{entry.FindChild("AbortIncompleteMultipartUpload"), "DaysAfterInitiation", &rule.AbortUploadDays},
 	} {
-		value := field.parent.findInteger32(field.name)
+		value := field.parent.FindInteger32(field.name)
 		*field.destination = dereference(value)
 		if value != nil && *value <= 0 {
-			return rule, newArgumentError(field.name, field.parent.getToken(field.name), "a positive integer")
+			return rule, newArgumentError(field.name, field.parent.GetToken(field.name), "a positive integer")
 		}
 	}
 	return rule, nil
 }
 
 // parseLifecycleFilter takes an And, a Filter, or a Rule with the deprecated Prefix element. All conditions in it must hold.
-func parseLifecycleFilter(filter *element) lifecycle.Filter {
+func parseLifecycleFilter(filter *s3xml.Element) lifecycle.Filter {
 	return lifecycle.Filter{
-		Prefix: filter.getText("Prefix"), Tags: parseTagElements(filter.findChildren("Tag")),
-		SizeGreaterThan: filter.findInteger("ObjectSizeGreaterThan"), SizeLessThan: filter.findInteger("ObjectSizeLessThan"),
+		Prefix: filter.GetText("Prefix"), Tags: parseTagElements(filter.FindChildren("Tag")),
+		SizeGreaterThan: filter.FindInteger("ObjectSizeGreaterThan"), SizeLessThan: filter.FindInteger("ObjectSizeLessThan"),
 	}
 }
 
@@ -124,53 +125,53 @@ func (h configurationHandler) getBucketLifecycle() error {
 		return newError("NoSuchLifecycleConfiguration", "The bucket has no lifecycle configuration.")
 	}
 	h.response.setTransitionSizeHeader(configuration.Lifecycle)
-	writer := newResultWriter("LifecycleConfiguration")
+	writer := s3xml.NewResultWriter("LifecycleConfiguration")
 	for index := range configuration.Lifecycle.Rules {
-		writer.addLifecycleRule(&configuration.Lifecycle.Rules[index])
+		addLifecycleRule(writer, &configuration.Lifecycle.Rules[index])
 	}
 	return h.response.sendXML(200, writer)
 }
 
-func (w *xmlWriter) addLifecycleRule(rule *lifecycle.Rule) {
-	w.openElement("Rule")
-	w.addText("ID", rule.ID)
+func addLifecycleRule(w *s3xml.Writer, rule *lifecycle.Rule) {
+	w.OpenElement("Rule")
+	w.AddText("ID", rule.ID)
 	if rule.HasBarePrefix {
-		w.addText("Prefix", rule.Filter.Prefix)
+		w.AddText("Prefix", rule.Filter.Prefix)
 	} else {
-		w.addLifecycleFilter(rule)
+		addLifecycleFilter(w, rule)
 	}
 	if rule.IsEnabled {
-		w.addText("Status", "Enabled")
+		w.AddText("Status", "Enabled")
 	} else {
-		w.addText("Status", "Disabled")
+		w.AddText("Status", "Disabled")
 	}
 	hasMarkerFlag := rule.ExpiredObjectDeleteMarker || rule.HasFalseMarkerFlag
 	if rule.ExpirationDays > 0 || rule.ExpirationDate > 0 || hasMarkerFlag {
-		w.openElement("Expiration")
-		w.addPositiveInteger("Days", int64(rule.ExpirationDays))
+		w.OpenElement("Expiration")
+		w.AddPositiveInteger("Days", int64(rule.ExpirationDays))
 		if rule.ExpirationDate > 0 {
-			w.addTime("Date", time.UnixMilli(rule.ExpirationDate))
+			w.AddTime("Date", time.UnixMilli(rule.ExpirationDate))
 		}
 		if hasMarkerFlag {
-			w.addBoolean("ExpiredObjectDeleteMarker", rule.ExpiredObjectDeleteMarker)
+			w.AddBoolean("ExpiredObjectDeleteMarker", rule.ExpiredObjectDeleteMarker)
 		}
-		w.closeElement()
+		w.CloseElement()
 	}
 	if rule.NoncurrentDays > 0 {
-		w.openElement("NoncurrentVersionExpiration")
-		w.addInteger("NoncurrentDays", int64(rule.NoncurrentDays))
-		w.addPositiveInteger("NewerNoncurrentVersions", int64(rule.NewerNoncurrentVersions))
-		w.closeElement()
+		w.OpenElement("NoncurrentVersionExpiration")
+		w.AddInteger("NoncurrentDays", int64(rule.NoncurrentDays))
+		w.AddPositiveInteger("NewerNoncurrentVersions", int64(rule.NewerNoncurrentVersions))
+		w.CloseElement()
 	}
 	if rule.AbortUploadDays > 0 {
-		w.openElement("AbortIncompleteMultipartUpload")
-		w.addInteger("DaysAfterInitiation", int64(rule.AbortUploadDays))
-		w.closeElement()
+		w.OpenElement("AbortIncompleteMultipartUpload")
+		w.AddInteger("DaysAfterInitiation", int64(rule.AbortUploadDays))
+		w.CloseElement()
 	}
-	w.closeElement()
+	w.CloseElement()
 }
 
-func (w *xmlWriter) addLifecycleFilter(rule *lifecycle.Rule) {
+func addLifecycleFilter(w *s3xml.Writer, rule *lifecycle.Rule) {
 	filter := &rule.Filter
 	conditionCount, hasPrefix := len(filter.Tags), filter.Prefix != "" || rule.HasEmptyPrefix
 	for _, isPresent := range []bool{hasPrefix, filter.SizeGreaterThan != nil, filter.SizeLessThan != nil} {
@@ -178,18 +179,18 @@ func (w *xmlWriter) addLifecycleFilter(rule *lifecycle.Rule) {
 			conditionCount++
 		}
 	}
-	w.openElement("Filter")
-	defer w.closeElement()
+	w.OpenElement("Filter")
+	defer w.CloseElement()
 	if conditionCount > 1 || rule.HasAnd {
-		w.openElement("And")
-		defer w.closeElement()
+		w.OpenElement("And")
+		defer w.CloseElement()
 	}
 	if hasPrefix {
-		w.addText("Prefix", filter.Prefix)
+		w.AddText("Prefix", filter.Prefix)
 	}
-	w.addTags(filter.Tags)
+	addTags(w, filter.Tags)
 	if filter.SizeGreaterThan != nil {
-		w.addInteger("ObjectSizeGreaterThan", *filter.SizeGreaterThan)
+		w.AddInteger("ObjectSizeGreaterThan", *filter.SizeGreaterThan)
 	}
-	w.addPositiveInteger("ObjectSizeLessThan", dereference(filter.SizeLessThan))
+	w.AddPositiveInteger("ObjectSizeLessThan", dereference(filter.SizeLessThan))
 }

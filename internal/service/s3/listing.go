@@ -8,6 +8,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/service/s3/sigv4"
 )
 
@@ -21,7 +22,7 @@ type Listings interface {
 
 // listWriter builds the response to one query.
 type listWriter struct {
-	*xmlWriter
+	*s3xml.Writer
 	query        listing.Query
 	isURLEncoded bool
 }
@@ -55,21 +56,21 @@ func (h listingHandler) startListing(root, limitParameter, markerParameter strin
 		return nil, newArgumentError("encoding-type", encoding, "url")
 	}
 	limit, err := parseCount(h.request.Query, limitParameter, listing.MaxPageSize)
-	writer := &listWriter{newResultWriter(root), h.target.makeListQuery(), encoding != ""}
+	writer := &listWriter{s3xml.NewResultWriter(root), h.target.makeListQuery(), encoding != ""}
 	writer.query.Marker, writer.query.MaxKeys = h.request.parameter(markerParameter), min(limit, listing.MaxPageSize)
-	writer.addOptionalText("EncodingType", encoding)
+	writer.AddOptionalText("EncodingType", encoding)
 	writer.addOptionalKey("Delimiter", writer.query.Delimiter)
 	return writer, err
 }
 
 func (w *listWriter) addKey(name, key string) {
 	if !w.isURLEncoded {
-		w.addText(name, key)
+		w.AddText(name, key)
 		return
 	}
-	w.openElement(name)
-	w.data = sigv4.AppendEscapedPath(w.data, key)
-	w.closeElement()
+	w.OpenElement(name)
+	w.WriteEscapedPath(key)
+	w.CloseElement()
 }
 
 // encodeVersion1Prefix escapes only what URL decoding would change or XML cannot carry, because some clients decode the
@@ -80,7 +81,7 @@ func (w *listWriter) encodeVersion1Prefix() string {
 	}
 	var encoded []byte
 	for text := range strings.SplitSeq(w.query.Prefix, "") {
-		if !isXMLText(text) || text == "%" || text == "+" {
+		if !s3xml.IsValidText(text) || text == "%" || text == "+" {
 			encoded = sigv4.AppendEscapedPath(encoded, text)
 		} else {
 			encoded = append(encoded, text...)
@@ -95,40 +96,40 @@ func (w *listWriter) addOptionalKey(name, key string) {
 	}
 }
 
-func (w *listWriter) finishPage(page *listing.Page) *xmlWriter {
-	w.addBoolean("IsTruncated", page.IsTruncated)
+func (w *listWriter) finishPage(page *listing.Page) *s3xml.Writer {
+	w.AddBoolean("IsTruncated", page.IsTruncated)
 	for _, prefix := range page.CommonPrefixes {
-		w.openElement("CommonPrefixes")
+		w.OpenElement("CommonPrefixes")
 		w.addKey("Prefix", prefix)
-		w.closeElement()
+		w.CloseElement()
 	}
-	return w.xmlWriter
+	return w.Writer
 }
 
 func (w *listWriter) addVersionContents(version *object.CurrentVersion) {
-	w.addETag(version.ETag)
-	w.addOptionalText("ChecksumAlgorithm", version.ChecksumAlgorithm.String())
-	w.addOptionalText("ChecksumType", version.ChecksumType.String())
-	w.addInteger("Size", version.Size)
-	w.addText("StorageClass", storageClass)
+	w.AddETag(version.ETag)
+	w.AddOptionalText("ChecksumAlgorithm", version.ChecksumAlgorithm.String())
+	w.AddOptionalText("ChecksumType", version.ChecksumType.String())
+	w.AddInteger("Size", version.Size)
+	w.AddText("StorageClass", storageClass)
 }
 
 // sendObjects completes both versions of ListObjects.
 func (h listingHandler) sendObjects(writer *listWriter, page *listing.ObjectPage, includesOwner bool) error {
-	writer.addText("Name", h.request.bucketName)
-	writer.addInteger("MaxKeys", int64(writer.query.MaxKeys))
+	writer.AddText("Name", h.request.bucketName)
+	writer.AddInteger("MaxKeys", int64(writer.query.MaxKeys))
 	owner := h.target.owner()
 	for index := range page.Objects {
 		entry := &page.Objects[index]
-		writer.openElement("Contents")
+		writer.OpenElement("Contents")
 		writer.addKey("Key", entry.Name)
 		// Without the milliseconds, sync tools miss an overwrite within one second.
-		writer.addTime("LastModified", entry.LastModified)
+		writer.AddTime("LastModified", entry.LastModified)
 		writer.addVersionContents(&entry.CurrentVersion)
 		if includesOwner {
-			writer.addTenant("Owner", owner)
+			addTenant(writer.Writer, "Owner", owner)
 		}
-		writer.closeElement()
+		writer.CloseElement()
 	}
 	return h.response.sendXML(200, writer.finishPage(&page.Page))
 }
@@ -142,7 +143,7 @@ func (h listingHandler) listObjects() error {
 	if err != nil {
 		return err
 	}
-	writer.addText("Prefix", writer.encodeVersion1Prefix())
+	writer.AddText("Prefix", writer.encodeVersion1Prefix())
 	writer.addKey("Marker", writer.query.Marker)
 	writer.addOptionalKey("NextMarker", page.NextMarker)
 	return h.sendObjects(writer, &page, true)
@@ -164,15 +165,15 @@ func (h listingHandler) listObjectsV2() error {
 			return newArgumentError("continuation-token", token, "the NextContinuationToken of a listing")
 		}
 		writer.query.Marker = cmp.Or(string(marker), writer.query.Marker)
-		writer.addText("ContinuationToken", token)
+		writer.AddText("ContinuationToken", token)
 	}
 	page, err := h.listings.ListObjects(writer.query)
 	if err != nil {
 		return err
 	}
 	writer.addKey("Prefix", writer.query.Prefix)
-	writer.addInteger("KeyCount", int64(len(page.Objects)+len(page.CommonPrefixes)))
-	writer.addOptionalText("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(page.NextMarker)))
+	writer.AddInteger("KeyCount", int64(len(page.Objects)+len(page.CommonPrefixes)))
+	writer.AddOptionalText("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(page.NextMarker)))
 	return h.sendObjects(writer, &page, includesOwner)
 }
 
@@ -189,24 +190,24 @@ func (h listingHandler) listVersions() error {
 	if err != nil {
 		return err
 	}
-	writer.addText("Name", h.request.bucketName)
-	writer.addInteger("MaxKeys", int64(writer.query.MaxKeys))
+	writer.AddText("Name", h.request.bucketName)
+	writer.AddInteger("MaxKeys", int64(writer.query.MaxKeys))
 	writer.addMarkers(&page.Page, "VersionIdMarker", versionMarker, string(page.NextVersionMarker))
 	owner := h.target.owner()
 	for index := range page.Versions {
 		version := &page.Versions[index]
 		if version.IsDeleteMarker {
-			writer.openElement("DeleteMarker")
+			writer.OpenElement("DeleteMarker")
 		} else {
-			writer.openElement("Version")
+			writer.OpenElement("Version")
 			writer.addVersionContents(&version.CurrentVersion)
 		}
 		writer.addKey("Key", version.Name)
-		writer.addText("VersionId", string(version.VersionID))
-		writer.addBoolean("IsLatest", version.IsLatest)
-		writer.addTime("LastModified", version.LastModified)
-		writer.addTenant("Owner", owner)
-		writer.closeElement()
+		writer.AddText("VersionId", string(version.VersionID))
+		writer.AddBoolean("IsLatest", version.IsLatest)
+		writer.AddTime("LastModified", version.LastModified)
+		addTenant(writer.Writer, "Owner", owner)
+		writer.CloseElement()
 	}
 	return h.response.sendXML(200, writer.finishPage(&page.Page))
 }
@@ -221,17 +222,17 @@ func (h listingHandler) listUploads() error {
 	if err != nil {
 		return err
 	}
-	writer.addText("Bucket", h.request.bucketName)
-	writer.addInteger("MaxUploads", int64(writer.query.MaxKeys))
+	writer.AddText("Bucket", h.request.bucketName)
+	writer.AddInteger("MaxUploads", int64(writer.query.MaxKeys))
 	writer.addMarkers(&page.Page, "UploadIdMarker", uploadMarker, page.NextUploadMarker)
 	owner := h.target.owner()
 	for index := range page.Uploads {
 		upload := &page.Uploads[index]
-		writer.openElement("Upload")
+		writer.OpenElement("Upload")
 		writer.addKey("Key", upload.Name)
-		writer.addUpload(&upload.UploadInfo, owner)
-		writer.addTime("Initiated", upload.InitiatedAt)
-		writer.closeElement()
+		addUpload(writer.Writer, &upload.UploadInfo, owner)
+		writer.AddTime("Initiated", upload.InitiatedAt)
+		writer.CloseElement()
 	}
 	return h.response.sendXML(200, writer.finishPage(&page.Page))
 }
@@ -240,7 +241,7 @@ func (h listingHandler) listUploads() error {
 func (w *listWriter) addMarkers(page *listing.Page, name, marker, nextMarker string) {
 	w.addKey("Prefix", w.query.Prefix)
 	w.addKey("KeyMarker", w.query.Marker)
-	w.addText(name, marker)
+	w.AddText(name, marker)
 	w.addOptionalKey("NextKeyMarker", page.NextMarker)
-	w.addOptionalText("Next"+name, nextMarker)
+	w.AddOptionalText("Next"+name, nextMarker)
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"ringstore/internal/service/s3/http1"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -83,7 +84,7 @@ func testListedTime(f *fixture) {
 	var differs bool
 	for range 5 {
 		f.send("PUT", "/key", "").expect("200")
-		modifiedAt := parseHTTPTime(f.send("HEAD", "/key", "").header.Get("Last-Modified"))
+		modifiedAt := http1.ParseTime(f.send("HEAD", "/key", "").header.Get("Last-Modified"))
 		listedAt := testutil.MustSucceed(time.Parse(time.RFC3339, f.send("GET", "?list-type=2", "").joinElements("LastModified")))
 		checkEqual(f, "listed second", listedAt.Unix(), modifiedAt.Unix())
 		differs = differs || !listedAt.Equal(modifiedAt)

@@ -7,6 +7,7 @@ import (
 
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/access"
+	"ringstore/internal/service/s3/s3xml"
 )
 
 const (
@@ -63,25 +64,25 @@ func (h objectHandler) getObjectRetention() error {
 	if err != nil {
 		return err
 	}
-	writer := newResultWriter("Retention")
-	writer.addText("Mode", retentionModeNames[retention.Mode])
-	writer.addTime("RetainUntilDate", time.UnixMilli(retention.RetainUntil))
+	writer := s3xml.NewResultWriter("Retention")
+	writer.AddText("Mode", retentionModeNames[retention.Mode])
+	writer.AddTime("RetainUntilDate", time.UnixMilli(retention.RetainUntil))
 	return h.response.sendXML(200, writer)
 }
 
 // parseRetention returns the zero Retention for an empty element, which removes a retention.
 func parseRetention(document []byte) (retention object.Retention, err error) {
-	root, err := parseXML(document, retentionShape, "Retention", "ObjectLockRetention")
+	root, err := s3xml.Parse(document, s3xml.RetentionShape, "Retention", "ObjectLockRetention")
 	if err != nil {
 		return retention, err
 	}
-	mode, retainUntil := slices.Index(retentionModeNames, root.getToken("Mode")), root.findTime("RetainUntilDate")
+	mode, retainUntil := slices.Index(retentionModeNames, root.GetToken("Mode")), root.FindTime("RetainUntilDate")
 	if mode < 0 || (mode > 0) != (retainUntil != nil) {
-		return retention, newMalformedXMLError("A retention requires RetainUntilDate and the Mode GOVERNANCE or COMPLIANCE.")
+		return retention, s3xml.NewMalformedError("A retention requires RetainUntilDate and the Mode GOVERNANCE or COMPLIANCE.")
 	}
 	if retainUntil != nil {
 		if retainUntil.UTC().Year() > maxRetainUntilYear {
-			return retention, newArgumentError("RetainUntilDate", root.getToken("RetainUntilDate"), "a time before the year 10000")
+			return retention, newArgumentError("RetainUntilDate", root.GetToken("RetainUntilDate"), "a time before the year 10000")
 		}
 		retention = object.Retention{Mode: object.RetentionMode(mode), RetainUntil: retainUntil.UnixMilli()}
 	}
@@ -121,20 +122,20 @@ func (h objectHandler) getObjectLegalHold() error {
 	if isOn {
 		status = object.LegalHoldOn
 	}
-	writer := newResultWriter("LegalHold")
-	writer.addText("Status", legalHoldNames[status])
+	writer := s3xml.NewResultWriter("LegalHold")
+	writer.AddText("Status", legalHoldNames[status])
 	return h.response.sendXML(200, writer)
 }
 
 func (h objectHandler) putObjectLegalHold() error {
 	versionID, versionErr := h.request.parseVersionID()
-	root, documentErr := parseXML(h.request.document, legalHoldShape, "LegalHold", "ObjectLockLegalHold")
+	root, documentErr := s3xml.Parse(h.request.document, s3xml.LegalHoldShape, "LegalHold", "ObjectLockLegalHold")
 	if err := cmp.Or(versionErr, documentErr); err != nil {
 		return err
 	}
-	status := root.getToken("Status")
+	status := root.GetToken("Status")
 	if status != "ON" && status != "OFF" {
-		return newMalformedXMLError("A legal hold consists of the Status ON or OFF.")
+		return s3xml.NewMalformedError("A legal hold consists of the Status ON or OFF.")
 	}
 	h.request.lock.LegalHold = object.LegalHold(slices.Index(legalHoldNames, status))
 	if err := h.target.authorizer.finishProvisional(); err != nil {
@@ -155,31 +156,31 @@ func (h configurationHandler) getLockConfiguration() error {
 	if lock == nil {
 		return newError("ObjectLockConfigurationNotFoundError", "The bucket has no Object Lock configuration.")
 	}
-	writer := newResultWriter("ObjectLockConfiguration")
-	writer.addText("ObjectLockEnabled", "Enabled")
+	writer := s3xml.NewResultWriter("ObjectLockConfiguration")
+	writer.AddText("ObjectLockEnabled", "Enabled")
 	if lock.DefaultMode != object.NoRetention {
-		writer.openElement("Rule")
-		writer.openElement("DefaultRetention")
-		writer.addText("Mode", retentionModeNames[lock.DefaultMode])
-		writer.addPositiveInteger("Days", int64(lock.DefaultDays))
-		writer.addPositiveInteger("Years", int64(lock.DefaultYears))
+		writer.OpenElement("Rule")
+		writer.OpenElement("DefaultRetention")
+		writer.AddText("Mode", retentionModeNames[lock.DefaultMode])
+		writer.AddPositiveInteger("Days", int64(lock.DefaultDays))
+		writer.AddPositiveInteger("Years", int64(lock.DefaultYears))
 	}
 	return h.response.sendXML(200, writer)
 }
 
 func (h configurationHandler) putLockConfiguration() error {
-	root, err := parseXML(h.request.document, lockConfigurationShape, "ObjectLockConfiguration")
+	root, err := s3xml.Parse(h.request.document, s3xml.LockConfigurationShape, "ObjectLockConfiguration")
 	if err != nil {
 		return err
 	}
-	retention := root.findChild("Rule").findChild("DefaultRetention")
-	mode := slices.Index(retentionModeNames, retention.getToken("Mode"))
-	if mode < 0 || root.getToken("ObjectLockEnabled") != "Enabled" {
-		return newMalformedXMLError("ObjectLockEnabled must be Enabled, and Mode must be GOVERNANCE or COMPLIANCE.")
+	retention := root.FindChild("Rule").FindChild("DefaultRetention")
+	mode := slices.Index(retentionModeNames, retention.GetToken("Mode"))
+	if mode < 0 || root.GetToken("ObjectLockEnabled") != "Enabled" {
+		return s3xml.NewMalformedError("ObjectLockEnabled must be Enabled, and Mode must be GOVERNANCE or COMPLIANCE.")
 	}
-	days, years := retention.findInteger32("Days"), retention.findInteger32("Years")
+	days, years := retention.FindInteger32("Days"), retention.FindInteger32("Years")
 	if retention != nil && (days == nil) == (years == nil) {
-		return newMalformedXMLError("DefaultRetention requires either Days or Years.")
+		return s3xml.NewMalformedError("DefaultRetention requires either Days or Years.")
 	}
 	lock := object.LockConfiguration{
 		DefaultMode: object.RetentionMode(mode), DefaultDays: int(dereference(days)), DefaultYears: int(dereference(years)),

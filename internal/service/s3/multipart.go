@@ -6,6 +6,7 @@ import (
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/service/s3/sigv4"
 )
 
@@ -20,10 +21,10 @@ func bindMultipart(method func(multipartHandler) error) func(*call) error {
 	}
 }
 
-func (r *request) newUploadWriter(root string) *xmlWriter {
-	writer := newResultWriter(root)
-	writer.addText("Bucket", r.bucketName)
-	writer.addRequestKey(r.key)
+func (r *request) newUploadWriter(root string) *s3xml.Writer {
+	writer := s3xml.NewResultWriter(root)
+	writer.AddText("Bucket", r.bucketName)
+	writer.AddRequestKey(r.key)
 	return writer
 }
 
@@ -48,7 +49,7 @@ func (h multipartHandler) createUpload() error {
 	h.response.setHeader("x-amz-checksum-algorithm", upload.ChecksumAlgorithm.String())
 	h.response.setHeader("x-amz-checksum-type", upload.ChecksumType.String())
 	writer := h.request.newUploadWriter("InitiateMultipartUploadResult")
-	writer.addText("UploadId", upload.UploadID)
+	writer.AddText("UploadId", upload.UploadID)
 	return h.response.sendXML(200, writer)
 }
 
@@ -91,23 +92,23 @@ func (h multipartHandler) uploadPartCopy() (err error) {
 	}
 	h.quotas.recordUsage(output.Size)
 	h.response.setHeader("x-amz-copy-source-version-id", string(output.SourceVersionID))
-	writer := newResultWriter("CopyPartResult")
-	writer.addPartContents(&output.PartInfo)
+	writer := s3xml.NewResultWriter("CopyPartResult")
+	addPartContents(writer, &output.PartInfo)
 	return h.response.sendXML(200, writer)
 }
 
 func parseCompletedParts(document []byte) ([]object.CompletedPart, error) {
-	root, err := parseXML(document, completionShape, completeUploadName)
+	root, err := s3xml.Parse(document, s3xml.CompletionShape, completeUploadName)
 	if err != nil {
 		return nil, err
 	}
-	entries := root.findChildren("Part")
+	entries := root.FindChildren("Part")
 	parts := make([]object.CompletedPart, len(entries))
 	for index, entry := range entries {
 		part := &parts[index]
-		part.Number, part.ETag = int(*entry.findInteger32("PartNumber")), entry.getToken("ETag")
+		part.Number, part.ETag = int(*entry.FindInteger32("PartNumber")), entry.GetToken("ETag")
 		for _, algorithm := range checksum.Algorithms {
-			text := entry.getToken("Checksum" + algorithm.String())
+			text := entry.GetToken("Checksum" + algorithm.String())
 			if text == "" {
 				continue
 			}
@@ -141,8 +142,8 @@ func (h multipartHandler) completeUpload() error {
 	}
 	h.reportVersion(&output)
 	writer := h.request.newUploadWriter("CompleteMultipartUploadResult")
-	writer.addText("Location", h.request.formatObjectURL())
-	writer.addPutOutput(&output)
+	writer.AddText("Location", h.request.formatObjectURL())
+	addPutOutput(writer, &output)
 	return h.response.sendXML(200, writer)
 }
 
@@ -173,39 +174,39 @@ func (h multipartHandler) listParts() error {
 		h.response.setHeader("x-amz-abort-rule-id", escapeRuleID(output.Abort.RuleID))
 	}
 	writer := h.request.newUploadWriter("ListPartsResult")
-	writer.addUpload(&output.UploadInfo, h.target.owner())
-	writer.addPartList(page, output.PartList)
+	addUpload(writer, &output.UploadInfo, h.target.owner())
+	addPartList(writer, page, output.PartList)
 	return h.response.sendXML(200, writer)
 }
 
-func (w *xmlWriter) addUpload(upload *object.UploadInfo, owner *catalog.Tenant) {
-	w.addText("UploadId", upload.UploadID)
-	w.addTenant("Initiator", owner)
-	w.addTenant("Owner", owner)
-	w.addText("StorageClass", storageClass)
-	w.addOptionalText("ChecksumAlgorithm", upload.ChecksumAlgorithm.String())
-	w.addOptionalText("ChecksumType", upload.ChecksumType.String())
+func addUpload(w *s3xml.Writer, upload *object.UploadInfo, owner *catalog.Tenant) {
+	w.AddText("UploadId", upload.UploadID)
+	addTenant(w, "Initiator", owner)
+	addTenant(w, "Owner", owner)
+	w.AddText("StorageClass", storageClass)
+	w.AddOptionalText("ChecksumAlgorithm", upload.ChecksumAlgorithm.String())
+	w.AddOptionalText("ChecksumType", upload.ChecksumType.String())
 }
 
-func (w *xmlWriter) addPartList(page object.PartPage, list object.PartList) {
-	w.addInteger("PartNumberMarker", int64(page.Marker))
+func addPartList(w *s3xml.Writer, page object.PartPage, list object.PartList) {
+	w.AddInteger("PartNumberMarker", int64(page.Marker))
 	if len(list.Parts) > 0 {
-		w.addInteger("NextPartNumberMarker", int64(list.Parts[len(list.Parts)-1].Number))
+		w.AddInteger("NextPartNumberMarker", int64(list.Parts[len(list.Parts)-1].Number))
 	}
-	w.addInteger("MaxParts", int64(page.MaxParts))
-	w.addBoolean("IsTruncated", list.IsTruncated)
+	w.AddInteger("MaxParts", int64(page.MaxParts))
+	w.AddBoolean("IsTruncated", list.IsTruncated)
 	for index := range list.Parts {
 		part := &list.Parts[index]
-		w.openElement("Part")
-		w.addInteger("PartNumber", int64(part.Number))
-		w.addInteger("Size", part.Size)
-		w.addPartContents(part)
-		w.closeElement()
+		w.OpenElement("Part")
+		w.AddInteger("PartNumber", int64(part.Number))
+		w.AddInteger("Size", part.Size)
+		addPartContents(w, part)
+		w.CloseElement()
 	}
 }
 
-func (w *xmlWriter) addPartContents(part *object.PartInfo) {
-	w.addTime("LastModified", part.LastModified)
-	w.addETag(part.ETag)
-	w.addChecksum(part.Checksum)
+func addPartContents(w *s3xml.Writer, part *object.PartInfo) {
+	w.AddTime("LastModified", part.LastModified)
+	w.AddETag(part.ETag)
+	addChecksum(w, part.Checksum)
 }

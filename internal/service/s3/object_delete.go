@@ -5,9 +5,9 @@ import (
 
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/access"
+	"ringstore/internal/service/s3/http1"
+	"ringstore/internal/service/s3/s3xml"
 )
-
-const maxDeleteCount = 1000
 
 // objectHandler deletes objects, and serves their tags, ACLs, retention and legal holds.
 type objectHandler struct {
@@ -36,7 +36,7 @@ func (h objectHandler) deleteObject() error {
 	conditions, errs[3] = h.requester.parseWriteConditions()
 	input.Conditions.IfMatch = conditions.IfMatch
 	if text, found := h.request.Headers.Find("x-amz-if-match-last-modified-time"); found {
-		modifiedAt := parseHTTPTime(text)
+		modifiedAt := http1.ParseTime(text)
 		input.Conditions.IfMatchLastModified = new(modifiedAt.Unix())
 		if modifiedAt.IsZero() {
 			errs[4] = newArgumentError("x-amz-if-match-last-modified-time", text, "an HTTP date")
@@ -60,22 +60,22 @@ func (h objectHandler) deleteObject() error {
 }
 
 func parseDeletions(document []byte) (deletions []object.Deletion, isQuiet bool, err error) {
-	root, err := parseXML(document, deleteShape, "Delete")
+	root, err := s3xml.Parse(document, s3xml.DeleteShape, "Delete")
 	if err != nil {
 		return nil, false, err
 	}
-	entries := root.findChildren("Object")
+	entries := root.FindChildren("Object")
 	deletions = make([]object.Deletion, len(entries))
 	for index, entry := range entries {
 		input := &deletions[index].Input
-		input.Name, input.VersionID = entry.getText("Key"), object.VersionID(entry.getToken("VersionId"))
-		input.Conditions = object.DeleteConditions{IfMatch: entry.getToken("ETag"), IfMatchSize: entry.findInteger("Size")}
-		if modifiedAt := entry.findTime("LastModifiedTime"); modifiedAt != nil {
+		input.Name, input.VersionID = entry.GetText("Key"), object.VersionID(entry.GetToken("VersionId"))
+		input.Conditions = object.DeleteConditions{IfMatch: entry.GetToken("ETag"), IfMatchSize: entry.FindInteger("Size")}
+		if modifiedAt := entry.FindTime("LastModifiedTime"); modifiedAt != nil {
 			input.Conditions.IfMatchLastModified = new(modifiedAt.Unix())
 		}
 		deletions[index].Err = validateKey(input.Name)
 	}
-	return deletions, root.getBoolean("Quiet"), nil
+	return deletions, root.GetBoolean("Quiet"), nil
 }
 
 func (h objectHandler) deleteObjects() error {
@@ -93,7 +93,7 @@ func (h objectHandler) deleteObjects() error {
 		return err
 	}
 	h.objects.DeleteMany(deletions)
-	writer := newResultWriter("DeleteResult")
+	writer := s3xml.NewResultWriter("DeleteResult")
 	for index := range deletions {
 		if entry := &deletions[index]; entry.Err != nil || !isQuiet {
 			h.addDeletionResult(writer, entry)
@@ -119,24 +119,24 @@ func (h objectHandler) authorizeDeletion(input *object.DeleteInput) (err error) 
 	return err
 }
 
-func (h objectHandler) addDeletionResult(writer *xmlWriter, entry *object.Deletion) {
+func (h objectHandler) addDeletionResult(writer *s3xml.Writer, entry *object.Deletion) {
 	if entryAuthorizer, found := entry.Input.Authorizer.(*authorizer); found {
 		entry.Err = entryAuthorizer.hideAbsence(entryAuthorizer.repeatComparison(entry.Err))
 	}
 	if entry.Err != nil {
-		writer.openElement("Error")
+		writer.OpenElement("Error")
 	} else {
-		writer.openElement("Deleted")
+		writer.OpenElement("Deleted")
 	}
-	writer.addRequestKey(entry.Input.Name)
-	writer.addOptionalText("VersionId", string(entry.Input.VersionID))
+	writer.AddRequestKey(entry.Input.Name)
+	writer.AddOptionalText("VersionId", string(entry.Input.VersionID))
 	if entry.Err != nil {
 		_, failure := h.response.describeError(entry.Err)
-		writer.addText("Code", string(failure.Code))
-		writer.addText("Message", failure.Message)
+		writer.AddText("Code", string(failure.Code))
+		writer.AddText("Message", failure.Message)
 	} else if entry.Output.IsDeleteMarker {
-		writer.addBoolean("DeleteMarker", true)
-		writer.addText("DeleteMarkerVersionId", string(entry.Output.VersionID))
+		writer.AddBoolean("DeleteMarker", true)
+		writer.AddText("DeleteMarkerVersionId", string(entry.Output.VersionID))
 	}
-	writer.closeElement()
+	writer.CloseElement()
 }

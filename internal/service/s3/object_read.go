@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/access"
+	"ringstore/internal/service/s3/s3xml"
 )
 
 // readHandler serves GetObject, HeadObject and GetObjectAttributes.
@@ -166,27 +167,27 @@ func (h readHandler) getObjectAttributes() error {
 	if output.IsNotModified {
 		return h.response.sendEmpty(304)
 	}
-	writer := newResultWriter("GetObjectAttributesResponse")
+	writer := s3xml.NewResultWriter("GetObjectAttributesResponse")
 	if names["ETag"] {
-		writer.addText("ETag", output.ETag)
+		writer.AddText("ETag", output.ETag)
 	}
 	if names["Checksum"] && output.Checksum.Algorithm != checksum.None {
-		writer.openElement("Checksum")
-		writer.addChecksum(output.Checksum)
-		writer.addText("ChecksumType", output.Checksum.Type().String())
-		writer.closeElement()
+		writer.OpenElement("Checksum")
+		addChecksum(writer, output.Checksum)
+		writer.AddText("ChecksumType", output.Checksum.Type().String())
+		writer.CloseElement()
 	}
 	if names["ObjectParts"] && output.PartCount > 0 {
-		writer.openElement("ObjectParts")
-		writer.addInteger("PartsCount", int64(output.PartCount))
-		writer.addPartList(page, parts)
-		writer.closeElement()
+		writer.OpenElement("ObjectParts")
+		writer.AddInteger("PartsCount", int64(output.PartCount))
+		addPartList(writer, page, parts)
+		writer.CloseElement()
 	}
 	if names["StorageClass"] {
-		writer.addText("StorageClass", storageClass)
+		writer.AddText("StorageClass", storageClass)
 	}
 	if names["ObjectSize"] {
-		writer.addInteger("ObjectSize", output.Size)
+		writer.AddInteger("ObjectSize", output.Size)
 	}
 	return h.response.sendXML(200, writer)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/s3xml"
 )
 
 // writeHandler serves PutObject, PostObject and CopyObject.
@@ -84,18 +85,18 @@ func (h writeHandler) copyObject() (err error) {
 	}
 	h.reportVersion(&output.PutOutput)
 	h.response.setHeader("x-amz-copy-source-version-id", string(output.SourceVersionID))
-	writer := newResultWriter("CopyObjectResult")
+	writer := s3xml.NewResultWriter("CopyObjectResult")
 	if h.response.isKeptAlive {
 		// The commit assigns the ID, after the headers were sent.
-		writer.addOptionalText("VersionId", string(output.VersionID))
+		writer.AddOptionalText("VersionId", string(output.VersionID))
 	}
-	writer.addTime("LastModified", output.LastModified)
-	writer.addPutOutput(&output.PutOutput)
+	writer.AddTime("LastModified", output.LastModified)
+	addPutOutput(writer, &output.PutOutput)
 	return h.response.sendXML(200, writer)
 }
 
-func (w *xmlWriter) addPutOutput(output *object.PutOutput) {
-	w.addETag(output.ETag)
-	w.addChecksum(output.Checksum)
-	w.addOptionalText("ChecksumType", output.Checksum.Type().String())
+func addPutOutput(w *s3xml.Writer, output *object.PutOutput) {
+	w.AddETag(output.ETag)
+	addChecksum(w, output.Checksum)
+	w.AddOptionalText("ChecksumType", output.Checksum.Type().String())
 }

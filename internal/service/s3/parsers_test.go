@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -66,7 +67,7 @@ func FuzzDocuments(f *testing.F) {
 			}
 		}
 		if taggingErr == nil && len(tags) > 0 {
-			if decoded, err := parseTagging(formatTagging(tags[:1]).finish()); err != nil || !slices.Equal(decoded, tags[:1]) {
+			if decoded, err := parseTagging(formatTagging(tags[:1]).Finish()); err != nil || !slices.Equal(decoded, tags[:1]) {
 				t.Fatalf("tags=%q err=%v, expected %q", decoded, err, tags[:1])
 			}
 		}
@@ -84,7 +85,7 @@ func TestMalformedDocuments(t *testing.T) {
 		"invalid number":   "<Delete><Object><Key>a</Key><Size>x</Size></Object></Delete>",
 		"two roots":        strings.Repeat("<Delete>"+entry+"</Delete>", 2),
 		"deep nesting":     "<Delete>" + strings.Repeat("<a>", 1<<20),
-		"too many objects": "<Delete>" + strings.Repeat(entry, maxDeleteCount+1) + "</Delete>",
+		"too many objects": "<Delete>" + strings.Repeat(entry, s3xml.MaxDeleteCount+1) + "</Delete>",
 	} {
 		if _, _, err := parseDeletions([]byte(document)); object.GetCode(err) != object.CodeMalformedXML {
 			t.Errorf("%s: err=%v, expected MalformedXML", name, err)

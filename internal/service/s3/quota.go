@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/base/lru"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/listing"
+	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -220,15 +221,15 @@ func (q quotaChecker) recordUsage(size int64) {
 	})
 }
 
-func (w *xmlWriter) addUsage(usage listing.Usage, quota catalog.Quota) {
-	w.addInteger("ObjectCount", usage.ObjectCount)
-	w.addInteger("ByteCount", usage.ByteCount)
-	w.addInteger("NoncurrentCount", usage.NoncurrentCount)
-	w.addInteger("NoncurrentByteCount", usage.NoncurrentByteCount)
-	w.addInteger("UploadCount", usage.UploadCount)
-	w.addInteger("PartByteCount", usage.PartByteCount)
-	w.addPositiveInteger("MaxObjectCount", quota.MaxObjectCount)
-	w.addPositiveInteger("MaxByteCount", quota.MaxByteCount)
+func addUsage(w *s3xml.Writer, usage listing.Usage, quota catalog.Quota) {
+	w.AddInteger("ObjectCount", usage.ObjectCount)
+	w.AddInteger("ByteCount", usage.ByteCount)
+	w.AddInteger("NoncurrentCount", usage.NoncurrentCount)
+	w.AddInteger("NoncurrentByteCount", usage.NoncurrentByteCount)
+	w.AddInteger("UploadCount", usage.UploadCount)
+	w.AddInteger("PartByteCount", usage.PartByteCount)
+	w.AddPositiveInteger("MaxObjectCount", quota.MaxObjectCount)
+	w.AddPositiveInteger("MaxByteCount", quota.MaxByteCount)
 }
 
 func (h bucketHandler) getBucketUsage() error {
@@ -236,8 +237,8 @@ func (h bucketHandler) getBucketUsage() error {
 	if err != nil {
 		return err
 	}
-	writer := newResultWriter("Usage")
-	writer.addUsage(usage, h.target.bucket.Quota)
+	writer := s3xml.NewResultWriter("Usage")
+	addUsage(writer, usage, h.target.bucket.Quota)
 	return h.response.sendXML(200, writer)
 }
 
@@ -247,13 +248,13 @@ func (h bucketHandler) getTenantUsage() error {
 	if err != nil {
 		return err
 	}
-	writer := newResultWriter("Usage")
-	writer.addUsage(total, h.requester.catalog.FindTenant(h.requester.tenant()).Quota)
+	writer := s3xml.NewResultWriter("Usage")
+	addUsage(writer, total, h.requester.catalog.FindTenant(h.requester.tenant()).Quota)
 	for index, bucket := range buckets {
-		writer.openElement("Bucket")
-		writer.addText("Name", bucket.Name)
-		writer.addUsage(usages[index], bucket.Quota)
-		writer.closeElement()
+		writer.OpenElement("Bucket")
+		writer.AddText("Name", bucket.Name)
+		addUsage(writer, usages[index], bucket.Quota)
+		writer.CloseElement()
 	}
 	return h.response.sendXML(200, writer)
 }

@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/service/s3/admission"
+	"ringstore/internal/service/s3/sigv4"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -93,4 +94,19 @@ func testUnsignedRequestsOfTwoOwners(f *fixture) {
 	}
 	anonymous.send("GET", "", "").expect("503 SlowDown")
 	anonymous.withBucket(other.bucket).send("GET", "", "").expect("200")
+}
+
+func testListingAtTransferLimit(f *fixture) {
+	f.dependencies.Limits = admission.Limits{MaxBufferedBytes: 128 << 20, MaxWait: time.Second}
+	f.startServer(ServerOptions{})
+	for status := 100; status == 100; {
+		status = f.sendHeaders("PUT", "/key", "Content-Length: 8000000", "expect: 100-continue").readReply().status
+	}
+	f.send("GET", "?list-type=2", "").expect("200")
+	f.send("POST", "?delete", formatDeletion(strings.Repeat("k", maxKeyLength))).expect("200")
+}
+
+func testQueryParameterLimit(f *fixture) {
+	f.send("GET", "/key?"+strings.Repeat("a=&", sigv4.MaxQueryParameters), "").expect("404 NoSuchKey")
+	f.send("GET", "/key?"+strings.Repeat("a=&", 6000), "").expect("400 InvalidURI")
 }

@@ -12,9 +12,11 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/service/s3/http1"
+	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/service/s3/sigv4"
 )
 
@@ -81,7 +83,7 @@ func (r *response) send(status int, body []byte) error {
 	r.permit.ReleaseSlots(true)
 	r.hasResponded, r.status, r.sentBytes = true, status, int64(len(body))
 	if r.isKeptAlive {
-		body = body[len(xmlDeclaration):]
+		body = body[len(s3xml.Declaration):]
 		if r.request.isFromCppSDK() {
 			body = append([]byte(cppPaddingEnd), body...)
 		}
@@ -111,8 +113,8 @@ func (r *response) sendEmpty(status int) error {
 	return r.send(status, nil)
 }
 
-func (r *response) sendXML(status int, writer *xmlWriter) error {
-	body := writer.finish()
+func (r *response) sendXML(status int, writer *s3xml.Writer) error {
+	body := writer.Finish()
 	r.permit.ShrinkMemory(int64(responseMemoryFactor*len(body) + documentMemoryFactor*len(r.request.document)))
 	r.setHeader("Content-Type", "application/xml")
 	r.setIntegerHeader("Content-Length", int64(len(body)))
@@ -161,3 +163,52 @@ func (r *response) logFailure(err error) {
 			"path", fmt.Sprintf("%q", r.request.Path), "error", err)
 	})
 }
+
+const (
+	// responseMemoryFactor is the multiple of its size that a response occupies, with the buffers that it has outgrown.
+	responseMemoryFactor = 2
+	// maxEscapedByteSize is the length of a reference such as "&#x1f;".
+	maxEscapedByteSize = 6
+	// maxEntrySize bounds the XML of one object, part, bucket, rule or deletion, without its key.
+	maxEntrySize = 1 << 10
+	// maxKeyExpansionMemory covers all open uploads of one key, or one page of its versions, which a listing reads whatever its limit is.
+	maxKeyExpansionMemory = 8 << 20
+	minDeletionSize       = int64(len("<Object><Key>k</Key></Object>"))
+	// maxResponseWriteSize is the unit in which admission control sees the progress of a response.
+	maxResponseWriteSize = 1 << 20
+)
+
+// estimateResponseMemory bounds the memory of the response to an authorized request whose body has documentSize bytes. The
+// request reserves it before it has any effect. Other responses are small, or are documents that the catalog holds anyway.
+func (t *target) estimateResponseMemory(documentSize int64) int64 {
+	var size int64
+	switch t.request.operation.name {
+	case "ListObjects", "ListObjectsV2":
+		size = t.request.estimatePageSize("max-keys")
+	case "ListObjectVersions":
+		size = t.request.estimatePageSize("max-keys") + maxKeyExpansionMemory
+	case "ListMultipartUploads":
+		size = t.request.estimatePageSize("max-uploads") + maxKeyExpansionMemory
+	case "ListParts", "GetObjectAttributes":
+		size = object.MaxPageSize * maxEntrySize
+	case "ListBuckets", "GetTenantUsage":
+		size = int64(len(t.requester.listVisibleBuckets())) * maxEntrySize
+	case "GetBucketLifecycleConfiguration":
+		size = int64(len(t.bucket.Configurations[object.LifecycleDocument]))
+		size = maxEscapedByteSize*size + min(size, object.MaxPageSize)*maxEntrySize
+	case "DeleteObjects":
+		// An error message repeats the key.
+		entryCount := min(documentSize/minDeletionSize, s3xml.MaxDeleteCount)
+		size = maxEscapedByteSize*(documentSize+min(documentSize, entryCount*maxKeyLength)) + entryCount*maxEntrySize
+	}
+	return responseMemoryFactor * size
+}
+
+// estimatePageSize counts no entry for an invalid limit, which the listing refuses.
+func (r *request) estimatePageSize(limitParameter string) int64 {
+	limit, _ := parseCount(r.Query, limitParameter, listing.MaxPageSize)
+	return int64(min(limit, listing.MaxPageSize)*(maxEscapedByteSize*maxKeyLength+maxEntrySize) + maxEscapedByteSize*len(r.exchange.RawQuery))
+}
+
+// documentMemoryFactor is the multiple of its size that a request reserves for a document and its elements.
+const documentMemoryFactor = 3

@@ -336,3 +336,22 @@ func (r *request) route() error {
 	}
 	return newError(object.CodeMethodNotAllowed, "The method %.16q is not allowed on this resource.", r.Method)
 }
+
+// Route describes how a request selects an operation on a bucket or an object.
+type Route struct {
+	Name, Method, Subresource string
+	HasKey, IsCopy, IsForm    bool
+}
+
+// ListRoutes returns every operation whose request names a bucket.
+func ListRoutes() (routes []Route) {
+	for _, o := range operations {
+		if o.resource != serviceResource {
+			routes = append(routes, Route{
+				Name: o.name, Method: o.method, Subresource: o.subresource, HasKey: o.resource == objectResource, IsCopy: o.isCopy,
+				IsForm: o.resource == formResource,
+			})
+		}
+	}
+	return routes
+}

@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/access"
+	"ringstore/internal/service/s3/s3xml"
 )
 
 // The names of the documents in catalog.Bucket.Configurations that govern sharing. They are in S3's
@@ -147,19 +148,19 @@ func (h configurationHandler) getPolicyStatus() error {
 	if err != nil {
 		return err
 	}
-	writer := newResultWriter("PolicyStatus")
-	writer.addBoolean("IsPublic", current.Policy.IsPublic() || current.ACL.IsPublic() && !current.Block.IgnoresACLs)
+	writer := s3xml.NewResultWriter("PolicyStatus")
+	writer.AddBoolean("IsPublic", current.Policy.IsPublic() || current.ACL.IsPublic() && !current.Block.IgnoresACLs)
 	return h.response.sendXML(200, writer)
 }
 
 func parsePublicAccessBlock(document []byte) (access.PublicAccessBlock, error) {
-	root, err := parseXML(document, publicBlockShape, "PublicAccessBlockConfiguration")
+	root, err := s3xml.Parse(document, s3xml.PublicBlockShape, "PublicAccessBlockConfiguration")
 	if err != nil {
 		return access.PublicAccessBlock{}, err
 	}
 	return access.PublicAccessBlock{
-		BlocksACLs: root.getBoolean("BlockPublicAcls"), BlocksPolicy: root.getBoolean("BlockPublicPolicy"),
-		IgnoresACLs: root.getBoolean("IgnorePublicAcls"), RestrictsPolicy: root.getBoolean("RestrictPublicBuckets"),
+		BlocksACLs: root.GetBoolean("BlockPublicAcls"), BlocksPolicy: root.GetBoolean("BlockPublicPolicy"),
+		IgnoresACLs: root.GetBoolean("IgnorePublicAcls"), RestrictsPolicy: root.GetBoolean("RestrictPublicBuckets"),
 	}, nil
 }
 
@@ -168,12 +169,12 @@ func (h configurationHandler) putPublicAccessBlock() error {
 	if err != nil {
 		return err
 	}
-	writer := newResultWriter("PublicAccessBlockConfiguration")
-	writer.addBoolean("BlockPublicAcls", block.BlocksACLs)
-	writer.addBoolean("IgnorePublicAcls", block.IgnoresACLs)
-	writer.addBoolean("BlockPublicPolicy", block.BlocksPolicy)
-	writer.addBoolean("RestrictPublicBuckets", block.RestrictsPolicy)
-	return h.storeDocument(200, publicBlockDocument, writer.finish())
+	writer := s3xml.NewResultWriter("PublicAccessBlockConfiguration")
+	writer.AddBoolean("BlockPublicAcls", block.BlocksACLs)
+	writer.AddBoolean("IgnorePublicAcls", block.IgnoresACLs)
+	writer.AddBoolean("BlockPublicPolicy", block.BlocksPolicy)
+	writer.AddBoolean("RestrictPublicBuckets", block.RestrictsPolicy)
+	return h.storeDocument(200, publicBlockDocument, writer.Finish())
 }
 
 // encodeOwnership returns the ownershipDocument of a bucket of owner that has acl.
@@ -187,18 +188,18 @@ func encodeOwnership(ownership string, acl access.ACL, owner catalog.TenantID) (
 	case acl.IsShared(owner):
 		return nil, newError("InvalidBucketAclWithObjectOwnership", "%s requires a private bucket ACL.", enforcedOwnership)
 	}
-	writer := newResultWriter("OwnershipControls")
-	writer.openElement("Rule")
-	writer.addText("ObjectOwnership", ownership)
-	return writer.finish(), nil
+	writer := s3xml.NewResultWriter("OwnershipControls")
+	writer.OpenElement("Rule")
+	writer.AddText("ObjectOwnership", ownership)
+	return writer.Finish(), nil
 }
 
 func (h configurationHandler) putOwnershipControls() error {
-	root, err := parseXML(h.request.document, ownershipShape, "OwnershipControls")
+	root, err := s3xml.Parse(h.request.document, s3xml.OwnershipShape, "OwnershipControls")
 	if err != nil {
 		return err
 	}
-	ownership := root.findChild("Rule").getToken("ObjectOwnership")
+	ownership := root.FindChild("Rule").GetToken("ObjectOwnership")
 	return h.configureSharing(200, ownershipDocument, func(current *sharing) ([]byte, error) {
 		return encodeOwnership(ownership, current.ACL, current.Owner)
 	})

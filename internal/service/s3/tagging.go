@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/s3xml"
 )
 
 const (
@@ -13,34 +14,34 @@ const (
 	maxBucketTags   = 50
 )
 
-func parseTagElements(elements []*element) (tags []object.Tag) {
+func parseTagElements(elements []*s3xml.Element) (tags []object.Tag) {
 	for _, entry := range elements {
-		tags = append(tags, object.Tag{Key: entry.getText("Key"), Value: entry.getText("Value")})
+		tags = append(tags, object.Tag{Key: entry.GetText("Key"), Value: entry.GetText("Value")})
 	}
 	return tags
 }
 
 func parseTagging(document []byte) ([]object.Tag, error) {
-	root, err := parseXML(document, taggingShape, "Tagging")
+	root, err := s3xml.Parse(document, s3xml.TaggingShape, "Tagging")
 	if err != nil {
 		return nil, err
 	}
-	return parseTagElements(root.findChild("TagSet").findChildren("Tag")), nil
+	return parseTagElements(root.FindChild("TagSet").FindChildren("Tag")), nil
 }
 
-func (w *xmlWriter) addTags(tags []object.Tag) {
+func addTags(w *s3xml.Writer, tags []object.Tag) {
 	for _, tag := range tags {
-		w.openElement("Tag")
-		w.addText("Key", tag.Key)
-		w.addText("Value", tag.Value)
-		w.closeElement()
+		w.OpenElement("Tag")
+		w.AddText("Key", tag.Key)
+		w.AddText("Value", tag.Value)
+		w.CloseElement()
 	}
 }
 
-func formatTagging(tags []object.Tag) *xmlWriter {
-	writer := newResultWriter("Tagging")
-	writer.openElement("TagSet")
-	writer.addTags(slices.SortedFunc(slices.Values(tags), func(a, b object.Tag) int { return cmp.Compare(a.Key, b.Key) }))
+func formatTagging(tags []object.Tag) *s3xml.Writer {
+	writer := s3xml.NewResultWriter("Tagging")
+	writer.OpenElement("TagSet")
+	addTags(writer, slices.SortedFunc(slices.Values(tags), func(a, b object.Tag) int { return cmp.Compare(a.Key, b.Key) }))
 	return writer
 }
 
@@ -96,5 +97,5 @@ func (h configurationHandler) putBucketTagging() error {
 	if len(tags) == 0 {
 		return h.storeDocument(204, taggingDocument, nil)
 	}
-	return h.storeDocument(204, taggingDocument, formatTagging(tags).finish())
+	return h.storeDocument(204, taggingDocument, formatTagging(tags).Finish())
 }

@@ -5,32 +5,33 @@ import (
 	"strings"
 	"time"
 
-	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
-	"ringstore/internal/transport/rpc"
+	"ringstore/internal/testing/testutil"
 )
 
-// version2Catalog makes a gateway act as it does before the activation of cluster version 3.
-type version2Catalog struct{ Catalog }
-
-func (c version2Catalog) Current() *catalog.Map {
-	m := *c.Catalog.Current()
-	m.ClusterVersion = rpc.BaseClusterVersion
-	return &m
-}
-
-// withVersion2Gateway returns a client whose uploads store no uploadConditionHeaders.
-func (f *fixture) withVersion2Gateway() *fixture {
-	older := *f
-	older.dependencies.Catalog = version2Catalog{f.dependencies.Catalog}
-	older.startServer(ServerOptions{})
-	return &older
+// prepareStoredCompletion is prepareCompletion for an upload as cluster version 2 stored it: without uploadConditionHeaders.
+func (f *fixture) prepareStoredCompletion(headers ...string) (target, partList string) {
+	f.Helper()
+	f.send("PUT", "/template", "", headers...).expect("200")
+	objects, bucket := f.dependencies.Objects, f.findBucketID()
+	template, err := objects.Head(object.GetInput{Target: object.Target{Bucket: bucket, Name: "template"}})
+	testutil.RequireNoError(f, err)
+	upload, err := objects.CreateUpload(object.CreateUploadInput{
+		Target: object.Target{Bucket: bucket, Name: "key", Authorizer: tenantAccess(f.key.Tenant)}, Attributes: template.Attributes,
+	})
+	testutil.RequireNoError(f, err)
+	return f.uploadOnlyPart(string(upload.UploadID))
 }
 
 // prepareCompletion creates an upload of /key with headers and one part. It returns the target and the body of its completion.
 func (f *fixture) prepareCompletion(headers ...string) (target, partList string) {
 	f.Helper()
-	target = "/key?uploadId=" + f.send("POST", "/key?uploads", "", headers...).expect("200").joinElements("UploadId")
+	return f.uploadOnlyPart(f.send("POST", "/key?uploads", "", headers...).expect("200").joinElements("UploadId"))
+}
+
+func (f *fixture) uploadOnlyPart(uploadID string) (target, partList string) {
+	f.Helper()
+	target = "/key?uploadId=" + uploadID
 	return target, formatPartList(f.send("PUT", target+"&partNumber=1", "x").expect("200").header.Get("ETag"))
 }
 
@@ -82,7 +83,6 @@ func testUploadAttributesAtCompletion(f *fixture) {
 
 func testCompletionWithUnstoredHeaders(f *fixture) {
 	guest := f.withNewTenant("guest")
-	creators := []*fixture{guest, guest.withVersion2Gateway()}
 	ownerID, guestID := f.key.Tenant.String(), guest.key.Tenant.String()
 	for _, headers := range [][]string{
 		{"x-amz-acl: bucket-owner-full-control"},
@@ -97,8 +97,8 @@ func testCompletionWithUnstoredHeaders(f *fixture) {
 		operands := fmt.Sprintf(`{"s3:%s":%q}`, name, value)
 		f.putPolicy(formatObjectStatement("Allow", "PutObject", ""), formatObjectStatement("Allow", "PutObject*", `"StringEquals":`+operands),
 			`"Effect":"Deny","NotAction":"s3:PutObject","Resource":"BUCKET/*","Condition":{"StringNotEquals":`+operands+"}")
-		for _, creator := range creators {
-			target, partList := creator.prepareCompletion(append(headers, "x-amz-tagging: state=draft")...)
+		for _, prepare := range []func(...string) (string, string){guest.prepareCompletion, guest.prepareStoredCompletion} {
+			target, partList := prepare(append(headers, "x-amz-tagging: state=draft")...)
 			guest.send("POST", target, partList).expect("200")
 		}
 	}
@@ -107,11 +107,11 @@ func testCompletionWithUnstoredHeaders(f *fixture) {
 func testLaterDenialOfGrant(f *fixture) {
 	const publicGrant = "uri=" + groupURIPrefix + "AllUsers"
 	guest, allowAll := f.withNewTenant("guest"), formatObjectStatement("Allow", "PutObject*", "")
-	for _, creator := range []*fixture{guest, guest.withVersion2Gateway()} {
+	for _, prepare := range []func(...string) (string, string){guest.prepareCompletion, guest.prepareStoredCompletion} {
 		// The second set of headers yields the ACL public-read.
 		for _, headers := range [][]string{nil, {"x-amz-grant-full-control: id=" + f.key.Tenant.String()}} {
 			f.putPolicy(allowAll)
-			target, partList := creator.prepareCompletion(append(headers, "x-amz-grant-read: "+publicGrant)...)
+			target, partList := prepare(append(headers, "x-amz-grant-read: "+publicGrant)...)
 			for _, conditions := range []string{
 				`"StringEquals":{"s3:x-amz-grant-read":"` + publicGrant + `"}`, `"StringLike":{"s3:x-amz-grant-read":"*AllUsers*"}`,
 				`"Null":{"s3:x-amz-grant-read":false}`,
@@ -149,4 +149,54 @@ func testLaterDenialOfUploadHeader(f *fixture) {
 	if err != nil || hasUploadHeaders(&version.Attributes) {
 		f.Errorf("the version has headers=%v error=%v, expected none of the upload's", version.Headers, err)
 	}
+}
+
+func testRequiredUploadHeader(f *fixture) {
+	guest := f.withNewTenant("guest")
+	allowAll, allowReads := formatObjectStatement("Allow", "PutObject*", ""), formatObjectStatement("Allow", "GetObject", "")
+	f.send("PUT", "/source", "content").expect("200")
+	for _, c := range []struct{ required, other string }{
+		{"x-amz-acl: bucket-owner-full-control", "x-amz-acl: private"},
+		{"x-amz-grant-full-control: id=" + f.key.Tenant.String(), "x-amz-tagging: state=draft"},
+		{"x-amz-storage-class: STANDARD_IA", "content-type: text/plain"},
+	} {
+		name, value, _ := strings.Cut(c.required, ": ")
+		operands := fmt.Sprintf(`{"s3:%s":%q}`, name, value)
+		for _, statements := range [][]string{
+			{allowReads, allowAll, formatObjectStatement("Deny", "PutObject", `"StringNotEquals":`+operands)},
+			{allowReads, formatObjectStatement("Allow", "PutObject", `"StringEquals":`+operands)},
+		} {
+			for header, expected := range map[string]string{c.required: "200", c.other: denied} {
+				f.putPolicy(allowAll)
+				target, partList := guest.prepareCompletion(header)
+				f.putPolicy(statements...)
+				guest.send("POST", "/key?uploads", "", header).expect(expected)
+				guest.send("PUT", target+"&partNumber=2", "content").expect(expected)
+				guest.send("PUT", target+"&partNumber=3", "", "x-amz-copy-source: "+f.bucket+"/source").expect(expected)
+				// The second request repeats the completion.
+				for range 2 {
+					guest.send("POST", target, partList).expect(expected)
+				}
+				// The policy also binds the repetition of a completion that an earlier policy allowed.
+				f.putPolicy(allowAll)
+				guest.send("POST", target, partList).expect("200")
+				f.putPolicy(statements...)
+				guest.send("POST", target, partList).expect(expected)
+			}
+		}
+	}
+}
+
+func testPolicyOnUploadOfClusterVersion2(f *fixture) {
+	const isInfrequent = `"StringEquals":{"s3:x-amz-storage-class":"STANDARD_IA"}`
+	guest, allowAll := f.withNewTenant("guest"), formatObjectStatement("Allow", "PutObject*", "")
+	f.putPolicy(allowAll)
+	target, partList := guest.prepareStoredCompletion("x-amz-storage-class: STANDARD_IA")
+
+	f.putPolicy(formatObjectStatement("Allow", "PutObject*", isInfrequent))
+	testutil.ExpectFailure(f, "an upload of cluster version 2 fails an Allow of its storage class",
+		guest.send("POST", target, partList).status == 403)
+	f.putPolicy(allowAll, formatObjectStatement("Deny", "PutObject", isInfrequent))
+	testutil.ExpectFailure(f, "an upload of cluster version 2 escapes a later Deny of its storage class",
+		guest.send("POST", target, partList).status == 200)
 }

@@ -7,14 +7,14 @@ import (
 	"strings"
 	"time"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/http1"
+	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/service/s3/sigv4"
 )
 
-const (
-	httpTimeFormat = "Mon, 02 Jan 2006 15:04:05 GMT"
-	xmlTimeFormat  = "2006-01-02T15:04:05.000Z"
-)
+const httpTimeFormat = "Mon, 02 Jan 2006 15:04:05 GMT"
 
 func formatHTTPTime(moment time.Time) string { return string(appendHTTPTime(nil, moment)) }
 
@@ -31,19 +31,7 @@ func appendHTTPTime(text []byte, moment time.Time) []byte {
 	return appendPair(appendPair(appendPair(append(text, ' '), hour, ":"), minute, ":"), second, " GMT")
 }
 
-func formatXMLTime(moment time.Time) string { return moment.UTC().Format(xmlTimeFormat) }
-
-// parseHTTPTime returns the zero Time if text is in none of HTTP's formats.
-func parseHTTPTime(text string) time.Time {
-	if text != "" {
-		for _, layout := range [...]string{"Mon, 2 Jan 2006 15:04:05 MST", time.RFC1123Z, time.RFC850, time.ANSIC} {
-			if parsed, err := time.Parse(layout, text); err == nil {
-				return parsed
-			}
-		}
-	}
-	return time.Time{}
-}
+func formatXMLTime(moment time.Time) string { return moment.UTC().Format(s3xml.TimeFormat) }
 
 func quoteETag(etag string) string { return `"` + etag + `"` }
 
@@ -148,9 +136,9 @@ func (r *request) parseReadConditions(prefix string) object.ReadConditions {
 			case "if-none-match":
 				conditions.IfNoneMatch = header.Value
 			case "if-modified-since":
-				conditions.IfModifiedSince = parseHTTPTime(header.Value)
+				conditions.IfModifiedSince = http1.ParseTime(header.Value)
 			case "if-unmodified-since":
-				conditions.IfUnmodifiedSince = parseHTTPTime(header.Value)
+				conditions.IfUnmodifiedSince = http1.ParseTime(header.Value)
 			}
 		}
 	}
@@ -161,7 +149,7 @@ func (r *request) parseReadConditions(prefix string) object.ReadConditions {
 func (r *request) checkCopyConditions() error {
 	for _, header := range r.Headers {
 		if strings.HasPrefix(header.Name, copySourceHeader+"-if-") &&
-			(header.Value == "" || strings.HasSuffix(header.Name, "-since") && parseHTTPTime(header.Value).IsZero()) {
+			(header.Value == "" || strings.HasSuffix(header.Name, "-since") && http1.ParseTime(header.Value).IsZero()) {
 			return newArgumentError(header.Name, header.Value, "an ETag or an HTTP date")
 		}
 	}
@@ -196,4 +184,19 @@ func (r *requester) explainImplicitCondition(err error) error {
 		return newError(object.CodeAccessDenied, "The access key is append-only, and key=%q exists.", r.request.key)
 	}
 	return err
+}
+
+// dereference returns the zero Value for nil.
+func dereference[Value any](pointer *Value) (value Value) {
+	if pointer != nil {
+		value = *pointer
+	}
+	return value
+}
+
+func addTenant(w *s3xml.Writer, name string, tenant *catalog.Tenant) {
+	w.OpenElement(name)
+	w.AddInteger("ID", int64(tenant.ID))
+	w.AddText("DisplayName", tenant.Name)
+	w.CloseElement()
 }

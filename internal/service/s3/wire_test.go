@@ -10,6 +10,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/service/s3/sigv4"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/tools/devcluster"
@@ -48,7 +49,7 @@ func testCopySources(f *fixture) {
 
 func testPartListForms(f *fixture) {
 	for _, quote := range []string{"", `"`, "&quot;", "&#34;"} {
-		for _, namespace := range []string{"", s3Namespace} {
+		for _, namespace := range []string{"", s3xml.Namespace} {
 			// Neither the creation nor the completion names the checksum of the part.
 			upload := f.createUpload("/key")
 			etag := f.send("PUT", upload+"&partNumber=1", "abc", "x-amz-checksum-crc32: NSRBwg==").expect("200").header.Get("etag")
@@ -102,4 +103,14 @@ func testPresignedChecksum(f *fixture) {
 	sendPresigned("", emptyDigest).expect("400 BadDigest")
 	stored := sendPresigned(sdkParameters, emptyDigest).header.Get("x-amz-checksum-crc32")
 	testutil.ExpectFailure(f, "the checksum of an empty body that an SDK has presigned is not verified", stored == "NSRBwg==")
+}
+
+func testSignedTab(f *fixture) {
+	f.send("PUT", "/key", "", "x-amz-meta-title: a\tb").expect("200")
+	for value, expected := range map[string]string{"a \t\tb": "200", "a\tc": "403 SignatureDoesNotMatch"} {
+		request := f.newRequest("PUT", "/key", "", "x-amz-meta-title: a b")
+		request.Header.Set("x-amz-meta-title", value)
+		f.readReply(f.transport.RoundTrip(request)).expect(expected) //nolint:bodyclose // readReply closes it.
+	}
+	f.send("HEAD", "/key", "").expectHeader("x-amz-meta-title", "a \t\tb")
 }

@@ -1,4 +1,4 @@
-package s3
+package s3xml
 
 import (
 	"math"
@@ -10,8 +10,8 @@ import (
 	"ringstore/internal/domain/object/lifecycle"
 )
 
-// shape is the content that an element must have: text if isValidText is set, and otherwise members in any order.
-type shape struct {
+// Shape is the content that an element must have: text if isValidText is set, and otherwise members in any order.
+type Shape struct {
 	isValidText  func(text string) bool
 	expectedText string
 
@@ -23,38 +23,38 @@ type shape struct {
 // member is a kind of child element.
 type member struct {
 	name               string
-	shape              *shape
+	shape              *Shape
 	minCount, maxCount int
 }
 
 // unlimitedCount leaves the number of elements to the size limit of a small document.
 const unlimitedCount = math.MaxInt
 
-func makeStructure(members ...member) *shape { return &shape{members: members} }
+func makeStructure(members ...member) *Shape { return &Shape{members: members} }
 
-func makeNonEmptyStructure(members ...member) *shape {
-	return &shape{members: members, requiresMember: true}
+func makeNonEmptyStructure(members ...member) *Shape {
+	return &Shape{members: members, requiresMember: true}
 }
 
-func makeOptional(name string, content *shape) member { return makeList(name, content, 0, 1) }
+func makeOptional(name string, content *Shape) member { return makeList(name, content, 0, 1) }
 
-func makeRequired(name string, content *shape) member { return makeList(name, content, 1, 1) }
+func makeRequired(name string, content *Shape) member { return makeList(name, content, 1, 1) }
 
-func makeList(name string, content *shape, minCount, maxCount int) member {
+func makeList(name string, content *Shape, minCount, maxCount int) member {
 	return member{name: name, shape: content, minCount: minCount, maxCount: maxCount}
 }
 
-func makeValueShape[Value any](expected string, parse func(string) (Value, error)) *shape {
-	return &shape{expectedText: expected, isValidText: func(text string) bool {
+func makeValueShape[Value any](expected string, parse func(string) (Value, error)) *Shape {
+	return &Shape{expectedText: expected, isValidText: func(text string) bool {
 		_, err := parse(strings.TrimSpace(text))
 		return err == nil
 	}}
 }
 
 var (
-	textShape      = &shape{isValidText: func(string) bool { return true }}
-	keyShape       = &shape{expectedText: "a key", isValidText: func(text string) bool { return text != "" }}
-	tokenShape     = &shape{expectedText: "a value", isValidText: func(text string) bool { return strings.TrimSpace(text) != "" }}
+	textShape      = &Shape{isValidText: func(string) bool { return true }}
+	keyShape       = &Shape{expectedText: "a key", isValidText: func(text string) bool { return text != "" }}
+	tokenShape     = &Shape{expectedText: "a value", isValidText: func(text string) bool { return strings.TrimSpace(text) != "" }}
 	integerShape   = makeValueShape("an integer", parseXMLInteger)
 	integer32Shape = makeValueShape("a 32-bit integer", parseXMLInteger32)
 	booleanShape   = makeValueShape("true or false", strconv.ParseBool)
@@ -66,33 +66,33 @@ var (
 // The request documents of the S3 model, without the members that are not implemented. They also
 // require each member that the model leaves optional but without which a request has no meaning.
 var (
-	deleteShape = makeStructure(
+	DeleteShape = makeStructure(
 		makeList("Object", makeStructure(
 			makeRequired("Key", keyShape), makeOptional("VersionId", tokenShape), makeOptional("ETag", tokenShape),
 			makeOptional("LastModifiedTime", timeShape), makeOptional("Size", integerShape),
-		), 1, maxDeleteCount),
+		), 1, MaxDeleteCount),
 		makeOptional("Quiet", booleanShape),
 	)
-	completionShape = makeStructure(makeList("Part", makePartShape(), 1, object.MaxPartNumber))
-	taggingShape    = makeStructure(makeRequired("TagSet", tagListShape))
+	CompletionShape = makeStructure(makeList("Part", makePartShape(), 1, object.MaxPartNumber))
+	TaggingShape    = makeStructure(makeRequired("TagSet", tagListShape))
 
-	retentionShape         = makeStructure(makeOptional("Mode", tokenShape), makeOptional("RetainUntilDate", timeShape))
-	legalHoldShape         = makeStructure(makeRequired("Status", tokenShape))
-	lockConfigurationShape = makeStructure(
+	RetentionShape         = makeStructure(makeOptional("Mode", tokenShape), makeOptional("RetainUntilDate", timeShape))
+	LegalHoldShape         = makeStructure(makeRequired("Status", tokenShape))
+	LockConfigurationShape = makeStructure(
 		makeRequired("ObjectLockEnabled", tokenShape),
 		makeOptional("Rule", makeStructure(makeRequired("DefaultRetention", makeStructure(
 			makeRequired("Mode", tokenShape), makeOptional("Days", integer32Shape), makeOptional("Years", integer32Shape),
 		)))),
 	)
 
-	bucketCreationShape = makeStructure(makeOptional("LocationConstraint", textShape), makeOptional("Tags", tagListShape))
-	versioningShape     = makeStructure(makeRequired("Status", tokenShape), makeOptional("MfaDelete", tokenShape))
-	ownershipShape      = makeStructure(makeRequired("Rule", makeStructure(makeRequired("ObjectOwnership", tokenShape))))
-	publicBlockShape    = makeNonEmptyStructure(
+	BucketCreationShape = makeStructure(makeOptional("LocationConstraint", textShape), makeOptional("Tags", tagListShape))
+	VersioningShape     = makeStructure(makeRequired("Status", tokenShape), makeOptional("MfaDelete", tokenShape))
+	OwnershipShape      = makeStructure(makeRequired("Rule", makeStructure(makeRequired("ObjectOwnership", tokenShape))))
+	PublicBlockShape    = makeNonEmptyStructure(
 		makeOptional("BlockPublicAcls", booleanShape), makeOptional("IgnorePublicAcls", booleanShape),
 		makeOptional("BlockPublicPolicy", booleanShape), makeOptional("RestrictPublicBuckets", booleanShape),
 	)
-	corsShape = makeStructure(makeList("CORSRule", makeStructure(
+	CORSShape = makeStructure(makeList("CORSRule", makeStructure(
 		makeOptional("ID", textShape), makeOptional("MaxAgeSeconds", integer32Shape),
 		makeList("AllowedOrigin", tokenShape, 1, unlimitedCount), makeList("AllowedMethod", tokenShape, 1, unlimitedCount),
 		makeList("AllowedHeader", tokenShape, 0, unlimitedCount), makeList("ExposeHeader", tokenShape, 0, unlimitedCount),
@@ -104,7 +104,7 @@ var (
 		makeOptional("DisplayName", textShape),
 	)
 	grantShape = makeStructure(makeRequired("Grantee", granteeShape), makeRequired("Permission", tokenShape))
-	aclShape   = makeStructure(
+	ACLShape   = makeStructure(
 		makeOptional("Owner", makeStructure(makeRequired("ID", tokenShape), makeOptional("DisplayName", textShape))),
 		makeRequired("AccessControlList", makeStructure(makeList("Grant", grantShape, 0, unlimitedCount))),
 	)
@@ -117,7 +117,7 @@ var (
 		makeOptional("Date", timeShape), makeOptional("Days", integer32Shape), makeOptional("StorageClass", tokenShape),
 		makeOptional("NoncurrentDays", integer32Shape), makeOptional("NewerNoncurrentVersions", integer32Shape),
 	)
-	lifecycleShape = makeStructure(makeList("Rule", makeStructure(
+	LifecycleShape = makeStructure(makeList("Rule", makeStructure(
 		makeOptional("ID", textShape), makeRequired("Status", tokenShape),
 		makeOptional("Prefix", textShape), makeOptional("Filter", lifecycleFilterShape),
 		makeOptional("Expiration", makeNonEmptyStructure(
@@ -132,6 +132,9 @@ var (
 )
 
 const (
+	// MaxDeleteCount bounds the objects of one DeleteObjects request.
+	MaxDeleteCount = 1000
+	maxCORSRules   = 100
 	maxFilterTags  = 10
 	maxTransitions = 8
 )
@@ -143,7 +146,7 @@ func listFilterMembers(maxTagCount int) []member {
 	}
 }
 
-func makePartShape() *shape {
+func makePartShape() *Shape {
 	part := makeStructure(makeRequired("PartNumber", integer32Shape), makeRequired("ETag", tokenShape))
 	for _, algorithm := range checksum.Algorithms {
 		part.members = append(part.members, makeOptional("Checksum"+algorithm.String(), tokenShape))

@@ -1,9 +1,11 @@
-package s3
+// Package s3xml parses the XML documents of S3 requests against their shapes, and writes those of responses. It does no I/O.
+package s3xml
 
 import (
 	"bytes"
 	"encoding/xml"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strconv"
@@ -12,6 +14,7 @@ import (
 	"unicode/utf8"
 
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/http1"
 )
 
 const (
@@ -20,20 +23,18 @@ const (
 	// maxXMLTextSize bounds a text, comment or CDATA section. It admits a key in which every byte is escaped.
 	maxXMLTextSize   = 16 << 10
 	maxXMLAttributes = 4
-	// documentMemoryFactor is the multiple of its size that a request reserves for a document and its elements.
-	documentMemoryFactor = 3
 )
 
 var errXMLTokenTooLong = errors.New("a tag exceeds " + strconv.Itoa(maxXMLTagSize) + " bytes, or a text " + strconv.Itoa(maxXMLTextSize))
 
-// element is a node of a request document that has its shape. Its accessors accept a nil receiver.
-type element struct {
+// Element is a node of a request document that has its shape. Its accessors accept a nil receiver.
+type Element struct {
 	name, text string
-	children   []*element
+	children   []*Element
 }
 
-func newMalformedXMLError(format string, arguments ...any) error {
-	return newError(object.CodeMalformedXML, format, arguments...)
+func NewMalformedError(format string, arguments ...any) error {
+	return &object.Error{Code: object.CodeMalformedXML, Message: fmt.Sprintf(format, arguments...)}
 }
 
 // tokenSource gives the decoder the bytes of document before limit.
@@ -63,13 +64,13 @@ type xmlParser struct {
 	decoder *xml.Decoder
 }
 
-// parseXML returns the root element, which has the shape content and one of rootNames. It ignores
+// Parse returns the root element, which has the shape content and one of rootNames. It ignores
 // namespaces, and refuses other attributes and document type declarations.
-func parseXML(document []byte, content *shape, rootNames ...string) (*element, error) {
+func Parse(document []byte, content *Shape, rootNames ...string) (*Element, error) {
 	document = bytes.TrimPrefix(document, []byte("\ufeff"))
 	parser := &xmlParser{source: tokenSource{Reader: bytes.NewReader(document), document: document}}
 	parser.decoder = xml.NewDecoder(&parser.source)
-	roots := &shape{requiresMember: true, isChoice: true}
+	roots := &Shape{requiresMember: true, isChoice: true}
 	for _, name := range rootNames {
 		roots.members = append(roots.members, makeOptional(name, content))
 	}
@@ -94,7 +95,7 @@ func (p *xmlParser) readToken() (xml.Token, error) {
 	case errors.Is(err, io.EOF):
 		return xml.EndElement{}, nil
 	case err != nil:
-		return nil, newMalformedXMLError("The body is not well-formed XML: %.200v", err)
+		return nil, NewMalformedError("The body is not well-formed XML: %.200v", err)
 	}
 	if _, isCharacterData := token.(xml.CharData); isCharacterData && p.source.isText {
 		text, err := decodeXMLText(string(p.source.document[offset:p.decoder.InputOffset()]))
@@ -104,8 +105,8 @@ func (p *xmlParser) readToken() (xml.Token, error) {
 }
 
 // parseElement consumes the content and the end tag of the element name.
-func (p *xmlParser) parseElement(name string, content *shape) (*element, error) {
-	parsed, counts := &element{name: name}, make([]int, len(content.members))
+func (p *xmlParser) parseElement(name string, content *Shape) (*Element, error) {
+	parsed, counts := &Element{name: name}, make([]int, len(content.members))
 	var text strings.Builder
 	for {
 		token, err := p.readToken()
@@ -123,13 +124,13 @@ func (p *xmlParser) parseElement(name string, content *shape) (*element, error) 
 			if content.isValidText != nil {
 				text.Write(token)
 			} else if len(bytes.Trim(token, " \t\r\n")) > 0 {
-				return nil, newMalformedXMLError("The text %.64q is in %s, which holds only elements.", token, name)
+				return nil, NewMalformedError("The text %.64q is in %s, which holds only elements.", token, name)
 			}
 			if text.Len() > maxXMLTextSize {
-				return nil, newMalformedXMLError("The text of %s exceeds %d bytes.", name, maxXMLTextSize)
+				return nil, NewMalformedError("The text of %s exceeds %d bytes.", name, maxXMLTextSize)
 			}
 		case xml.Directive:
-			return nil, newMalformedXMLError("The document has a document type declaration.")
+			return nil, NewMalformedError("The document has a document type declaration.")
 		case xml.EndElement:
 			parsed.text = text.String()
 			return parsed, content.checkCompleteness(parsed, counts)
@@ -138,47 +139,47 @@ func (p *xmlParser) parseElement(name string, content *shape) (*element, error) 
 }
 
 // parseChild increments the entry of counts that belongs to the child's member of parent.
-func (p *xmlParser) parseChild(start *xml.StartElement, parentName string, parent *shape, counts []int) (*element, error) {
+func (p *xmlParser) parseChild(start *xml.StartElement, parentName string, parent *Shape, counts []int) (*Element, error) {
 	index := slices.IndexFunc(parent.members, func(candidate member) bool { return candidate.name == start.Name.Local })
 	if index < 0 {
-		return nil, newMalformedXMLError("The element %.64q is not allowed in %s.", start.Name.Local, parentName)
+		return nil, NewMalformedError("The element %.64q is not allowed in %s.", start.Name.Local, parentName)
 	}
 	found := &parent.members[index]
 	counts[index]++
 	if counts[index] > found.maxCount {
-		return nil, newMalformedXMLError("The element %s occurs too often in %s: the limit is %d.", found.name, parentName, found.maxCount)
+		return nil, NewMalformedError("The element %s occurs too often in %s: the limit is %d.", found.name, parentName, found.maxCount)
 	}
 	for attributeIndex, attribute := range start.Attr {
 		isNamespace := attribute.Name.Space == "xmlns" || attribute.Name.Local == "xmlns"
 		if attributeIndex == maxXMLAttributes || !isNamespace && (found.shape != granteeShape || attribute.Name.Local != "type") {
-			return nil, newMalformedXMLError("The attribute %.64q is not allowed in %s.", attribute.Name.Local, found.name)
+			return nil, NewMalformedError("The attribute %.64q is not allowed in %s.", attribute.Name.Local, found.name)
 		}
 	}
 	return p.parseElement(found.name, found.shape)
 }
 
-func (s *shape) checkCompleteness(parsed *element, counts []int) error {
+func (s *Shape) checkCompleteness(parsed *Element, counts []int) error {
 	switch {
 	case s.isValidText != nil && !s.isValidText(parsed.text):
-		return newMalformedXMLError("%s is %.64q, expected %s.", parsed.name, parsed.text, s.expectedText)
-	case s != keyShape && !isXMLText(parsed.text):
-		return newMalformedXMLError("%s is %.64q, expected only characters of XML 1.0.", parsed.name, parsed.text)
+		return NewMalformedError("%s is %.64q, expected %s.", parsed.name, parsed.text, s.expectedText)
+	case s != keyShape && !IsValidText(parsed.text):
+		return NewMalformedError("%s is %.64q, expected only characters of XML 1.0.", parsed.name, parsed.text)
 	case s.requiresMember && len(parsed.children) == 0:
-		return newMalformedXMLError("There is no element in %s, expected for example %s.", parsed.name, s.members[0].name)
+		return NewMalformedError("There is no element in %s, expected for example %s.", parsed.name, s.members[0].name)
 	case s.isChoice && len(parsed.children) > 1:
-		return newMalformedXMLError("Both %s and %s are in %s, which holds one element.",
+		return NewMalformedError("Both %s and %s are in %s, which holds one element.",
 			parsed.children[0].name, parsed.children[1].name, parsed.name)
 	}
 	for index := range s.members {
 		if counts[index] < s.members[index].minCount {
-			return newMalformedXMLError("The element %s is missing in %s.", s.members[index].name, parsed.name)
+			return NewMalformedError("The element %s is missing in %s.", s.members[index].name, parsed.name)
 		}
 	}
 	return nil
 }
 
-// findChild returns the first child with the name, or nil.
-func (e *element) findChild(name string) *element {
+// FindChild returns the first child with the name, or nil.
+func (e *Element) FindChild(name string) *Element {
 	if e != nil {
 		for _, child := range e.children {
 			if child.name == name {
@@ -189,7 +190,14 @@ func (e *element) findChild(name string) *element {
 	return nil
 }
 
-func (e *element) findChildren(name string) (found []*element) {
+// Name returns the name without its namespace.
+func (e *Element) Name() string { return e.name }
+
+// ChildCount returns the number of child elements.
+func (e *Element) ChildCount() int { return len(e.children) }
+
+// FindChildren returns all children with the name.
+func (e *Element) FindChildren(name string) (found []*Element) {
 	if e != nil {
 		for _, child := range e.children {
 			if child.name == name {
@@ -200,29 +208,35 @@ func (e *element) findChildren(name string) (found []*element) {
 	return found
 }
 
-// getText returns the exact text of a child, or "" if it is absent.
-func (e *element) getText(name string) string { return dereference(e.findChild(name)).text }
+// GetText returns the exact text of a child, or "" if it is absent.
+func (e *Element) GetText(name string) string {
+	if child := e.FindChild(name); child != nil {
+		return child.text
+	}
+	return ""
+}
 
-// getToken is getText without surrounding white space.
-func (e *element) getToken(name string) string { return strings.TrimSpace(e.getText(name)) }
+// GetToken is GetText without surrounding white space.
+func (e *Element) GetToken(name string) string { return strings.TrimSpace(e.GetText(name)) }
 
 // findValue returns nil if the child is absent. The child's shape has checked its text with parse.
-func findValue[Value any](parent *element, name string, parse func(string) (Value, error)) *Value {
-	value, err := parse(parent.getToken(name))
+func findValue[Value any](parent *Element, name string, parse func(string) (Value, error)) *Value {
+	value, err := parse(parent.GetToken(name))
 	if err != nil {
 		return nil
 	}
 	return &value
 }
 
-func (e *element) findInteger(name string) *int64 { return findValue(e, name, parseXMLInteger) }
+func (e *Element) FindInteger(name string) *int64 { return findValue(e, name, parseXMLInteger) }
 
-func (e *element) findInteger32(name string) *int32 { return findValue(e, name, parseXMLInteger32) }
+func (e *Element) FindInteger32(name string) *int32 { return findValue(e, name, parseXMLInteger32) }
 
-func (e *element) findTime(name string) *time.Time { return findValue(e, name, parseXMLTime) }
+func (e *Element) FindTime(name string) *time.Time { return findValue(e, name, parseXMLTime) }
 
-func (e *element) getBoolean(name string) bool {
-	return dereference(findValue(e, name, strconv.ParseBool))
+func (e *Element) GetBoolean(name string) bool {
+	value := findValue(e, name, strconv.ParseBool)
+	return value != nil && *value
 }
 
 func parseXMLInteger(text string) (int64, error) { return strconv.ParseInt(text, 10, 64) }
@@ -234,16 +248,8 @@ func parseXMLInteger32(text string) (int32, error) {
 
 // parseXMLTime accepts RFC 3339 and HTTP dates: the SDKs use both.
 func parseXMLTime(text string) (time.Time, error) {
-	if parsed := parseHTTPTime(text); !parsed.IsZero() {
+	if parsed := http1.ParseTime(text); !parsed.IsZero() {
 		return parsed, nil
 	}
 	return time.Parse(time.RFC3339, text)
-}
-
-// dereference returns the zero Value for nil.
-func dereference[Value any](pointer *Value) (value Value) {
-	if pointer != nil {
-		value = *pointer
-	}
-	return value
 }

@@ -101,3 +101,19 @@ func testDeletionWithInconclusiveListing(f *fixture) {
 		connected.send("DELETE", "", "").expect("204")
 	}
 }
+
+func testRequestsAfterAbandonedDeletion(f *fixture) {
+	for _, request := range [][4]string{
+		{"PUT", "", "", "200"},
+		{"PUT", "?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>", "200"},
+		{"DELETE", "", "", "204"},
+	} {
+		bucket := f.dependencies.Catalog.Current().FindBucketByName(f.bucket)
+		testutil.MustSucceed(f.dependencies.Controller.ChangeBucket(controlapi.BucketChange{
+			SetState: &controlapi.BucketTransition{Bucket: bucket.ID, IfRevision: bucket.Revision, State: catalog.BucketDeleting},
+		}))
+		testutil.RequireNoError(f, f.dependencies.Catalog.Sync())
+		f.send(request[0], request[1], request[2]).expect(request[3])
+	}
+	f.send("GET", "", "").expect("404 NoSuchBucket")
+}
