@@ -50,6 +50,8 @@ type Command struct {
 	// ActivateVersion is an rpc.ClusterVersion that all processes support. With Initialize, it is the cluster's first version.
 	// With Restore, it becomes active in the same revision.
 	ActivateVersion uint8 `msg:",omitempty"`
+	// BarrierRevision is a catalog.Revision through which the leader has settled every partition.
+	BarrierRevision uint64 `msg:",omitempty"`
 	// ComputeDigest makes each controller hash its state. It is not for State.Apply.
 	ComputeDigest bool `msg:",omitempty"`
 	// Restore holds an encoded State, which replaces one that is not initialized.

@@ -14,8 +14,8 @@ import (
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(23)
-	var zb0001Mask uint32 /* 23 bits */
+	zb0001Len := uint32(24)
+	var zb0001Mask uint32 /* 24 bits */
 	_ = zb0001Mask
 	if z.Administrator == "" {
 		zb0001Len--
@@ -85,13 +85,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.ComputeDigest == false {
+	if z.BarrierRevision == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Restore == nil {
+	if z.ComputeDigest == false {
 		zb0001Len--
 		zb0001Mask |= 0x400000
+	}
+	if z.Restore == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -313,11 +317,16 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint8(o, z.ActivateVersion)
 		}
 		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "BarrierRevision"
+			o = append(o, 0xaf, 0x42, 0x61, 0x72, 0x72, 0x69, 0x65, 0x72, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint64(o, z.BarrierRevision)
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "ComputeDigest"
 			o = append(o, 0xad, 0x43, 0x6f, 0x6d, 0x70, 0x75, 0x74, 0x65, 0x44, 0x69, 0x67, 0x65, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.ComputeDigest)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Restore"
 			o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
 			o = msgp.AppendBytes(o, z.Restore)
@@ -644,6 +653,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ActivateVersion")
 				return
 			}
+		case "BarrierRevision":
+			z.BarrierRevision, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BarrierRevision")
+				return
+			}
 		case "ComputeDigest":
 			z.ComputeDigest, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -746,7 +761,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + 9 + z.Fork.Revision.Msgsize() + 5 + msgp.Uint64Size
 	}
-	s += 16 + msgp.Int64Size + 16 + msgp.Uint8Size + 14 + msgp.BoolSize + 8 + msgp.BytesPrefixSize + len(z.Restore)
+	s += 16 + msgp.Int64Size + 16 + msgp.Uint8Size + 16 + msgp.Uint64Size + 14 + msgp.BoolSize + 8 + msgp.BytesPrefixSize + len(z.Restore)
 	return
 }
 
