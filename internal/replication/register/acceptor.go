@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -41,6 +42,7 @@ func (s *Server) registerAcceptor(mux *rpc.Mux) {
 	predecessorMethod.Handle(mux, s.handleFetchPredecessor)
 	undecidedMethod.Handle(mux, s.handleListUndecided)
 	settleMethod.Handle(mux, s.handleSettle)
+	BarrierMethod.Handle(mux, s.handleBarrier)
 }
 
 // checkReadHeader validates h and makes the replica promise its ballot.
@@ -82,6 +84,10 @@ func (s *Server) handlePrepare(caller rpc.Peer, request *prepareRequest) (*statu
 	}
 	if err == nil {
 		err = checkEpochNotDiscarded(d)
+	}
+	if err == nil && d.m.ClusterVersion.Permits(rpc.GateSettlementBarrier) {
+		// No Barrier asks a superseded process about its proposals, so it must win no further ballot.
+		err = d.m.CheckKnowsIncarnations(request.Header.Route, ring.List{request.Header.Ballot.Device})
 	}
 	if err == nil {
 		err = d.prepare(request, d.placement)
@@ -180,7 +186,10 @@ func (s *Server) handleFetch(caller rpc.Peer, request *readRequest) (*readReply,
 	s.recordAccess(request.Access)
 	var settledRevision catalog.Revision
 	if request.Access != (catalog.Access{}) {
-		settledRevision = d.getSettledRevision()
+		settledRevision = d.getSettledRevision(d.m)
+	}
+	if err := d.checkQueuedProposals(d.m, request); err != nil {
+		return nil, err
 	}
 	reply, err := d.readKeys(request)
 	if err == nil {

@@ -73,6 +73,7 @@ type coordinator struct {
 	// uncertain holds, for each key on which the merged replicas disagree, their highest version.
 	uncertain     map[catalog.Key]version.Version
 	confirmations confirmations
+	settlements   settlementState
 }
 
 // keyState exists while a task holds or waits for the lock of a key.

@@ -61,7 +61,7 @@ var (
 	checkpointMethod = rpc.NewMethod[sealRequest, rpc.Empty](rpc.RegisterMethods+38, "register.checkpoint", maintenanceRoles)
 	moveMethod       = rpc.NewMethod[header, rpc.Empty](rpc.RegisterMethods+39, "register.synchronize_move", maintenanceRoles)
 	rewriteMethod    = rpc.NewMethod[rewriteRequest, rpc.Empty](rpc.RegisterMethods+40, "register.rewrite", maintenanceRoles)
-	settleMethod     = rpc.NewMethod[header, rpc.Empty](rpc.RegisterMethods+41, "register.settle", readerRoles)
+	settleMethod     = rpc.NewMethod[header, settlement](rpc.RegisterMethods+41, "register.settle", readerRoles)
 )
 
 // Methods of a node.

@@ -83,7 +83,7 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 	if m.ClusterVersion.Permits(rpc.GateStoredProgress) {
 		request.Spans = r.spans
 	}
-	request.Header, request.SettledRevision = c.makeHeader(m, self), c.replica.getSettledRevision()
+	request.Header, request.SettledRevision = c.makeHeader(m, self), c.replica.getSettledRevision(m)
 	accepts := c.newAcceptRound(request)
 	defer accepts.recycle()
 	if err := s.queueAccept(m.DevicePeer(self), &accepts.request, accepts.BeginLocalRequest(self)); err != nil {
@@ -99,6 +99,7 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 	votes, err := accepts.runAndConfirm()
 	if err != nil {
 		c.end()
+		c.replica.ledger.recordFailure(c.ballot)
 		c.mutex.Lock()
 		c.failedRounds = append(c.failedRounds, r)
 		c.mutex.Unlock()
@@ -145,6 +146,7 @@ func (c *coordinator) beginRound(proposals []proposal) (*round, error) {
 	r.spans, c.unsentSpans, c.lastSequence = append(r.firstSpan[:], c.unsentSpans...), nil, last
 	c.rounds = append(c.rounds, r)
 	r.chosenSequence = c.rounds[0].first - 1
+	c.replica.ledger.openRoundCount.Add(1)
 	c.changeCount.Add(int64(len(proposals)))
 	return r, nil
 }
@@ -162,6 +164,7 @@ func (c *coordinator) finishRound(r *round) {
 	c.mutex.Lock()
 	index := slices.Index(c.rounds, r)
 	c.rounds = slices.Delete(c.rounds, index, index+1)
+	c.replica.ledger.openRoundCount.Add(-1)
 	c.mutex.Unlock()
 	r.finished.Set()
 }

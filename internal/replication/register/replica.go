@@ -49,6 +49,7 @@ type replica struct {
 	// settledRevision is the highest catalog.Revision that a coordinator has reported as settled. Its writer holds mutex.
 	settledRevision atomic.Uint64
 	changeBounds    changeBounds
+	ledger          proposalLedger
 
 	mutex    sync.Mutex
 	state    replicaState

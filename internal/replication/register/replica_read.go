@@ -79,9 +79,6 @@ func (r *replica) readSnapshot(read func() error) (markers, error) {
 }
 
 func (r *replica) readKeys(request *readRequest) (reply *readReply, err error) {
-	if err := r.checkQueuedProposals(request); err != nil {
-		return nil, err
-	}
 	reply = newReadReply()
 	reply.Records, reply.IsRecovering = slices.Grow(reply.Records, len(request.Keys))[:len(request.Keys)], r.isRecovering.Load()
 	reply.SkippedKeys = r.selectSkippedKeys(func(skipped skippedKey) bool { return slices.Contains(request.Keys, skipped.Key) })

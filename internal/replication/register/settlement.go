@@ -1,15 +1,15 @@
 package register
 
 import (
+	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
+	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
-	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -19,254 +19,167 @@ import (
 // A partition is settled through a catalog revision if every proposal that a voter has accepted under an earlier
 // revision is chosen, is superseded, or is covered by an obsolete range or a skippedKey that a quorum has stored.
 
-// maxObsoleteRangeCount bounds the ranges of one replica.
-const maxObsoleteRangeCount = 64
-
-// obsoleteRanges is ordered and disjoint. No version in it is, or will ever be, the latest chosen one of its key,
-// unless its range is unproven for that key.
-type obsoleteRanges = []versionRange
-
-func (r versionRange) containsVersion(v version.Version) bool {
-	return r.After.Less(v) && v.Less(r.Before)
+// settlementState lets the requests for a settlement share one. coordinator.mutex guards running and latest.
+type settlementState struct {
+	running *settlementRun
+	// latest is the result of the last run, or nil.
+	latest *settlement
+	// isComplete means that a quorum has stored ranges that disprove every unchosen proposal of an earlier ballot.
+	isComplete atomic.Bool
+	// isCompleting is set while the task of startCompletion runs.
+	isCompleting atomic.Bool
+	// storedRanges is nil until a run has succeeded.
+	storedRanges atomic.Pointer[obsoleteRanges]
 }
 
-func isObsolete(ranges obsoleteRanges, v version.Version) bool {
-	return slices.ContainsFunc(ranges, func(r versionRange) bool { return r.containsVersion(v) })
+type settlementRun struct {
+	finished sched.Event
+	err      error
 }
 
-// isProvenObsolete reports whether one range that is proven for key contains all versions from first to last.
-func isProvenObsolete(ranges obsoleteRanges, key catalog.Key, first, last version.Version) bool {
-	return slices.ContainsFunc(ranges, func(r versionRange) bool {
-		return r.isProvenFor(key) && r.containsVersion(first) && r.containsVersion(last)
-	})
-}
-
-// isProvenFor reports whether every settlement that has contributed to r has resolved key.
-func (r versionRange) isProvenFor(key catalog.Key) bool {
-	return !r.hasUnknownSkippedKeys() && !slices.Contains(r.SkippedKeyHashes, xxh3.HashString(string(key)))
-}
-
-func (r versionRange) hasUnknownSkippedKeys() bool {
-	return r.IsUnproven && len(r.SkippedKeyHashes) == 0
-}
-
-func (r versionRange) isEqual(other versionRange) bool {
-	return r.After == other.After && r.Before == other.Before && r.IsUnproven == other.IsUnproven &&
-		slices.Equal(r.SkippedKeyHashes, other.SkippedKeyHashes)
-}
-
-// mergeOverlapping requires that next starts within r. The result is proven only for the keys for which both are.
-func (r versionRange) mergeOverlapping(next versionRange) versionRange {
-	merged := versionRange{After: r.After, Before: version.Max(r.Before, next.Before), IsUnproven: r.IsUnproven || next.IsUnproven}
-	if !r.hasUnknownSkippedKeys() && !next.hasUnknownSkippedKeys() {
-		merged.SkippedKeyHashes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.SkippedKeyHashes, next.SkippedKeyHashes))))
-	}
-	return merged
-}
-
-func hashSkippedKeys(keys []skippedKey) (hashes []uint64) {
-	for _, skipped := range keys {
-		hashes = append(hashes, xxh3.HashString(string(skipped.Key)))
-	}
-	slices.Sort(hashes)
-	return hashes
-}
-
-// mergeObsoleteRanges returns the union of lists, without the ranges that floor covers. If there are too many, it keeps
-// those that include the end of a ballot, where the proposals with an unknown outcome are.
-func mergeObsoleteRanges(floor version.Version, lists ...obsoleteRanges) (merged obsoleteRanges) {
-	all := slices.Concat(lists...)
-	slices.SortFunc(all, func(a, b versionRange) int { return a.After.Compare(b.After) })
-	for _, r := range all {
-		switch last := len(merged) - 1; {
-		case !floor.Less(r.Before):
-		case last >= 0 && r.After.Less(merged[last].Before):
-			merged[last] = merged[last].mergeOverlapping(r)
-		default:
-			merged = append(merged, r)
-		}
-	}
-	excessCount := len(merged) - maxObsoleteRangeCount
-	merged = slices.DeleteFunc(merged, func(r versionRange) bool {
-		if excessCount <= 0 || r.After.Ballot != r.Before.Ballot {
-			return false
-		}
-		excessCount--
-		return true
-	})
-	return merged[max(excessCount, 0):]
-}
-
-func containsAllPrimaries(placement ring.Placement, contains func(ring.DeviceID) bool) bool {
-	return !slices.ContainsFunc(placement.Primaries(), func(device ring.DeviceID) bool { return !contains(device) })
-}
-
-// findLatestCrash returns the revision of the latest unclean start of a primary, or 0. That primary may have lost
-// proposals of its own, which then only handoffs hold.
-func findLatestCrash(m *catalog.Map, placement ring.Placement) (revision catalog.Revision) {
-	for _, id := range placement.Primaries() {
-		if device := m.FindDevice(id); device != nil {
-			revision = max(revision, device.UncleanRevision)
-		}
-	}
-	return revision
-}
-
-// settleIfRequired is read rule 5: a client's read requires that the partition is settled through the latest restricting change
-// or, if all primaries have replied, through their latest crash. If it has requested that, the caller must probe again.
-func (a *readAttempt) settleIfRequired(key catalog.Key, replies quorum.Votes[*readReply]) (hasSettled bool, err error) {
-	if a.access == (catalog.Access{}) {
-		return false, nil
-	}
-	m := a.client.environment.Maps.Current()
-	// A bucket that is shared has the writes of other tenants.
-	required := m.LatestTenantRevision()
-	if bucket := m.FindBucket(key.Bucket()); bucket != nil {
-		required = max(required, bucket.Revision)
-	}
-	if containsAllPrimaries(a.placement, replies.Contains) {
-		required = min(required, findLatestCrash(m, a.placement))
-	}
-	if required <= a.settledRevision ||
-		slices.ContainsFunc(replies, func(v quorum.Vote[*readReply]) bool { return required <= v.Reply.SettledRevision }) {
-		return false, nil
-	}
-	if err := a.client.settlePartition(m, a.placement, a.deadline); err != nil {
-		return false, err
-	}
-	a.settledRevision = m.Revision
-	return true, nil
-}
-
-// settlePartition settles placement through the revision of m. Like a write, it leaves a coordinator whose disk hangs.
-func (c *Client) settlePartition(m *catalog.Map, placement ring.Placement, deadline time.Time) error {
+// settlePartition settles placement through revision. Like a write, it leaves a coordinator whose disk hangs.
+func (c *Client) settlePartition(m *catalog.Map, placement ring.Placement, revision catalog.Revision, deadline time.Time) (*settlement, error) {
 	observed, err := c.observe(m, placement, observeRequest{}, deadline)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	request := &header{Route: m.MakeRoute(placement, observed.Ballot.Device)}
+	request.Route.Revision = revision
 	overdue := overdueWrite{client: c, placement: placement, ballot: observed.Ballot}
-	_, err = quorum.CallDeviceUnless(c.environment, settleMethod, request.Route, request, deadline, overdue.isSuperseded)
+	result, err := quorum.CallDeviceUnless(c.environment, settleMethod, request.Route, request, deadline, overdue.isSuperseded)
 	if err != nil && IsCoordinatorFailure(err) {
 		c.ForgetCoordinator(placement.Partition, observed.Ballot.Device)
 	}
-	return err
+	return result, err
 }
 
-// getSettledRevision returns 0 if the replica knows none.
-func (r *replica) getSettledRevision() catalog.Revision {
-	revision := catalog.Revision(r.settledRevision.Load())
-	if c := r.coordinator.Load(); c != nil && revision < c.server.environment.Maps.Current().Revision {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		revision = max(revision, c.getSettledRevisionLocked())
-	}
-	return revision
-}
-
-func (r *replica) raiseSettledRevisionLocked(revision catalog.Revision) {
-	r.settledRevision.Store(max(r.settledRevision.Load(), uint64(revision)))
-}
-
-// getSettledRevisionLocked returns 0 while earlier ballots are not settled. A higher ballot, of which c knows nothing, may
-// have made proposals since confirmedRevision.
-func (c *coordinator) getSettledRevisionLocked() catalog.Revision {
-	switch {
-	case !c.coversAllPrimaries || len(c.uncertain) > 0 || c.isEnded.Load():
-		return 0
-	case len(c.rounds) > 0:
-		return min(c.confirmedRevision, c.rounds[0].revision)
-	}
-	return c.confirmedRevision
-}
-
-// hasCoveredAllPrimaries is true for the nil coordinator, whose merge lets a later one skip no change.
-func (c *coordinator) hasCoveredAllPrimaries() bool {
-	if c == nil {
-		return true
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.coversAllPrimaries
-}
-
-func (s *Server) handleSettle(caller rpc.Peer, request *header) (*rpc.Empty, error) {
+func (s *Server) handleSettle(caller rpc.Peer, request *header) (*settlement, error) {
 	c, err := s.findCoordinator(caller, request.Route)
+	if err == nil {
+		err = checkRevision(s.environment.Maps.Current(), request.Route.Revision)
+	}
 	if err != nil {
 		return nil, err
 	}
-	m := s.environment.Maps.Current()
-	if err := checkRevision(m, request.Route.Revision); err != nil {
-		return nil, err
+	return c.shareSettlement(request.Route.Revision)
+}
+
+// shareSettlement returns a settlement through revision, which the node knows. A coordinator runs one at a time, and
+// finishes it even if all of its callers time out.
+func (c *coordinator) shareSettlement(revision catalog.Revision) (*settlement, error) {
+	runtime := c.server.environment.Runtime
+	for deadline := runtime.Now().Add(callTimeout); ; {
+		latest, run := c.findOrStartSettlement(revision)
+		switch {
+		case latest != nil:
+			return latest, nil
+		case !run.finished.Wait(runtime, deadline):
+			return nil, rpc.Errorf(rpc.CodeOverloaded, "the settlement of partition=%v is still in progress", c.placement.Partition)
+		case run.err != nil:
+			return nil, run.err
+		}
 	}
+}
+
+// findOrStartSettlement returns either a settlement through revision or the run in progress.
+func (c *coordinator) findOrStartSettlement(revision catalog.Revision) (*settlement, *settlementRun) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	state := &c.settlements
+	if state.latest != nil && revision <= state.latest.Revision {
+		return state.latest, nil
+	}
+	if state.running == nil {
+		run := &settlementRun{}
+		state.running = run
+		c.server.environment.Runtime.Go(func() {
+			result, err := c.runSettlement()
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			state.running, state.latest, run.err = nil, result, err
+			run.finished.Set()
+		})
+	}
+	return nil, state.running
+}
+
+// runSettlement settles the partition through the current revision.
+func (c *coordinator) runSettlement() (*settlement, error) {
+	m := c.server.environment.Maps.Current()
+	hasBarrier := m.ClusterVersion.Permits(rpc.GateSettlementBarrier)
 	skippedKeys, coveredThrough, err := c.resolveDecidable()
 	if err != nil {
 		return nil, err
 	}
-	ranges, err := c.listObsoleteRanges(skippedKeys, coveredThrough)
+	unsettledKeys := c.listUnsettledKeys()
+	var ranges obsoleteRanges
+	if !c.settlements.isComplete.Load() && (hasBarrier || !c.hasCoveredAllPrimaries()) {
+		if err := c.waitForKeyLocks(); err != nil {
+			return nil, err
+		}
+		ranges, err = c.listObsoleteRanges(skippedKeys, coveredThrough)
+	}
+	if err == nil {
+		// A proposal in progress may predate m, or have hidden the chosen record of its key from the scan.
+		err = c.waitForRounds()
+	}
+	merged := mergeObsoleteRanges(c.replica.visible.Load().markers.CompleteThrough, c.getObsoleteRanges(), ranges)
+	if err == nil {
+		err = c.storeSettlement(settlementRequest{ObsoleteRanges: merged, SkippedKeys: skippedKeys})
+	}
+	if err == nil {
+		err = c.publishSettledRevision(m.Revision)
+	}
 	if err != nil {
 		return nil, err
 	}
-	runRound := func(ranges obsoleteRanges, revision catalog.Revision) error {
-		r := newBallotRound(c, storeSettlementMethod, nil)
-		r.Hedge = &s.writeHedge
-		_, err := runBallotRound(c, r, func(h header) *settlementRequest {
-			return &settlementRequest{Header: h, ObsoleteRanges: ranges, Revision: revision, SkippedKeys: skippedKeys}
-		})
-		return err
+	c.settlements.storedRanges.Store(&merged)
+	result := &settlement{Ballot: c.ballot, Revision: m.Revision}
+	if hasBarrier {
+		result.UndecidedBuckets = c.startCompletion(unsettledKeys, ranges)
+		c.settlements.isComplete.Store(len(result.UndecidedBuckets) == 0)
 	}
-	// No voter may report the revision before a quorum has stored the ranges.
-	err = runRound(ranges, 0)
-	if err == nil {
-		err = runRound(nil, m.Revision)
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.coversAllPrimaries = c.coversAllPrimaries || err == nil
-	return &rpc.Empty{}, err
+	return result, nil
 }
 
-// listObsoleteRanges returns the versions of earlier ballots that the local change index lacks once it has the latest
-// chosen record of every key but skippedKeys, whose versions it omits. On success, every proposal of the ballot that began before
-// the call is chosen.
-func (c *coordinator) listObsoleteRanges(skippedKeys []skippedKey, coveredThrough version.Version) (obsoleteRanges, error) {
-	ranges := slices.Clone(c.obsoleteRanges)
-	if c.hasCoveredAllPrimaries() {
-		return ranges, c.waitForRounds()
+// waitForKeyLocks outlasts the tasks that have read a key from another quorum before the merge, and may complete a proposal
+// that the merge has not seen.
+func (c *coordinator) waitForKeyLocks() error {
+	c.mutex.Lock()
+	keys := slices.Sorted(maps.Keys(c.keys))
+	c.mutex.Unlock()
+	keys, runtime := slices.DeleteFunc(keys, c.mayAwaitSilentVoter), c.server.environment.Runtime
+	deadline := runtime.Now().Add(callTimeout)
+	return sched.TryEach(runtime, len(keys), backgroundConcurrency, func(index int) error {
+		return c.withKeysLocked(keys[index:index+1], deadline, func() error { return nil })
+	})
+}
+
+// getObsoleteRanges returns those of the promises and of the settlements of the ballot.
+func (c *coordinator) getObsoleteRanges() obsoleteRanges {
+	if stored := c.settlements.storedRanges.Load(); stored != nil {
+		return *stored
 	}
-	known := c.replica.learnProgress(nil)
-	checkpoint, end := c.replica.visible.Load().markers.CompleteThrough, version.Version{Ballot: c.ballot}
-	previous, hashes := version.Max(checkpoint, coveredThrough), hashSkippedKeys(skippedKeys)
-	addRange := func(next version.Version) {
-		if previous.Next().Less(next) && (previous.Ballot != next.Ballot || !known.isChosen(next)) {
-			added := versionRange{After: previous, Before: next}
-			if len(skippedKeys) > 0 {
-				added.IsUnproven, added.SkippedKeyHashes = true, hashes
-			}
-			ranges = append(ranges, added)
-		}
-		previous = version.Max(previous, next)
-	}
-	addRanges := func(next version.Version) {
-		for ; len(skippedKeys) > 0 && !next.Less(skippedKeys[0].Version); skippedKeys = skippedKeys[1:] {
-			addRange(skippedKeys[0].Version)
-		}
-		addRange(next)
-	}
-	if err := c.iterateChangeBounds(known, previous, end, addRanges); err != nil {
-		return nil, err
-	}
-	addRanges(end)
-	// A checkpoint during the scan removes chosen records from the change index.
-	if c.replica.visible.Load().markers.CompleteThrough != checkpoint {
-		return nil, rpc.Errorf(rpc.CodeConflict, "partition=%v has passed checkpoint=%v during its settlement", c.placement.Partition, checkpoint)
-	}
-	// A proposal in progress may have hidden the chosen record of its key from the scan.
-	return mergeObsoleteRanges(checkpoint, ranges), c.waitForRounds()
+	return c.obsoleteRanges
+}
+
+// storeSettlement sends request to a quorum, which also confirms the ballot.
+func (c *coordinator) storeSettlement(request settlementRequest) error {
+	r := newBallotRound(c, storeSettlementMethod, nil)
+	r.Hedge = &c.server.writeHedge
+	_, err := runBallotRound(c, r, func(h header) *settlementRequest {
+		request.Header = h
+		return new(request)
+	})
+	return err
 }
 
 func (s *Server) handleStoreSettlement(caller rpc.Peer, request *settlementRequest) (*rpc.Empty, error) {
 	d, err := s.checkRoute(caller, request.Header.Route)
+	if err == nil && d.m.ClusterVersion.Permits(rpc.GateSettlementBarrier) {
+		// A primary that lacks the revision may win the next ballot. This quorum then refuses the accesses of its writes.
+		err = checkRevision(d.m, request.Header.Route.Revision)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -285,21 +198,4 @@ func (s *Server) handleStoreSettlement(caller rpc.Peer, request *settlementReque
 		d.addSkippedKeysLocked(batch, request.SkippedKeys)
 		return d.voteLocked(batch, request.Header)
 	})
-}
-
-// checkQueuedProposals refuses a client's probe while a write to one of its keys from an earlier revision is not durable.
-// The reply would hide that proposal from read rule 5.
-func (r *replica) checkQueuedProposals(request *readRequest) error {
-	if request.Access == (catalog.Access{}) {
-		return nil
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, key := range request.Keys {
-		entry := r.pending[key]
-		if entry != nil && entry.Record != nil && entry.Record.Revision != 0 && entry.Record.Revision < request.Access.Revision {
-			return rpc.Errorf(rpc.CodeOverloaded, "key=%v has an unsynced proposal of revision=%d", key, entry.Record.Revision)
-		}
-	}
-	return nil
 }
