@@ -12,7 +12,6 @@ import (
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/register/registertest"
-	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -176,7 +175,6 @@ func TestListingFailsOverFromPausedCoordinatorBeforeTimeout(t *testing.T) {
 		if remainder := elapsed - maxClientDelay; remainder < 0 || remainder >= attemptTimeout {
 			t.Errorf("simulated elapsed=%v besides the handover, expected less than attempt_timeout=%v", remainder, attemptTimeout)
 		}
-		testutil.ExpectFailure(t, "listings wait for the handover of a silent node", elapsed >= attemptTimeout)
 	})
 }
 

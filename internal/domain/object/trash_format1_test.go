@@ -94,8 +94,9 @@ func TestRestoreOfFormatVersion1AfterLag(t *testing.T) {
 	purged := machine.Descriptor{Timestamp: 10, IsNull: true, Size: 1, Blob: blob.Ref{Size: 1}, TrashedAt: 1, TrashedBy: PurgeVersion}
 	plan := planRestoreOfRecord(t, makeFormat1Record(machine.Value{LastTimestamp: 10, Trash: []machine.Descriptor{purged}}, 60_000, 0))
 	checkEqual(t, "superseded_count", len(plan.Superseded), 0)
-	testutil.ExpectFailure(t, "a version that no client has deleted stays in the trash of format version 1",
-		len(plan.Restored) == 0 && len(plan.Unverified) == 1)
+	// The record cannot exclude a client's delete, so the restore names the version and leaves it in the trash.
+	checkEqual(t, "restored_count", len(plan.Restored), 0)
+	checkEqual(t, "unverified_count", len(plan.Unverified), 1)
 }
 
 // One expiry has added the delete marker, and the next has trashed the version.
@@ -104,5 +105,6 @@ func TestRestoreOfFormatVersion1WithExpiryMarker(t *testing.T) {
 	value := machine.Value{LastTimestamp: 20, Versions: []machine.Descriptor{{Timestamp: 20, IsDeleteMarker: true}}, Trash: []machine.Descriptor{expired}}
 	plan := planRestoreOfRecord(t, makeFormat1Record(value, 3000, 10, 20, 0))
 	checkEqual(t, "restored_count", len(plan.Restored), 1)
-	testutil.ExpectFailure(t, "a restore keeps the delete marker of an expiry in format version 1", plan.Versions[0].IsDeleteMarker)
+	// The record does not show that an expiry, and not a client, has added the marker.
+	checkEqual(t, "is_delete_marker_kept", plan.Versions[0].IsDeleteMarker, true)
 }

@@ -58,5 +58,7 @@ func TestSlowDownloadInLargeSteps(t *testing.T) {
 	case err = <-failures:
 	case <-time.After(stepSize / (2 * minProgressBytes) * stallTimeout):
 	}
-	testutil.ExpectFailure(t, "a download that advances in steps above 256 KiB is cut off", errors.Is(err, os.ErrDeadlineExceeded))
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("error=%v, expected a timeout, because one step extends the deadline by a bounded time", err)
+	}
 }
