@@ -87,17 +87,23 @@ func TestOnlyConsecutiveSlowWritesCauseATransfer(t *testing.T) {
 	})
 }
 
+// isLeaderSlower repeats the writes of each disk three times, and reports whether the peer counts as a successor.
+func isLeaderSlower(leaderMilliseconds, peerMilliseconds []int) bool {
+	runWrites := func(milliseconds []int) *writeTimer {
+		writes := new(writeTimer)
+		for _, duration := range slices.Repeat(milliseconds, 3) {
+			finishWrite := writes.startWrite()
+			time.Sleep(time.Duration(duration) * time.Millisecond)
+			finishWrite()
+		}
+		return writes
+	}
+	leader, peer := runWrites(leaderMilliseconds), runWrites(peerMilliseconds)
+	return leader.isSlowerThan(&probeReply{HasFastDisk: peer.isFast(), HasVeryFastDisk: peer.isVeryFast()})
+}
+
 func TestTransferRequiresADiskOfTwiceTheSpeed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		runWrites := func(milliseconds []int) *writeTimer {
-			writes := new(writeTimer)
-			for _, duration := range slices.Repeat(milliseconds, 3) {
-				finishWrite := writes.startWrite()
-				time.Sleep(time.Duration(duration) * time.Millisecond)
-				finishWrite()
-			}
-			return writes
-		}
 		for _, testCase := range []struct {
 			leaderMilliseconds, peerMilliseconds []int
 			isSlower                             bool
@@ -110,8 +116,7 @@ func TestTransferRequiresADiskOfTwiceTheSpeed(t *testing.T) {
 			{leaderMilliseconds: []int{1200}, peerMilliseconds: []int{499}, isSlower: true},
 			{leaderMilliseconds: []int{1200}, peerMilliseconds: []int{1200}, isSlower: false},
 		} {
-			leader, peer := runWrites(testCase.leaderMilliseconds), runWrites(testCase.peerMilliseconds)
-			isSlower := leader.isSlowerThan(&probeReply{HasFastDisk: peer.isFast(), HasVeryFastDisk: peer.isVeryFast()})
+			isSlower := isLeaderSlower(testCase.leaderMilliseconds, testCase.peerMilliseconds)
 			if isSlower != testCase.isSlower {
 				t.Errorf("is_slower=%t, expected %+v", isSlower, testCase)
 			}
@@ -135,13 +140,15 @@ func TestSlowLeaderWithSlowFollower(t *testing.T) {
 	ids := c.listByRole()
 	syncDurations[ids[0]].Store(int64(time.Second))
 	syncDurations[ids[1]].Store(int64(300 * time.Millisecond))
-	status, err := c.admin.WithTimeout(20 * time.Second).GetStatus()
+	_, err := c.admin.WithTimeout(20 * time.Second).GetStatus()
 	syncDurations[ids[0]].Store(0)
 	syncDurations[ids[1]].Store(0)
 	if err != nil {
 		requireCode(t, err, rpc.CodeUnavailable)
 	}
-	// Raft runs on the real clock here, so a busy machine can cause an election that hides the symptom.
-	testutil.TolerateFailure(t, "a leader with a slow disk stays while a follower is slow too", err != nil || status.LeaderID == ids[0])
+	// Raft runs on the real clock above, where a busy machine can cause an election. So the decision is checked in virtual time.
+	synctest.Test(t, func(t *testing.T) {
+		testutil.ExpectFailure(t, "a leader with a slow disk stays while a follower is slow too", !isLeaderSlower([]int{1000}, []int{300}))
+	})
 	c.createBucket("footage")
 }
