@@ -3,18 +3,25 @@
 package mutation_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"sync"
 	"testing"
 )
 
 var (
+	sampleSize  = flag.Int("sample", 0, "run only this many mutants; 0 runs all")
+	sampleIndex = flag.Int("sample-index", 0, "selects the sample; consecutive indexes cover all mutants")
+
 	// failurePattern matches the first failed test and its next two lines, or a panic.
 	failurePattern = regexp.MustCompile(`(?m)^(--- FAIL: .*\n.*\n.*|panic: .*|fatal error: .*)`)
 	// inconclusivePattern matches failures that show no violated property.
@@ -51,6 +58,24 @@ func writeOverlay(t *testing.T, m mutation) (overlayPath string) {
 	return overlayPath
 }
 
+// selectSample returns the names of the mutants to run. Hashes order them, so that a sample spans many packages.
+func selectSample() []string {
+	var names []string
+	for _, group := range groups {
+		for _, m := range group.mutations {
+			names = append(names, m.name)
+		}
+	}
+	if *sampleSize <= 0 {
+		return names
+	}
+	slices.SortFunc(names, func(a, b string) int {
+		return cmp.Compare(crc32.ChecksumIEEE([]byte(a)), crc32.ChecksumIEEE([]byte(b)))
+	})
+	samples := slices.Collect(slices.Chunk(names, *sampleSize))
+	return samples[*sampleIndex%len(samples)]
+}
+
 // TestMutantsAreCaught uses two processors for each parallel subtest. A failure counts only if the same
 // package passes without the mutation.
 func TestMutantsAreCaught(t *testing.T) {
@@ -60,7 +85,11 @@ func TestMutantsAreCaught(t *testing.T) {
 			baselines[packagePath] = sync.OnceValues(func() (string, error) { return runTests(packagePath, "") })
 		}
 	}
+	sample := selectSample()
 	runForMutations(t, func(t *testing.T, m mutation, packages []string) {
+		if !slices.Contains(sample, m.name) {
+			t.Skip("not in the sample")
+		}
 		t.Parallel()
 		overlayPath := writeOverlay(t, m)
 		for _, packagePath := range packages {
