@@ -209,7 +209,8 @@ func (c *testCluster) startNode(id int, found controlapi.Position) *testNode {
 	go node.RunHeartbeat(func() controlapi.Heartbeat {
 		position := controlapi.Position{Incarnation: node.started.Incarnation, Sequence: node.sequence.Load()}
 		return controlapi.Heartbeat{
-			Devices: []controlapi.DeviceHeartbeat{{Device: device, Position: position, UsedBytes: int64(position.Sequence)}},
+			Devices:      []controlapi.DeviceHeartbeat{{Device: device, Position: position, UsedBytes: int64(position.Sequence)}},
+			RestoreEpoch: node.Current().GetRestoreEpoch(),
 		}
 	})
 	return node
