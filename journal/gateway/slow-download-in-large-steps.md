@@ -10,4 +10,4 @@ stayed unchanged until the client had read 512 KiB, and again until 1,216 KiB. A
 **Why it stays.** Meanwhile the gateway sees exactly what it sees of a client that has stopped reading, which it must disconnect within 17 minutes.
 A longer credit would only break that limit instead. Pacing every download so that no buffer fills was not built.
 
-**Test.** `TestSlowDownloadInLargeSteps` is an expected failure.
+**Test.** `TestSlowDownloadInLargeSteps` asserts the limit.

@@ -22,4 +22,4 @@ Any rule that restores these keys thus also revives some that a client deleted.
 **Cost.** The operator must decide.
 
 **Test.** The cases with a lag in `TestRestoreOfFormatVersion1`.
-`TestRestoreOfFormatVersion1AfterLag` and `TestRestoreOfFormatVersion1WithExpiryMarker` are expected to fail.
+`TestRestoreOfFormatVersion1AfterLag` and `TestRestoreOfFormatVersion1WithExpiryMarker` assert the limit.

@@ -35,4 +35,4 @@ The final playlist was then current in 131 of 131 runs, against 122. A model tes
 
 Discarding the earlier upload was rejected, because a versioned bucket would lose a version.
 
-**Tests.** `TestDelayedRequests/late-ffmpeg-upload` and `reordered-ffmpeg-uploads` are expected failures.
+**Tests.** `TestDelayedRequests/late-ffmpeg-upload` and `reordered-ffmpeg-uploads`.

@@ -14,4 +14,4 @@ an overwrite and a copy within one second, and sends the same request.
 - Delaying an overwrite until the next second does not order it after a copy in another bucket.
 - Truncating only the first version of a key still downloads overwritten keys, and misses a key that is deleted and written again.
 
-**Test.** `TestGateway/listed-time`, which is expected to fail.
+**Test.** `TestGateway/listed-time`.

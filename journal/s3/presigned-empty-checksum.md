@@ -24,4 +24,4 @@ With only `ChecksumCRC32` the URL differs, and a wrong body gets 400. The object
 [Go SDK](https://github.com/aws/aws-sdk-go-v2/issues/2610) report that it ignored a SHA-256 in a query. [SeaweedFS](https://github.com/seaweedfs/seaweedfs/issues/10216) and
 [Floci](https://github.com/floci-io/floci/issues/4188) say that it refuses such an upload; the Floci report states that it did not capture Amazon's error.
 
-**Test.** `TestGateway/presigned-checksum`, with an expected failure for the rest.
+**Test.** `TestGateway/presigned-checksum`.

@@ -90,5 +90,7 @@ func testListedTime(f *fixture) {
 		differs = differs || !listedAt.Equal(modifiedAt)
 		time.Sleep(time.Millisecond)
 	}
-	testutil.ExpectFailure(f, "listings have milliseconds that HEAD lacks", differs)
+	if !differs {
+		f.Error("LastModified of each listing equals Last-Modified of HEAD, expected it to have milliseconds")
+	}
 }

@@ -102,7 +102,9 @@ func testPresignedChecksum(f *fixture) {
 	sendPresigned(sdkParameters, "NSRBxg").expect("400 BadDigest")
 	sendPresigned("", emptyDigest).expect("400 BadDigest")
 	stored := sendPresigned(sdkParameters, emptyDigest).header.Get("x-amz-checksum-crc32")
-	testutil.ExpectFailure(f, "the checksum of an empty body that an SDK has presigned is not verified", stored == "NSRBwg==")
+	if stored != "NSRBwg==" {
+		f.Errorf("stored_checksum=%q, expected that of the body in place of the SDK's default", stored)
+	}
 }
 
 func testSignedTab(f *fixture) {
