@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"testing"
+	"time"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
@@ -18,8 +19,14 @@ func TestMoveOfListingShardWaitsForFlush(t *testing.T) {
 	bucket := s.key.Bucket()
 	s.key = catalog.MakeIndexKey(bucket, 0, "h")
 	s.runTask(func() { s.requireCode(s.putObject(catalog.MakeObjectKey(bucket, "last"), 100, object.PutInput{}), "") })
-	s.dropRequests("listing.feed")
+	// A usage count would open the next session.
+	s.dropRequests("listing.feed", "listing.usage", "listing.commit")
 	joint := s.startListChange(func(next ring.List) { next[0] = s.findUnlistedDevice(next) })
+	s.world.RunFor(time.Minute)
+	if placement, _ := s.getMap().FindPlacement(joint.Partition); placement.Epoch != joint.Epoch {
+		t.Fatalf("placement=%+v has replaced epoch=%d before the flush", placement, joint.Epoch)
+	}
+	s.dropRequests("listing.feed", "listing.usage")
 	s.waitForList(joint.Next)
 	s.hosts[joint.Current[0]-1].killNode()
 	if err := s.checkListings(); err != nil {

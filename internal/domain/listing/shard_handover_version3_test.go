@@ -106,3 +106,20 @@ func TestHandoverForgetsFormerPrimaryThatIsDown(t *testing.T) {
 		t.Errorf("simulated elapsed=%v, expected no wait for node=%d", elapsed, former)
 	}
 }
+
+// No reply names the former coordinator, so the second one must remember it from the joint placement.
+func TestHandoverReachesFormerPrimaryThatOnlyCoordinatorRemembers(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		c := newVersion3Cluster(t, seed)
+		c.replaceRootCoordinator(ring.DeviceID(len(c.Nodes)), c.putUncommitted)
+		c.electRootCoordinator()
+		for _, position := range []int{0, 2} {
+			device := c.getRootPlacement().Current[position]
+			c.Kill(ring.NodeID(device))
+			c.Restart(ring.NodeID(device))
+			c.World.RunFor(10 * time.Second)
+			c.resignDevice(device)
+		}
+		c.checkIndex()
+	})
+}

@@ -199,6 +199,17 @@ func TestMoveSkipsFailedPrimary(t *testing.T) {
 	}
 }
 
+func TestDepartingPrimaryCommitsWithoutDelay(t *testing.T) {
+	c := newObjectCluster(t, 1)
+	c.startRootMove(ring.DeviceID(len(c.Nodes)))
+	c.putObject("key")
+	start := c.World.Now()
+	c.putObject("key")
+	if elapsed := c.World.Now().Sub(start); elapsed >= commitDelay {
+		t.Errorf("the write took simulated elapsed=%v, expected less than commit_delay=%v", elapsed, commitDelay)
+	}
+}
+
 func TestStayingPrimaryAcknowledgesFromMemory(t *testing.T) {
 	c := newObjectCluster(t, 1)
 	c.Publisher.Publish(catalogtest.StartReplacement(c.Map(), c.rootPartition, 2, ring.DeviceID(len(c.Nodes))))
