@@ -47,6 +47,8 @@ func (s *Server) handleListWork(rpc.Peer, *rpc.Empty) (*workReply, error) {
 		r.mutex.Unlock()
 		switch c := r.findCoordinator(placement); {
 		case c == nil || !isRequested && !checkpoint.Less(latest):
+		case c.getCatchUp().members != nil:
+			// ListChanges would wait for the copy of the missed records, and the daemon's other partitions with it.
 		case placement.IsJoint():
 			// The changes need repair, although no checkpoint is possible before the move ends.
 			reply.Work = append(reply.Work, Work{Partition: r.partition, Latest: latest})

@@ -16,6 +16,10 @@ import (
 
 const changesConcurrency = 12
 
+// changesPassDuration is the time after which a pass inspects only the first page of changes of each partition. So the backlog
+// of an outage does not delay the repair and the checkpoints of other partitions.
+const changesPassDuration = 5 * time.Second
+
 // checkpointsPerInterval is the number of changed partitions above which a role lengthens its interval.
 const checkpointsPerInterval = 96
 
@@ -45,6 +49,8 @@ type changedPartition struct {
 	// moveExpectedBy, unless it is zero, ends the wait for a move of the partition.
 	moveExpectedBy time.Time
 	cursor         version.Version
+	// pageCount is 0 unless a pass has interrupted the inspection. It is then the number of pages inspected so far.
+	pageCount int
 	// generation is that of the confirmed changes that cursor has passed without a survey, or 0.
 	generation register.Generation
 	// hasFailed means that the last checkpoint has failed, perhaps because receipts were void.
@@ -160,7 +166,7 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 		}
 		switch {
 		case state.awaitsMove(m, now):
-		case isAffected || j.hasStaleSkips(state):
+		case isAffected || state.pageCount > 0 || j.hasStaleSkips(state):
 			due = append(due, state)
 		case !state.isDue(now):
 		case j.canDefer(state) && j.skipConfirmed(state):
@@ -169,8 +175,10 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 			due = append(due, state)
 		}
 	}
+	slices.SortStableFunc(due, func(a, b *changedPartition) int { return cmp.Compare(a.pageCount, b.pageCount) })
+	deadline := runtime.Now().Add(changesPassDuration)
 	_, err = processEach(j.Daemon, due, changesConcurrency, func(state *changedPartition) error {
-		if err := j.processChanges(state); err != nil {
+		if err := j.processChanges(state, deadline); err != nil {
 			return fmt.Errorf("partition=%v: %w", state.work.Partition, err)
 		}
 		if hasRecentEvent && state.deferredAt.IsZero() {
@@ -179,7 +187,9 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 		state.dueAt, state.sparseDueAt = runtime.Now().Add(interval), runtime.Now().Add(sparseInterval)
 		return nil
 	})
-	return false, err
+	hasMore = slices.ContainsFunc(due, func(state *changedPartition) bool { return state.pageCount > 0 })
+	j.isQuiet = j.isQuiet && !hasMore
+	return hasMore && err == nil, err
 }
 
 // hasStaleSkips reports whether a device has returned, restarted or failed since misplaced objects were skipped.
@@ -202,19 +212,22 @@ func (j *changesJob) makeBacklogFilter(state *changedPartition) func(repair.Heal
 		if health != repair.Misplaced || !slices.ContainsFunc(placement.Primaries(), isUnreachable) {
 			return true
 		}
-		state.skippedAvailability = availability
+		state.skippedAvailability = cmp.Or(state.skippedAvailability, availability)
 		return false
 	}
 }
 
-func (j *changesJob) processChanges(state *changedPartition) error {
+func (j *changesJob) processChanges(state *changedPartition, deadline time.Time) error {
 	partition := state.work.Partition
-	if state.skippedAvailability != 0 && state.work.CanCheckpoint || j.hasStaleSkips(state) {
+	if state.pageCount == 0 && (state.skippedAvailability != 0 && state.work.CanCheckpoint || j.hasStaleSkips(state)) {
 		state.rewindCursor()
 	}
 	isRecorded, generation := j.makeBacklogFilter(state), j.selectGeneration(state)
 	state.generation = max(state.generation, generation)
-	for hasMore := true; hasMore; {
+	for hasMore := true; hasMore; state.pageCount++ {
+		if state.pageCount > 0 && j.environment.Runtime.Now().After(deadline) {
+			return nil
+		}
 		page, err := j.records.ListUnconfirmedChanges(partition, state.cursor, generation)
 		if err != nil {
 			return err
@@ -231,6 +244,7 @@ func (j *changesJob) processChanges(state *changedPartition) error {
 		}
 		state.cursor, hasMore = page.Through, page.HasMore
 	}
+	state.pageCount = 0
 	if err := j.backlog.saveBeforeCheckpoint(partition); err != nil {
 		return err
 	}

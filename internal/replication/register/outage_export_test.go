@@ -1,0 +1,54 @@
+package register
+
+import (
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
+)
+
+// CountListedChanges returns the number of changes with which s would answer request, which is 0 for any other method than changesMethod.
+func (s *Server) CountListedChanges(request rpc.Message) int {
+	listing, isListing := request.(*changesRequest)
+	if !isListing {
+		return 0
+	}
+	route := listing.Header.Route
+	reply, _ := s.devices.FindValue(route.Device).getReplica(route.Partition).listChanges(listing.After, listing.Through, maxChangeCount)
+	return len(reply.Changes)
+}
+
+// CountFetchedKeys returns the number of keys that request reads.
+func CountFetchedKeys(request rpc.Message) int {
+	if read, isRead := request.(*readRequest); isRead {
+		return len(read.Keys)
+	}
+	return 0
+}
+
+// CountAcceptedSpans returns the length of replica.accepted.
+func (s *Server) CountAcceptedSpans(device ring.DeviceID, partition ring.PartitionID) int {
+	return len(s.devices.FindValue(device).getReplica(partition).accepted)
+}
+
+// CountChangeBounds returns the number of versions that a settlement by device would visit.
+func (s *Server) CountChangeBounds(device ring.DeviceID, partition ring.PartitionID) (count int, _ error) {
+	c := s.devices.FindValue(device).getReplica(partition).coordinator.Load()
+	err := c.iterateChangeBounds(c.replica.learnProgress(nil), version.Version{}, version.Version{Ballot: c.ballot}, func(version.Version) { count++ })
+	return count, err
+}
+
+// IsStoredAsObsolete reports whether a settlement has stored a range with v on device.
+func (s *Server) IsStoredAsObsolete(device ring.DeviceID, partition ring.PartitionID, v version.Version) bool {
+	return isObsolete(s.devices.FindValue(device).getReplica(partition).state.ObsoleteRanges, v)
+}
+
+// PrepareUnusedBallot has the effect of an election in which device receives the promises too late.
+func (s *Server) PrepareUnusedBallot(device ring.DeviceID, partition ring.PartitionID) error {
+	placement, _ := s.environment.Maps.Current().FindPlacement(partition)
+	ballot := version.Ballot{Epoch: placement.Epoch, Counter: 100, Device: device}
+	_, err := newRound(s.environment, prepareMethod, placement, placement.Voters()).Run(func(m *catalog.Map, voter ring.DeviceID) *prepareRequest {
+		return &prepareRequest{Header: header{Route: m.MakeRoute(placement, voter), Ballot: ballot}}
+	})
+	return err
+}
