@@ -501,7 +501,7 @@ func (r *replica) getStatus(m *catalog.Map) (*statusReply, error) {
 		IsRecovering: isRecovering, IsFull: status.IsFull,
 		IsIntact: r.isIntactLocked(m), ObsoleteRanges: r.state.ObsoleteRanges, ActiveIncarnation: r.visible.Load().activeIncarnation,
 		Progress: r.progress.clone(), RepairedThrough: r.state.RepairedThrough, IsCoordinating: c != nil && c.IsCurrent(),
-		LostKeys: r.listLostKeysLocked(),
+		LostKeys: r.listLostKeysLocked(), Accepted: slices.Clone(r.accepted),
 	}, nil
 }
 
