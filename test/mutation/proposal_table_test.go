@@ -13,7 +13,7 @@ var proposalGroups = []mutationGroup{
 		{"predecessor-has-omitted-writes", "replication/register", "isPredecessor",
 			"version.Max(history.DiscardedThrough, history.AcknowledgedThrough)", "version.Version{}"},
 		{"proposal-may-add-no-write", "replication/register", "findOwnWrites",
-			"!isProvenObsolete(c.obsoleteRanges, key, own, record.Version)", "false"},
+			"!isProvenObsolete(c.getObsoleteRanges(), key, own, record.Version)", "false"},
 		{"predecessor-keeps-fences", "replication/register", "restorePredecessor",
 			"blob.Class(class), fence)", "blob.Class(class), version.Min(fence, version.Version{}))"},
 		{"declared-range-is-no-proof", "replication/register", "isProvenObsolete", "r.isProvenFor(key) && ", ""},

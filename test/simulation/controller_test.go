@@ -8,6 +8,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/register"
 	"ringstore/internal/service/controller/monitor"
 	"ringstore/internal/service/controller/scheduler"
 	"ringstore/internal/service/controller/state"
@@ -26,6 +27,8 @@ type controllers struct {
 	revisions []*catalog.Map
 	// enforcedRevision is that of the latest restricting change that has returned.
 	enforcedRevision catalog.Revision
+	// settledRevisions holds, for each bucket, the revision of its latest change that a returned one has settled.
+	settledRevisions map[catalog.BucketID]catalog.Revision
 	// leader is nil during an election.
 	leader *leader
 	// wallClockError is that of the median of the controllers' clocks.
@@ -64,6 +67,7 @@ type leader struct {
 	// state is a frozen copy once the leader is deposed.
 	state   *state.State
 	monitor *monitor.Monitor
+	barrier *register.Barrier
 	changed *sched.Event
 	// movingCount is that of the scheduler's latest plan.
 	movingCount int
@@ -76,7 +80,11 @@ func (c *controllers) startLeader(id uint32) {
 	controlapi.AdministerMethod.Handle(mux, l.administer)
 	controlapi.GetStatusMethod.Handle(mux, l.getStatus)
 	controlapi.ChangeBucketMethod.Handle(mux, func(_ rpc.Peer, change *controlapi.BucketChange) (*controlapi.ChangeReply, error) {
-		return l.waitForNodes(l.propose(state.Command{ID: change.ID, ChangeBucket: change}))
+		result, err := l.propose(state.Command{ID: change.ID, ChangeBucket: change})
+		if err != nil || change.Create != nil {
+			return l.waitForNodes(result, err)
+		}
+		return l.waitForChange(result, result.Bucket)
 	})
 	handleNode(mux, controlapi.StartDevicesMethod, l.startDevices)
 	handleNode(mux, controlapi.ReportMethod, l.recordReport)
@@ -100,7 +108,8 @@ func (c *controllers) startLeader(id uint32) {
 		l.monitor.Permits.Return(request.ID)
 		return &rpc.Empty{}, nil
 	})
-	c.network.NewEndpoint(process, controlapi.ControllerPeer(id), mux)
+	endpoint := c.network.NewEndpoint(process, controlapi.ControllerPeer(id), mux)
+	l.barrier = &register.Barrier{Runtime: process, Transport: endpoint, GetMap: func() *catalog.Map { return l.state.Map() }}
 	process.Go(l.runTicks)
 	process.Go(l.runRebalancer)
 	c.leader = l
@@ -206,7 +215,11 @@ func (l *leader) administer(_ rpc.Peer, change *controlapi.AdminChange) (*contro
 	if change.PauseRemovals || change.CancelPurge != nil || change.OrderRebuild != nil {
 		propose = l.proposeWithoutPermits
 	}
-	return l.waitForNodes(propose(state.Command{ID: change.ID, Administer: change}))
+	result, err := propose(state.Command{ID: change.ID, Administer: change})
+	if err != nil {
+		return nil, err
+	}
+	return l.waitForChange(result, 0)
 }
 
 func (l *leader) getStatus(rpc.Peer, *rpc.Empty) (*controlapi.Status, error) {
@@ -231,6 +244,37 @@ func (l *leader) waitForNodes(result state.Result, err error) (*controlapi.Chang
 		l.controllers.enforcedRevision = max(l.controllers.enforcedRevision, result.Revision)
 	}
 	return &controlapi.ChangeReply{Revision: result.Revision, Tenant: result.Tenant, Bucket: result.Bucket, IsPending: isPending}, err
+}
+
+func (l *leader) waitForChange(result state.Result, id catalog.BucketID) (*controlapi.ChangeReply, error) {
+	if !result.IsRestricting || !l.state.Map().ClusterVersion.Permits(rpc.GateSettlementBarrier) {
+		return l.waitForNodes(result, nil)
+	}
+	c, finished, isSettled := l.controllers, new(sched.Event), false
+	l.process.Go(func() {
+		isSettled = waitUntil(l.process, monitor.EnforcementTimeout, func() bool { return l.barrier.PollSettled(result.Revision, id) })
+		finished.Set()
+	})
+	reply, err := l.waitForNodes(result, nil)
+	finished.Wait(l.process, time.Time{})
+	if err != nil {
+		return reply, err
+	}
+	reply.IsPending = reply.IsPending || !isSettled
+	if reply.IsPending {
+		c.Counts["barrier.pending"]++
+		return reply, nil
+	}
+	c.Counts["barrier.passed"]++
+	if c.settledRevisions == nil {
+		c.settledRevisions = map[catalog.BucketID]catalog.Revision{}
+	}
+	for bucket := range c.listRevisions(result.Revision)[0].AllBuckets() {
+		if id == 0 || id == bucket.ID {
+			c.settledRevisions[bucket.ID] = max(c.settledRevisions[bucket.ID], bucket.Revision)
+		}
+	}
+	return reply, nil
 }
 
 func (l *leader) startDevices(node ring.NodeID, request *controlapi.StartRequest) (*controlapi.StartReply, error) {

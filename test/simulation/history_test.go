@@ -31,6 +31,8 @@ type history struct {
 	operations map[catalog.Key][]*operation
 	writes     map[blob.ID]*observedWrite
 	effects    map[attemptID]object.Effect
+	// evaluatedRevisions holds the revision of the Map under which each attempt in effects was evaluated.
+	evaluatedRevisions map[attemptID]catalog.Revision
 	// contents holds the bytes of every object and part by ETag.
 	contents map[string][]byte
 	// purgeTimes holds the earliest cluster time at which a purge of each bucket was due.
@@ -68,7 +70,7 @@ func newHistory(c *cluster) *history {
 	return &history{
 		cluster: c, operations: map[catalog.Key][]*operation{}, writes: map[blob.ID]*observedWrite{}, effects: map[attemptID]object.Effect{},
 		contents: map[string][]byte{}, purgeTimes: map[catalog.BucketID]int64{}, finishTimes: map[catalog.BucketID]int64{},
-		undeletedKeys: map[catalog.Key]bool{}, commands: map[string]*operation{},
+		undeletedKeys: map[catalog.Key]bool{}, commands: map[string]*operation{}, evaluatedRevisions: map[attemptID]catalog.Revision{},
 	}
 }
 
@@ -156,7 +158,8 @@ func (m *observedMachine) Apply(input register.Input) (register.Outcome, error) 
 	m.history.observeEvaluation(m.history.commands[string(input.Command)], input)
 	if outcome.Next != nil && input.Key.Kind() == catalog.KindObject {
 		effect := testutil.MustSucceed(object.DescribeEffect(input, outcome.Next, m.history.disks.readPage))
-		m.history.effects[attemptID{string(input.Command), input.Version.Ballot}] = effect
+		attempt := attemptID{string(input.Command), input.Version.Ballot}
+		m.history.effects[attempt], m.history.evaluatedRevisions[attempt] = effect, input.Map.Revision
 	}
 	return outcome, err
 }
@@ -172,10 +175,20 @@ func (h *history) observeChosenRecord(record *register.Record) {
 			h.reportViolation("both applied and abandoned, at version %v: %v", applied.Version, write.operation)
 		case write.appliedAt.IsZero():
 			write.appliedAt, write.chosenAt = applied.Version, h.world.Now()
-			h.recordEffect(write.operation, h.effects[attemptID{write.command, applied.Version.Ballot}])
+			attempt := attemptID{write.command, applied.Version.Ballot}
+			h.checkBarrier(write.operation, attempt)
+			h.recordEffect(write.operation, h.effects[attempt])
 		case write.appliedAt != applied.Version:
 			h.reportViolation("applied twice, at versions %v and %v: %v", write.appliedAt, applied.Version, write.operation)
 		}
+	}
+}
+
+// checkBarrier requires that attempt, which has just become chosen, precedes no change of its bucket that has returned.
+func (h *history) checkBarrier(o *operation, attempt attemptID) {
+	evaluated, hasEffect := h.evaluatedRevisions[attempt]
+	if settled := h.controllers.settledRevisions[o.key.Bucket()]; hasEffect && evaluated < settled {
+		h.reportViolation("a proposal of revision=%d became chosen after the change of revision=%d had returned: %v", evaluated, settled, o)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
@@ -78,23 +77,6 @@ func TestReadSpansRecoveryOfEmptyDisk(t *testing.T) {
 		return 0, from == rpc.Peer{Role: rpc.RoleGateway, ID: 1} && slices.Contains(holders, to) && !emptied.isActive()
 	}
 	s.requireETag(s.key, put.added.etag)
-}
-
-// A write without a reply is chosen between the emptiness check of DeleteBucket and its commit.
-func TestReadDoesNotReturnVersionThatDeleteBucketMissed(t *testing.T) {
-	s := newScenario(t, ring.Hot)
-	s.dropRequests("register.accept")
-	s.runTask(func() {
-		put := s.requireCode(s.putObject(s.key, 100, object.PutInput{}), object.CodeServiceUnavailable)
-		marked := testutil.MustSucceed(s.setBucketState(s.key.Bucket(), s.current.FindBucket(s.key.Bucket()).Revision, catalog.BucketDeleting))
-		// The coordinator completes the write because no quorum shows that it was not chosen.
-		s.dropRequests("register.fetch")
-		if !waitUntil(s, time.Minute, func() bool { return put.chosenAt != 0 }) {
-			t.Error("the write was not chosen")
-		}
-		s.requireCode(s.getObject(s.key, "", 0), object.CodeSlowDown)
-		testutil.MustSucceed(s.setBucketState(s.key.Bucket(), marked.Revision, catalog.BucketDeleted))
-	})
 }
 
 func (s *scenario) changeMembership(change controlapi.MembershipChange) {

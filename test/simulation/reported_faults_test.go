@@ -26,11 +26,15 @@ type scenario struct {
 }
 
 func newScenario(t *testing.T, policy ring.Policy, settings ...string) *scenario {
+	return newScenarioAtVersion(t, rpc.SupportedClusterVersion, policy, settings...)
+}
+
+func newScenarioAtVersion(t *testing.T, version rpc.ClusterVersion, policy ring.Policy, settings ...string) *scenario {
 	t.Parallel()
 	simtest.RedirectLog()
 	world := sim.NewWorld(1)
 	c := newCluster(world, clusterOptions{
-		policy: policy, spareNodeCount: 2, partitionCount: 2, timeScale: time.Second,
+		policy: policy, spareNodeCount: 2, partitionCount: 2, timeScale: time.Second, clusterVersion: version,
 		settings: append([]string{
 			"node-down-after=2s", "repair-after=1s", "checkpoint-interval=1s", "tombstone-retention=0s", "trash-retention=0s", "orphan-age=0s",
 		}, settings...),

@@ -19,7 +19,7 @@ func (c *coordinator) findOwnWrites(key catalog.Key, record *Record, below poll,
 		return own, c.placement.HasQuorum(below.votes.Contains)
 	}
 	// A retry or a fence adds no write. The version of a chosen record then ends the range between its last write and itself.
-	if !isProvenObsolete(c.obsoleteRanges, key, own, record.Version) {
+	if !isProvenObsolete(c.getObsoleteRanges(), key, own, record.Version) {
 		own = version.Version{}
 	}
 	return own, policy == dropObsolete && record.ContentVersion == nil

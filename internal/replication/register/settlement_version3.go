@@ -11,8 +11,6 @@ import (
 
 // Until the Barrier has settled every partition once, a client's read settles its own.
 
-func needsReadSettlement(m *catalog.Map) bool { return m.BarrierRevision == 0 }
-
 func containsAllPrimaries(placement ring.Placement, contains func(ring.DeviceID) bool) bool {
 	return !slices.ContainsFunc(placement.Primaries(), func(device ring.DeviceID) bool { return !contains(device) })
 }
@@ -32,7 +30,7 @@ func findLatestCrash(m *catalog.Map, placement ring.Placement) (revision catalog
 // or, if all primaries have replied, through their latest crash. If it has requested that, the caller must probe again.
 func (a *readAttempt) settleIfRequired(key catalog.Key, replies quorum.Votes[*readReply]) (hasSettled bool, err error) {
 	m := a.client.environment.Maps.Current()
-	if !needsReadSettlement(m) || a.access == (catalog.Access{}) {
+	if !m.NeedsReadSettlement() || a.access == (catalog.Access{}) {
 		return false, nil
 	}
 	// A bucket that is shared has the writes of other tenants.
@@ -56,7 +54,7 @@ func (a *readAttempt) settleIfRequired(key catalog.Key, replies quorum.Votes[*re
 
 // getSettledRevision returns 0 if the replica knows none.
 func (r *replica) getSettledRevision(m *catalog.Map) catalog.Revision {
-	if !needsReadSettlement(m) {
+	if !m.NeedsReadSettlement() {
 		return 0
 	}
 	revision := catalog.Revision(r.settledRevision.Load())
@@ -97,7 +95,7 @@ func (c *coordinator) hasCoveredAllPrimaries() bool {
 // checkQueuedProposals refuses a client's probe while a write to one of its keys from an earlier revision is not durable.
 // The reply would hide that proposal from read rule 5.
 func (r *replica) checkQueuedProposals(m *catalog.Map, request *readRequest) error {
-	if !needsReadSettlement(m) || request.Access == (catalog.Access{}) {
+	if !m.NeedsReadSettlement() || request.Access == (catalog.Access{}) {
 		return nil
 	}
 	r.mutex.Lock()
@@ -113,7 +111,7 @@ func (r *replica) checkQueuedProposals(m *catalog.Map, request *readRequest) err
 
 // publishSettledRevision lets the voters report revision, once a quorum has stored the ranges of its settlement.
 func (c *coordinator) publishSettledRevision(revision catalog.Revision) error {
-	if !needsReadSettlement(c.server.environment.Maps.Current()) {
+	if !c.server.environment.Maps.Current().NeedsReadSettlement() {
 		return nil
 	}
 	if err := c.storeSettlement(settlementRequest{Revision: revision}); err != nil {

@@ -97,10 +97,10 @@ func (c *coordinator) selectDropPolicy(key catalog.Key, v view) (dropPolicy, err
 	if key.Kind() == catalog.KindIndex || v.record.isIntent() {
 		return dropNever, nil
 	}
-	if isProvenObsolete(c.obsoleteRanges, key, v.record.Version, v.record.Version) {
+	if isProvenObsolete(c.getObsoleteRanges(), key, v.record.Version, v.record.Version) {
 		return dropObsolete, nil
 	}
-	if isObsolete(c.obsoleteRanges, v.record.Version) {
+	if isObsolete(c.getObsoleteRanges(), v.record.Version) {
 		policy, err := c.surveyIntroducedBlobs(key, v.record)
 		return max(policy, dropAwaitsIntact), err
 	}

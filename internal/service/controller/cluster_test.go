@@ -48,6 +48,7 @@ type testCluster struct {
 	configure func(*Options)
 	stops     map[uint32]func()
 	admin     *controlapi.Client
+	nodes     fakeNodes
 }
 
 func requireCode(t testing.TB, err error, expected rpc.Code) {
@@ -106,7 +107,7 @@ func (c *testCluster) makeOptions(id uint32) Options {
 	peer := controlapi.ControllerPeer(id)
 	options := Options{
 		Credentials: c.issueCredentials(peer), ControllerAddresses: c.addresses, DataDirectory: c.getDirectory(peer),
-		AllowEmpty: true, Logger: c.logger.With("id", id),
+		AllowEmpty: true, Logger: c.logger.With("id", id), nodeTransport: &c.nodes,
 	}
 	c.configure(&options)
 	return options

@@ -30,7 +30,11 @@ func (l *leader) changeBucket(_ rpc.Peer, change *controlapi.BucketChange) (*con
 	if err != nil {
 		return nil, err
 	}
-	return l.waitForNodes(result)
+	if change.Create != nil {
+		// A new bucket has no proposals.
+		return l.waitForNodes(result)
+	}
+	return l.waitForChange(result, result.Bucket)
 }
 
 func (l *leader) administer(caller rpc.Peer, change *controlapi.AdminChange) (*controlapi.ChangeReply, error) {
@@ -62,7 +66,7 @@ func (l *leader) administer(caller rpc.Peer, change *controlapi.AdminChange) (*c
 	}
 	// A repeated order with an allowance changes no catalog entry, and the first may not be in force.
 	result.IsRestricting = result.IsRestricting || change.OrderPurge != nil
-	return l.waitForNodes(result)
+	return l.waitForChange(result, 0)
 }
 
 func (l *leader) waitForNodes(result state.Result) (*controlapi.ChangeReply, error) {

@@ -12,6 +12,7 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/replication/register"
 	"ringstore/internal/service/controller/monitor"
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/transport/rpc"
@@ -40,6 +41,7 @@ type leader struct {
 	restoration   restoration
 	followers     followerSet
 	largeChanges  changeQueue
+	barrier       *register.Barrier
 	// leaseLimit is the sched.Runtime.BootNow beyond which no catalog lease may last. The monitor's clock stops while
 	// the host is suspended, and another leader may be elected meanwhile. It is guarded by stateMachine.mutex.
 	leaseLimit time.Time
@@ -85,7 +87,7 @@ func (c *controller) watchLeadership(ctx context.Context) {
 }
 
 func (c *controller) runLeader(ctx context.Context) {
-	l := &leader{controller: c, lifetime: ctx}
+	l := &leader{controller: c, lifetime: ctx, barrier: c.newBarrier()}
 	first, err := l.appendEntry(nil)
 	for ; err != nil; first, err = l.appendEntry(nil) {
 		if !sched.SleepContext(ctx, replicationRetryDelay) {
@@ -112,6 +114,7 @@ func (c *controller) runLeader(ctx context.Context) {
 	go l.runTicks()
 	go l.runComparisons()
 	go l.runActivation()
+	go l.runBackgroundBarriers()
 	go l.runCreationConfirmations()
 	l.servePolls()
 	c.leader.Store(nil)

@@ -46,6 +46,8 @@ type Options struct {
 	stallTimeout time.Duration
 	// syncFile, if set, replaces os.File.Sync for the Raft log.
 	syncFile func(*os.File) error
+	// nodeTransport, if set, replaces the endpoint for the requests to nodes.
+	nodeTransport rpc.Transport
 	// supportedVersion defaults to rpc.SupportedClusterVersion.
 	supportedVersion rpc.ClusterVersion
 	// readWallClock, if set, replaces time.Now in probe replies.

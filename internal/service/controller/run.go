@@ -88,9 +88,7 @@ func serveDirectory(ctx context.Context, options Options, listener net.Listener)
 
 func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 	options := c.options
-	c.endpoint = rpc.NewEndpoint(options.Credentials, func(peer rpc.Peer) (string, bool) {
-		return controlapi.ResolveController(options.ControllerAddresses, peer)
-	})
+	c.endpoint = rpc.NewEndpoint(options.Credentials, c.resolveAddress)
 	defer c.endpoint.Close()
 	c.endpoint.SetRevocationCheck(func(peer rpc.Peer) bool { return c.machine.getMap().IsRevoked(peer) })
 	c.endpoint.SetClusterVersions(options.supportedVersion, func() rpc.ClusterVersion { return c.machine.getMap().ClusterVersion })

@@ -11,6 +11,9 @@ func (t *transaction) extendChain() {
 	if t.current.ClusterVersion == 0 {
 		t.delta.ClusterVersion = max(uint8(rpc.BaseClusterVersion), t.command.ActivateVersion)
 	}
+	if t.command.Initialize != nil && rpc.ClusterVersion(t.delta.ClusterVersion).Permits(rpc.GateSettlementBarrier) {
+		t.delta.BarrierRevision = uint64(t.delta.Revision)
+	}
 	t.publishDroppedBuckets()
 	previous := t.current.Hash()
 	// The time tells apart two histories that repeat a change. The hash 0 means none.
@@ -66,6 +69,12 @@ func (t *transaction) activateVersion(version uint8) {
 		if rpc.ClusterVersion(version) >= rpc.ClusterVersion3 {
 			t.recordEarlierRestore()
 		}
+	}
+}
+
+func (t *transaction) recordBarrierRevision(revision uint64) {
+	if t.current.BarrierRevision == 0 {
+		t.editCatalog().BarrierRevision = revision
 	}
 }
 

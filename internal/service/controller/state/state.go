@@ -228,6 +228,9 @@ func (t *transaction) execute() error {
 	case c.ActivateVersion != 0:
 		t.activateVersion(c.ActivateVersion)
 		return nil
+	case c.BarrierRevision != 0:
+		t.recordBarrierRevision(c.BarrierRevision)
+		return nil
 	case c.Administer != nil:
 		if err := t.checkAdministrator(); err != nil {
 			return err

@@ -1,0 +1,79 @@
+package controller
+
+import (
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/service/controller/monitor"
+	"ringstore/internal/service/controller/state"
+	"ringstore/internal/transport/rpc"
+)
+
+// backgroundBarrierInterval is the time between the checks of runBackgroundBarriers.
+const backgroundBarrierInterval = 10 * time.Second
+
+func (c *controller) resolveAddress(peer rpc.Peer) (string, bool) {
+	if peer.Role == rpc.RoleNode {
+		if node := c.machine.getMap().FindNode(ring.NodeID(peer.ID)); node != nil {
+			return node.Address, true
+		}
+	}
+	return controlapi.ResolveController(c.options.ControllerAddresses, peer)
+}
+
+func (c *controller) newBarrier() *register.Barrier {
+	barrier := &register.Barrier{Runtime: sched.System{}, Transport: c.endpoint, GetMap: c.machine.getMap}
+	if c.options.nodeTransport != nil {
+		barrier.Transport = c.options.nodeTransport
+	}
+	return barrier
+}
+
+// waitForChange is waitForNodes that, after a restricting change, also waits until no earlier proposal for bucket can
+// become chosen. The bucket 0 selects all, because a tenant may have written to the shared buckets of others.
+func (l *leader) waitForChange(result state.Result, bucket catalog.BucketID) (*controlapi.ChangeReply, error) {
+	if !result.IsRestricting || !l.machine.getMap().ClusterVersion.Permits(rpc.GateSettlementBarrier) {
+		return l.waitForNodes(result)
+	}
+	isSettled := make(chan bool, 1)
+	go func() {
+		isSettled <- l.waitUntil(propagationTimeout+monitor.EnforcementTimeout, func() bool { return l.barrier.PollSettled(result.Revision, bucket) })
+	}()
+	reply, err := l.waitForNodes(result)
+	if err != nil || <-isSettled {
+		return reply, err
+	}
+	if l.lifetime.Err() != nil {
+		return nil, l.makeRedirect()
+	}
+	reply.IsPending = true
+	return reply, nil
+}
+
+// runBackgroundBarriers settles the partitions of restarted devices and finished moves once the catalog has stopped
+// changing, so that the next restricting change need not. It also completes the activation of rpc.GateSettlementBarrier.
+func (l *leader) runBackgroundBarriers() {
+	for earlier := l.machine.getMap(); sched.SleepContext(l.lifetime, backgroundBarrierInterval); {
+		m := l.machine.getMap()
+		switch {
+		case !m.ClusterVersion.Permits(rpc.GateSettlementBarrier):
+		case m.BarrierRevision == 0:
+			l.endReadSettlements(m.Revision)
+		case m.Revision == earlier.Revision:
+			l.barrier.PollSettled(m.Revision, 0)
+		}
+		earlier = m
+	}
+}
+
+// endReadSettlements sets catalog.Map.BarrierRevision once every partition is settled through revision.
+func (l *leader) endReadSettlements(revision catalog.Revision) {
+	if l.waitUntil(time.Minute, func() bool { return l.barrier.PollSettled(revision, 0) }) {
+		_, err := l.propose(state.Command{BarrierRevision: uint64(revision)})
+		l.logger.Info("settled all partitions after the activation", "revision", revision, "error", err)
+	}
+}
