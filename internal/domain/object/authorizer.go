@@ -38,12 +38,22 @@ type Cancelable interface {
 	CheckCanceled() error
 }
 
-// findCancellationCheck returns the register.Change.CheckCanceled of the request.
-func (h *objectRequest) findCancellationCheck() func() error {
-	if cancelable, found := h.authorizer.(Cancelable); found {
-		return cancelable.CheckCanceled
+// guardAgainstAbandonment keeps change, which holds command, from undoing what a client has written after it abandoned the request.
+func (h *objectRequest) guardAgainstAbandonment(change *register.Change, command *machine.Command) {
+	authorizer := h.authorizer
+	if joint, isJoint := authorizer.(jointAuthorizer); isJoint {
+		authorizer = joint[0].Input.Authorizer
 	}
-	return nil
+	if cancelable, found := authorizer.(Cancelable); found {
+		change.CheckCanceled = cancelable.CheckCanceled
+	}
+	// No later write creates the version that a deletion selects by its timestamp.
+	deletesLatest := command.Delete != nil && command.Delete.Selector.Timestamp == 0
+	change.MayUndoWrites = command.Put != nil || command.PutPart != nil || command.Edit != nil || deletesLatest
+	// Paging and the bookkeeping of uploads change no version, so their order does not matter.
+	if change.MayUndoWrites || command.Delete != nil || len(command.DeletePaged) > 0 {
+		change.Request, _ = authorizer.(register.TimedRequest)
+	}
 }
 
 // AppendOnlyAuthorizer is a register.Authorizer whose requester may be limited to adding data.

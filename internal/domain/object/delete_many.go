@@ -119,11 +119,3 @@ func (a jointAuthorizer) Authorize(m *catalog.Map) (access catalog.Access, err e
 	}
 	return access, err
 }
-
-// CheckCanceled implements Cancelable.
-func (a jointAuthorizer) CheckCanceled() error {
-	if cancelable, found := a[0].Input.Authorizer.(Cancelable); found {
-		return cancelable.CheckCanceled()
-	}
-	return nil
-}

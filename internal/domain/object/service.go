@@ -261,7 +261,7 @@ func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *b
 	}
 	m.command.LocalTime, m.command.Nonce = h.runtime.Now().UnixMicro(), uint32(h.runtime.Uint64())
 	change := register.Change{Command: machine.Encode(&m.command), Authorizer: h.authorizer, Upload: upload, Referenced: m.referenced}
-	change.CheckCanceled = h.findCancellationCheck()
+	h.guardAgainstAbandonment(&change, &m.command)
 	startedAt := h.runtime.BootNow()
 	encoded, err := h.records.Commit(write, change)
 	if upload != nil && upload.Inline != nil {

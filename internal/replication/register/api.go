@@ -130,6 +130,16 @@ type Change struct {
 	Referenced []blob.Ref
 	// CheckCanceled, unless it is nil, directly precedes each attempt. Its error ends the write.
 	CheckCanceled func() error
+	// Request, unless it is nil, protects the write against those that arrived over MaxReordering earlier.
+	Request TimedRequest
+	// MayUndoWrites refuses the write if its key has one that arrived over MaxReordering after Request.
+	MayUndoWrites bool
+}
+
+// TimedRequest is a client request whose arrival is known.
+type TimedRequest interface {
+	// MeasureAge is called after the whole request has been read. It is safe for concurrent use.
+	MeasureAge() RequestAge
 }
 
 // ErrBlobFenced means that the write had no effect because the upload of its blob started below the record's

@@ -55,6 +55,7 @@ type knownNode struct {
 	mutex sync.Mutex
 	// sample is the last sequence number from the node.
 	sample sequenceSample
+	clock  clockSample
 	// acknowledgments holds the finished writes that the node has yet to learn of.
 	acknowledgments []blob.ID
 }
@@ -190,9 +191,10 @@ func (c *Client) observePrimaries(
 		if !slices.Contains(suspected, primary) {
 			request.Suspected = suspected
 		}
-		sentAt := c.environment.Runtime.Now()
+		sentAt, requestedAt := c.environment.Runtime.Now(), c.environment.Runtime.BootNow()
 		reply, callErr := quorum.CallDevice(c.environment, observeMethod, request.Route, new(request), deadline)
 		if callErr == nil {
+			c.recordClock(reply.Observed.Ballot.Device, clockSample{reading: reply.Clock, requestedAt: requestedAt})
 			c.recordObservation(placement.Partition, reply, sentAt)
 			return reply.Observed, nil
 		}

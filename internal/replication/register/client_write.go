@@ -56,14 +56,16 @@ type writeState struct {
 	observation observeRequest
 	// copies covers the blobs of the write, except for an inline one.
 	copies blob.ReceiptSet
-	// checkCanceled may be nil.
+	// These fields are those of the Change.
 	checkCanceled func() error
+	request       TimedRequest
+	mayUndoWrites bool
 }
 
 // Commit implements Records.
 func (c *Client) Commit(write Write, change Change) ([]byte, error) {
 	w := writeState{authorization: authorization{authorizer: change.Authorizer}, checkCanceled: change.CheckCanceled}
-	w.copies = change.makeReceiptSet(write.Key)
+	w.copies, w.request, w.mayUndoWrites = change.makeReceiptSet(write.Key), change.Request, change.MayUndoWrites
 	w.template = updateRequest{Key: write.Key, ID: write.ID, Command: change.Command}
 	result, err := c.runAttempts(&w, change)
 	switch {
@@ -122,6 +124,8 @@ func (c *Client) runAttempts(w *writeState, change Change) ([]byte, error) {
 		case reply.Status == statusMissingCopies:
 			w.copies.Receipts = nil
 			err = rpc.Errorf(rpc.CodeConflict, "the copies of a blob do not meet the write rule")
+		case reply.Status == statusOvertaken:
+			return nil, rpc.Errorf(rpc.CodeOverloaded, "the write was delayed, and a later request has since changed its key")
 		case reply.Status == statusUnlisted:
 			return nil, rpc.Errorf(rpc.CodeUnavailable, "the listing index is overloaded, and lacks write_id=%x", w.template.ID)
 		default:
@@ -158,13 +162,15 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 	request.BucketRevision = m.FindBucket(request.Key.Bucket()).Revision
 	request.Acknowledged = c.takeAcknowledgments(observed.Ballot.Device)
 	overdue := overdueWrite{client: c, placement: placement, ballot: observed.Ballot}
-	sentAt := c.environment.Runtime.Now()
+	sentAt, requestedAt := c.environment.Runtime.Now(), c.environment.Runtime.BootNow()
+	request.Timing = c.makeTiming(m, w, observed.Ballot.Device, requestedAt)
 	reply, err := quorum.CallDeviceUnless(c.environment, updateMethod, request.Route, &request, deadline, overdue.isSuperseded)
 	if err == nil {
 		if reply.NeedsAcknowledgment {
 			c.queueAcknowledgment(observed.Ballot.Device, request.ID)
 		}
 		c.recordSequence(observed.Ballot.Device, reply.Sequence, sentAt)
+		c.recordClock(observed.Ballot.Device, clockSample{reading: reply.Clock, requestedAt: requestedAt})
 		if reply.Status == statusUnlisted {
 			w.template.RetryBound = observed
 		} else if reply.Status != statusForgotten {

@@ -107,7 +107,7 @@ func (s *Server) handleObserve(caller rpc.Peer, request *observeRequest) (reply 
 			if request.NeedsCheckpoint {
 				d.setNeedsCheckpoint(true)
 			}
-			reply = &observeReply{Observed: c.observeVersion()}
+			reply = &observeReply{Observed: c.observeVersion(), Clock: s.readClock()}
 			if request.WithBallots {
 				reply.Ballots = d.device.listBallots()
 			}

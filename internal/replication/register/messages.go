@@ -334,6 +334,8 @@ type observeReply struct {
 	Observed version.Version
 	// Ballots holds every ballot of the coordinator's device.
 	Ballots []partitionBallot
+	// Clock is that of the coordinator.
+	Clock clockReading
 }
 
 type updateRequest struct {
@@ -358,7 +360,9 @@ type updateRequest struct {
 	// BucketRevision is the latest change of the bucket that the caller knows. Voters check only the
 	// caller's revision, so the coordinator must not apply Command under an older configuration.
 	BucketRevision catalog.Revision
-	rpc.Payload    `msg:"-"`
+	// Timing is nil without a Change.Request, and before rpc.GateDelayedWriteCheck.
+	Timing      *requestTiming
+	rpc.Payload `msg:"-"`
 }
 
 // updateStatus is a definite outcome: it also settles all earlier attempts of the write.
@@ -372,6 +376,8 @@ const (
 	statusForgotten
 	// statusUnlisted is not definite: the command was evaluated, but a listing may not show its record.
 	statusUnlisted
+	// statusOvertaken means that the key has a write that arrived over MaxReordering later.
+	statusOvertaken
 )
 
 type updateReply struct {
@@ -380,6 +386,8 @@ type updateReply struct {
 	Sequence uint64
 	// NeedsAcknowledgment means that the write is applied, and that its record has a long history.
 	NeedsAcknowledgment bool
+	// Clock is the time at which the coordinator received a request with a Timing.
+	Clock clockReading
 }
 
 // resolveRequest asks for a chosen record of each key at or above the given version.

@@ -1925,8 +1925,8 @@ func (z *markers) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *observeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Observed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Observed")
@@ -1946,6 +1946,11 @@ func (z *observeReply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Ballots", za0001, "Ballot")
 			return
 		}
+	}
+	o, err = z.Clock.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Clock")
+		return
 	}
 	return
 }
@@ -2018,6 +2023,14 @@ func (z *observeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Clock.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clock")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2036,6 +2049,7 @@ func (z *observeReply) Msgsize() (s int) {
 	for za0001 := range z.Ballots {
 		s += 1 + z.Ballots[za0001].Partition.Msgsize() + z.Ballots[za0001].Ballot.Msgsize()
 	}
+	s += z.Clock.Msgsize()
 	return
 }
 
@@ -4759,12 +4773,17 @@ func (z *undecidedReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *updateReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendBytes(o, z.Result)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendBool(o, z.NeedsAcknowledgment)
+	o, err = z.Clock.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Clock")
+		return
+	}
 	return
 }
 
@@ -4824,6 +4843,14 @@ func (z *updateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Clock.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clock")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4838,15 +4865,15 @@ func (z *updateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *updateReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Result) + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Result) + msgp.Uint64Size + msgp.BoolSize + z.Clock.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *updateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -4917,6 +4944,15 @@ func (z *updateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "BucketRevision")
 		return
+	}
+	if z.Timing == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Timing.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Timing")
+			return
+		}
 	}
 	return
 }
@@ -5101,6 +5137,25 @@ func (z *updateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Timing = nil
+		} else {
+			if z.Timing == nil {
+				z.Timing = new(requestTiming)
+			}
+			bts, err = z.Timing.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Timing")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5135,6 +5190,11 @@ func (z *updateRequest) Msgsize() (s int) {
 		s += z.Acknowledged[za0002].Msgsize()
 	}
 	s += z.BucketRevision.Msgsize()
+	if z.Timing == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Timing.Msgsize()
+	}
 	return
 }
 

@@ -65,6 +65,8 @@ type History struct {
 	BlobFences [blob.ClassCount]version.Version
 	// AcknowledgedThrough is the highest version of a write that left Writes because it was acknowledged.
 	AcknowledgedThrough version.Version
+	// LatestArrival is the latest among the applied writes with a Change.Request. It is nil before rpc.GateDelayedWriteCheck.
+	LatestArrival *Arrival
 }
 
 // AppliedWrite records that a write took effect.

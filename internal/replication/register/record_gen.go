@@ -185,8 +185,8 @@ func (z *Entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Writes)))
 	for za0001 := range z.Writes {
 		o, err = z.Writes[za0001].MarshalMsg(o)
@@ -212,6 +212,15 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "AcknowledgedThrough")
 		return
+	}
+	if z.LatestArrival == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.LatestArrival.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LatestArrival")
+			return
+		}
 	}
 	return
 }
@@ -282,6 +291,25 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.LatestArrival = nil
+		} else {
+			if z.LatestArrival == nil {
+				z.LatestArrival = new(Arrival)
+			}
+			bts, err = z.LatestArrival.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LatestArrival")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -305,6 +333,11 @@ func (z *History) Msgsize() (s int) {
 		s += z.BlobFences[za0002].Msgsize()
 	}
 	s += z.AcknowledgedThrough.Msgsize()
+	if z.LatestArrival == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.LatestArrival.Msgsize()
+	}
 	return
 }
 

@@ -3,6 +3,7 @@ package register
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
@@ -25,6 +26,8 @@ type Server struct {
 	machine     Machine
 	feed        Feed
 	node        ring.NodeID
+	// clockOrigin is the BootNow from which a clockReading counts.
+	clockOrigin time.Time
 	devices     ring.DeviceTable[*device]
 	// stoppedDevices holds the device.copyPromises of each device that RemoveDisk has removed, until it is served again.
 	stoppedDevices ring.DeviceTable[*device]
@@ -52,6 +55,7 @@ type Statistics struct {
 // NewServer loads the replicas of disks, which must not be empty. The Map of client must contain their incarnations.
 func NewServer(client *Client, disks []Disk, machine Machine, feed Feed) (*Server, error) {
 	s := &Server{environment: client.environment, client: client, blobs: client.blobs, machine: machine, feed: feed}
+	s.clockOrigin = s.environment.Runtime.BootNow()
 	s.node = s.environment.Maps.Current().FindDevice(disks[0].ID).Node
 	for _, disk := range disks {
 		d, err := openDevice(s.environment.Runtime, disk, s.environment.Maps.Current())

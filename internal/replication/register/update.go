@@ -30,6 +30,9 @@ type queuedUpdate struct {
 	caller  rpc.Role
 	respond func(*updateReply, error)
 	reply   updateReply
+	// receivedReferenceTime is the reference time at receivedAt, in Unix milliseconds. Both are zero without a Timing.
+	receivedAt            clockReading
+	receivedReferenceTime int64
 }
 
 func (s *Server) handleUpdate(caller rpc.Peer, request *updateRequest, respond func(*updateReply, error)) {
@@ -40,7 +43,11 @@ func (s *Server) handleUpdate(caller rpc.Peer, request *updateRequest, respond f
 	if err == nil {
 		s.recordAccess(request.Access)
 		s.acknowledgments.addWrites(request.Acknowledged)
-		err = c.enqueueUpdate(&queuedUpdate{updateRequest: request, caller: caller.Role, respond: respond})
+		update := &queuedUpdate{updateRequest: request, caller: caller.Role, respond: respond}
+		if request.Timing != nil {
+			update.receivedAt, update.receivedReferenceTime = s.readClock(), s.environment.Maps.ReferenceTime().UnixMilli()
+		}
+		err = c.enqueueUpdate(update)
 	}
 	if err != nil {
 		respond(nil, err)
@@ -255,7 +262,7 @@ func (c *coordinator) confirmAccesses(key catalog.Key, accesses []catalog.Access
 func (c *coordinator) answerUpdates(updates []*queuedUpdate, err error) {
 	err = c.replica.device.reclassifyOverload(err)
 	for _, update := range updates {
-		update.reply.Sequence = c.server.sequence.Load()
+		update.reply.Sequence, update.reply.Clock = c.server.sequence.Load(), update.receivedAt
 		update.respond(&update.reply, err)
 	}
 }
@@ -275,6 +282,8 @@ func (c *coordinator) evaluateUpdate(d *draft, update *queuedUpdate) error {
 		update.reply.Status = statusForgotten
 	case now.UnixMilli() > update.Deadline:
 		return rpc.Errorf(rpc.CodeOverloaded, "write to key=%v has passed its deadline", update.Key)
+	case c.isOvertaken(history, update):
+		update.reply.Status = statusOvertaken
 	case update.Origin != nil && update.Origin.UploadStartVersion.Less(history.BlobFences[update.Origin.Class]):
 		update.reply.Status = statusBlobFenced
 	case !blob.CheckWriteRule(c.placement, update.Receipts, func(device ring.DeviceID) catalog.Incarnation {
@@ -286,7 +295,7 @@ func (c *coordinator) evaluateUpdate(d *draft, update *queuedUpdate) error {
 			Key: update.Key, Command: update.Command, Current: d.record.State, WrittenAt: d.record.WrittenAt, Version: d.version,
 			Map: m, ClusterTime: clusterTime, ReferenceTime: now, Caller: update.caller,
 		}
-		if err := d.applyCommand(c.server.machine, c.server.feed, input, update); err != nil {
+		if err := c.applyCommand(d, input, update); err != nil {
 			return err
 		}
 	}
@@ -299,8 +308,8 @@ func (c *coordinator) evaluateUpdate(d *draft, update *queuedUpdate) error {
 	return nil
 }
 
-func (d *draft) applyCommand(machine Machine, feed Feed, input Input, update *queuedUpdate) error {
-	outcome, err := machine.Apply(input)
+func (c *coordinator) applyCommand(d *draft, input Input, update *queuedUpdate) error {
+	outcome, err := c.server.machine.Apply(input)
 	if rpc.HasUnknownOutcome(err) {
 		err = rpc.Errorf(rpc.CodeInvalid, "apply command to key=%v: %v", input.Key, err)
 	}
@@ -314,7 +323,7 @@ func (d *draft) applyCommand(machine Machine, feed Feed, input Input, update *qu
 			input.Key, len(outcome.Next.Value), len(outcome.Result), MaxValueSize, maxResultSize)
 	}
 	needsIndexSpace := outcome.NeedsIndexSpace || input.Current.IsTombstone && !outcome.Next.IsTombstone
-	if needsIndexSpace && !update.isInternal() && update.RetryBound.IsZero() && feed.IsShardFull(input.Key) {
+	if needsIndexSpace && !update.isInternal() && update.RetryBound.IsZero() && c.server.feed.IsShardFull(input.Key) {
 		return rpc.Errorf(rpc.CodeOverloaded, "the listing index has no space for key=%v", input.Key)
 	}
 	if update.isInternal() {
@@ -340,6 +349,7 @@ func (d *draft) applyCommand(machine Machine, feed Feed, input Input, update *qu
 		write.Class = update.Origin.Class
 	}
 	d.record.History.addWrite(write, input.Map.Settings.OrphanAge)
+	c.recordArrival(d.record.History, update)
 	// Collecting the blob of a dropped write raises the fence, which would fail streamed uploads in progress.
 	update.reply.NeedsAcknowledgment = write.Class == blob.Buffered && len(d.record.History.Writes) > shortHistoryLength
 	return nil

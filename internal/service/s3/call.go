@@ -77,6 +77,7 @@ func (c *call) run() error {
 	}
 	c.requester.hadCatalogLease = c.handler.catalog.HoldsCatalogLease()
 	c.requester.catalog = c.handler.catalog.Current()
+	c.target.initialRevision = c.requester.catalog.Revision
 	cors := corsHandler{request: &c.request, requester: &c.requester, response: &c.response}
 	if c.request.Method == "OPTIONS" {
 		return c.requester.runAnonymously(cors.answerPreflight)

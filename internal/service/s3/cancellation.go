@@ -1,11 +1,15 @@
 package s3
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"time"
 
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/replication/register"
 	"ringstore/internal/service/s3/access"
 	"ringstore/internal/service/s3/http1"
 )
@@ -20,7 +24,16 @@ func (r *request) isFFmpegUpload() bool {
 	return r.Method == "PUT" && strings.HasPrefix(r.header("user-agent"), ffmpegUserAgent)
 }
 
-var _ object.Cancelable = (*authorizer)(nil)
+var (
+	_ object.Cancelable     = (*authorizer)(nil)
+	_ register.TimedRequest = (*authorizer)(nil)
+)
+
+// MeasureAge implements register.TimedRequest.
+func (a *authorizer) MeasureAge() (age register.RequestAge) {
+	age.SinceFirstByte, age.SinceLastByte = a.requester.request.exchange.MeasureAge()
+	return age
+}
 
 // CheckCanceled implements object.Cancelable.
 func (a *authorizer) CheckCanceled() error { return a.requester.request.checkCanceled() }
@@ -45,4 +58,34 @@ func (r *request) mayRunLong() bool {
 	const largeBodySize = 8 << 20
 	size := r.exchange.ContentLength
 	return r.exchange.Method == "POST" || size < 0 || size > largeBodySize || r.operation != nil && r.operation.action == access.DeleteBucket
+}
+
+// An earlier attempt of the change may have been committed, so the code is not SlowDown.
+var errDelayedChange = newError(object.CodeServiceUnavailable, "The request was delayed, and could undo a later change. Retry it.")
+
+// checkArrivalOrder refuses a change that has waited for over register.MaxReordering, unless its bucket is known to be unchanged since
+// then. The controllers compare the revision of the bucket, so the result holds until the commit.
+func (t *target) checkArrivalOrder(change *controlapi.BucketChange) error {
+	_, age := t.request.exchange.MeasureAge()
+	if age <= register.MaxReordering || !t.mayUndoChanges(change) {
+		return nil
+	}
+	changedAt := t.requester.handler.catalog.Current().Revision
+	if t.bucket != nil {
+		changedAt = t.bucket.Revision
+	}
+	// After a wait in the socket, t.initialRevision can already include the later change.
+	hasStartedLate := age-time.Since(t.request.startedAt) > register.MaxReordering
+	if hasStartedLate || changedAt > t.initialRevision {
+		return errDelayedChange
+	}
+	return nil
+}
+
+// mayUndoChanges is false for the last step of DeleteBucket, for a document that the bucket has, and for the marker of an object's ACL.
+func (t *target) mayUndoChanges(change *controlapi.BucketChange) bool {
+	if configure := change.Configure; configure != nil {
+		return configure.Name != controlapi.SharedVersionsDocument && !bytes.Equal(t.bucket.Configurations[configure.Name], configure.Document)
+	}
+	return change.SetState == nil || change.SetState.State == catalog.BucketDeleting
 }

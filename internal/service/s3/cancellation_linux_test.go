@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/tools/devcluster"
@@ -26,6 +27,7 @@ func TestDelayedRequests(t *testing.T) {
 		"closed-connection": testClosedConnection, "expired-request": testExpiredRequest, "long-work": testLongWork,
 		"long-copy-error": testLongCopyError, "cpp-keep-alive": testCppKeepAlive, "long-copy-version": testLongCopyVersionHeader,
 		"ffmpeg-upload": testFFmpegUpload, "late-ffmpeg-upload": testLateFFmpegUpload, "cpp-memory-wait": testCppKeepAliveDuringMemoryWait,
+		"overtaken-writes": testOvertakenWrites, "overtaken-bucket-changes": testOvertakenBucketChanges,
 		"pipelined-ffmpeg-uploads": testPipelinedFFmpegUploads, "reordered-ffmpeg-uploads": testReorderedFFmpegUploads,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -40,34 +42,116 @@ func TestDelayedRequests(t *testing.T) {
 	}
 }
 
-// checkPausedGateway sends writes to a listener that no gateway serves until abandon has returned, as during a pause.
-func (f *fixture) checkPausedGateway(options ServerOptions, expected string, abandon func([]*rawExchange)) {
-	listener := testutil.MustSucceed(new(net.ListenConfig).Listen(f.Context(), "tcp", "127.0.0.1:0"))
-	paused := *f
-	paused.endpoint = "http://" + listener.Addr().String()
-	var exchanges []*rawExchange
-	sendRequest := func(method, target, body string, headers ...string) {
-		exchange := paused.sendHeaders(method, target, fmt.Sprint("Content-Length: ", len(body)), headers...)
-		exchange.write(body)
-		exchanges = append(exchanges, exchange)
-	}
-	sendRequest("PUT", "/key", "abandoned")
-	sendRequest("DELETE", "/key", "")
-	sendRequest("DELETE", "/key?tagging", "")
-	sendRequest("PUT", "/copy", "", copySourceHeader+": "+f.bucket+"/key")
-	sendRequest("PUT", f.createUpload("/key")+"&partNumber=1", "abandoned")
-	sendRequest("PUT", "?versioning", enabledVersioning)
-	abandon(exchanges)
+// pausedGateway is a listener that no gateway serves until checkReplies, as during a pause.
+type pausedGateway struct {
+	*fixture
+	listener  net.Listener
+	exchanges []*rawExchange
+}
 
-	server, served := testutil.MustSucceed(NewServer(NewHandler(f.dependencies), options)), make(chan error, 1)
-	go func() { served <- server.Serve(listener) }()
-	f.Cleanup(func() { testutil.RequireNoError(f, cmp.Or(server.Close(), <-served)) })
-	for _, exchange := range exchanges {
+func (f *fixture) newPausedGateway() *pausedGateway {
+	paused := &pausedGateway{fixture: new(*f), listener: testutil.MustSucceed(new(net.ListenConfig).Listen(f.Context(), "tcp", "127.0.0.1:0"))}
+	paused.endpoint = "http://" + paused.listener.Addr().String()
+	return paused
+}
+
+func (p *pausedGateway) sendRequest(method, target, body string, headers ...string) {
+	exchange := p.sendHeaders(method, target, fmt.Sprint("Content-Length: ", len(body)), headers...)
+	exchange.write(body)
+	p.exchanges = append(p.exchanges, exchange)
+}
+
+func (p *pausedGateway) checkReplies(options ServerOptions, expected string) {
+	server, served := testutil.MustSucceed(NewServer(NewHandler(p.dependencies), options)), make(chan error, 1)
+	go func() { served <- server.Serve(p.listener) }()
+	p.Cleanup(func() { testutil.RequireNoError(p, cmp.Or(server.Close(), <-served)) })
+	for _, exchange := range p.exchanges {
 		exchange.readReply().expect(expected)
 	}
+}
+
+// checkPausedGateway sends writes to a gateway that is paused until abandon has returned.
+func (f *fixture) checkPausedGateway(options ServerOptions, expected string, abandon func([]*rawExchange)) {
+	paused := f.newPausedGateway()
+	paused.sendRequest("PUT", "/key", "abandoned")
+	paused.sendRequest("DELETE", "/key", "")
+	paused.sendRequest("DELETE", "/key?tagging", "")
+	paused.sendRequest("PUT", "/copy", "", copySourceHeader+": "+f.bucket+"/key")
+	paused.sendRequest("PUT", f.createUpload("/key")+"&partNumber=1", "abandoned")
+	paused.sendRequest("PUT", "?versioning", enabledVersioning)
+	abandon(paused.exchanges)
+	paused.checkReplies(options, expected)
 	f.send("GET", "/key", "").expect("200", "original")
 	f.send("GET", "/copy", "").expect("404 NoSuchKey")
 	checkEqual(f, "versioning", f.send("GET", "?versioning", "").expect("200").joinElements("Status"), "")
+}
+
+// clientTimeout is the shortest timeout after which an abandoned write undoes nothing.
+const clientTimeout = time.Second
+
+const laterTagging = "<Tagging><TagSet><Tag><Key>later</Key><Value/></Tag></TagSet></Tagging>"
+
+// testOvertakenWrites keeps the connections open, as a proxy does after its client has left.
+func testOvertakenWrites(f *fixture) {
+	completion, partList := f.prepareCompletion()
+	upload, overtaken, harmless := f.createUpload("/other"), f.newPausedGateway(), f.newPausedGateway()
+	overtaken.sendRequest("PUT", "/key", "abandoned")
+	overtaken.sendRequest("PUT", "/absent", "abandoned")
+	overtaken.sendRequest("DELETE", "/key", "")
+	overtaken.sendRequest("DELETE", "/key?versionId=null", "")
+	overtaken.sendRequest("DELETE", "/key?tagging", "")
+	overtaken.sendRequest("PUT", "/key?acl", "", "x-amz-acl: private")
+	overtaken.sendRequest("PUT", "/absent", "", copySourceHeader+": "+f.bucket+"/key")
+	overtakenPart := f.newPausedGateway()
+	overtakenPart.sendRequest("PUT", upload+"&partNumber=1", "abandoned")
+	overtaken.sendRequest("POST", completion, partList)
+	// DeleteObjects reports the refusal of each key in its body.
+	harmless.sendRequest("POST", "?delete", formatDeletion("key"))
+	harmless.sendRequest("PUT", "/other", "delayed")
+	harmless.sendRequest("PUT", upload+"&partNumber=2", "delayed")
+	time.Sleep(clientTimeout)
+	f.send("PUT", "/key", "later").expect("200")
+	f.send("PUT", "/key?tagging", laterTagging).expect("200")
+	f.send("DELETE", "/absent", "").expect("204")
+	f.send("PUT", upload+"&partNumber=1", "later").expect("200")
+
+	overtaken.checkReplies(ServerOptions{}, "503 SlowDown")
+	// The usage of the upload has already counted the part.
+	overtakenPart.checkReplies(ServerOptions{}, "503 ServiceUnavailable")
+	harmless.checkReplies(ServerOptions{}, "200")
+	f.send("GET", "/key", "").expect("200", "later")
+	f.send("GET", "/key?tagging", "").expect("200", "later")
+	f.send("GET", "/absent", "").expect("404 NoSuchKey")
+	f.send("GET", "/other", "").expect("200", "delayed")
+}
+
+func testOvertakenBucketChanges(f *fixture) {
+	paused := f.newPausedGateway()
+	paused.sendRequest("DELETE", "?tagging", "")
+	time.Sleep(clientTimeout)
+	f.send("PUT", "?tagging", laterTagging).expect("204")
+	paused.checkReplies(ServerOptions{}, "503 ServiceUnavailable")
+
+	delayed := *f
+	delayed.dependencies.Controller = delayedController{f.dependencies.Controller, sync.OnceFunc(func() {
+		time.Sleep(clientTimeout)
+		f.send("DELETE", "?tagging", "").expect("204")
+		f.send("PUT", "?tagging", laterTagging).expect("204")
+	})}
+	delayed.startServer(ServerOptions{})
+	delayed.send("DELETE", "?tagging", "").expect("503 ServiceUnavailable")
+	f.send("GET", "?tagging", "").expect("200", "later")
+}
+
+// delayedController calls wait before each change.
+type delayedController struct {
+	Controller
+	wait func()
+}
+
+func (c delayedController) ChangeBucket(change controlapi.BucketChange) (*controlapi.ChangeReply, error) {
+	c.wait()
+	return c.Controller.ChangeBucket(change)
 }
 
 func testClosedConnection(f *fixture) {
@@ -190,6 +274,7 @@ func testLateFFmpegUpload(f *fixture) {
 		exchange := paused.sendHeaders("PUT", "/key", "Transfer-Encoding: chunked", "user-agent: "+userAgent)
 		exchange.write("5\r\nvideo\r\n0\r\n\r\n")
 		testutil.RequireNoError(f, exchange.socket.(*net.TCPConn).CloseWrite())
+		time.Sleep(clientTimeout)
 		f.send("DELETE", "/key", "").expect("204")
 		f.send("GET", "/key", "").expect("404 NoSuchKey")
 		resumeGateway()
@@ -197,7 +282,7 @@ func testLateFFmpegUpload(f *fixture) {
 		return f.send("GET", "/key", "").status
 	}
 	checkEqual(f, "status after the upload of another client", readAfterLateUpload("Boto3/1.40"), 404)
-	testutil.ExpectFailure(f, "ffmpeg's upload to a paused gateway undoes a later DELETE", readAfterLateUpload("Lavf/62.3.100") == 200)
+	checkEqual(f, "status after the upload of ffmpeg", readAfterLateUpload("Lavf/62.3.100"), 404)
 }
 
 // testPipelinedFFmpegUploads closes the connection as `-http_persistent 1` does: with unread responses, which causes a reset.
@@ -246,8 +331,9 @@ func testReorderedFFmpegUploads(f *fixture) {
 	}
 	earlier := sendAndClose("earlier")
 	<-started
+	time.Sleep(clientTimeout)
 	sendAndClose("final").readReply().expect("200")
 	resumeUpload()
-	earlier.readReply()
-	testutil.ExpectFailure(f, "ffmpeg's earlier playlist replaces its final one", f.send("GET", "/key", "").expect("200").body == "earlier")
+	earlier.readReply().expect("503 SlowDown")
+	f.send("GET", "/key", "").expect("200", "final")
 }

@@ -20,6 +20,8 @@ type target struct {
 	// bucket is the entry in requester.catalog. It is nil if the request names no existing bucket.
 	bucket     *catalog.Bucket
 	authorizer authorizer
+	// initialRevision is that of the catalog when the gateway started the request.
+	initialRevision catalog.Revision
 }
 
 // authorize sets t.bucket and t.authorizer.
@@ -39,10 +41,15 @@ func (t *target) authorize() (err error) {
 	}
 	if err = t.authorizer.start(); errors.Is(err, errBucketDeleting) ||
 		err == nil && (t.request.key != "" || action == "ListBucketVersions") && t.bucket.State == catalog.BucketDeleting {
+		wasUnchanged := t.bucket.Revision <= t.initialRevision
 		t.bucket = t.requester.cancelDeletionIfNotEmpty(t.bucket, t.request.key)
 		t.waitForDeletion(time.Now().Add(deletionWaitTimeout))
 		if t.bucket.State == catalog.BucketDeleting && errors.Is(err, errBucketDeleting) {
 			t.bucket = t.requester.cancelDeletion(t.bucket)
+		}
+		if wasUnchanged {
+			// No configuration changes during a deletion, so its end must not refuse this request.
+			t.initialRevision = max(t.initialRevision, t.bucket.Revision)
 		}
 		t.authorizer.bucket = t.bucket
 		err = t.authorizer.start()
@@ -61,7 +68,7 @@ func (t *target) changeBucket(change controlapi.BucketChange) (*controlapi.Chang
 		if err := t.authorizeChange(); err != nil {
 			return nil, err
 		}
-		if err := t.request.checkCanceled(); err != nil {
+		if err := cmp.Or(t.request.checkCanceled(), t.checkArrivalOrder(&change)); err != nil {
 			return nil, err
 		}
 		change.Access = catalog.Access{Tenant: t.requester.tenant(), Revision: t.requester.catalog.Revision}

@@ -3,6 +3,8 @@ package http1
 import (
 	"errors"
 	"time"
+
+	"ringstore/internal/base/sched"
 )
 
 // The results of Exchange.CheckAbandoned.
@@ -53,7 +55,10 @@ func (e *Exchange) RecordExpiry() {
 func (e *Exchange) recordStart() {
 	c := e.connection
 	e.latestPausedDuration = c.server.measurePauses()
-	age := c.progress.computeRequestAge(readPeerState(c.socket.credit.raw).inputIdleDuration, time.Now(), e.latestPausedDuration)
+	now, waitDuration := time.Now(), readPeerState(c.socket.credit.raw).inputIdleDuration
+	e.headReceivedAt = now.Add(-waitDuration)
+	c.socket.clock.arrivedAt = sched.Earliest(c.socket.clock.arrivedAt, e.headReceivedAt)
+	age := c.progress.computeRequestAge(waitDuration, now, e.latestPausedDuration)
 	e.initialPausedDuration = e.latestPausedDuration - age - c.measureSuspensions()
 }
 

@@ -2,6 +2,9 @@ package http1
 
 import "time"
 
+// maxKernelTick bounds the error of the durations in a peerState.
+const maxKernelTick = 10 * time.Millisecond
+
 // outputSample is the state of a connection and its server at one time.
 type outputSample struct {
 	takenAt           time.Time
@@ -15,8 +18,10 @@ type outputProgress struct {
 	first, last, latest outputSample
 	// pausedBeforeInput is a lower bound of the server's paused duration at the latest input from the client.
 	pausedBeforeInput time.Duration
-	// initialSuspendedDuration covers only suspensions that ended before the connection began.
+	// initialSuspendedDuration covers only suspensions that ended before the latest input from the client.
 	initialSuspendedDuration time.Duration
+	// latestSuspendedDuration covers the suspensions before latest.
+	latestSuspendedDuration time.Duration
 }
 
 // recordInputAge takes the time since the latest input, which bounds the part of pausedDuration that followed that input.
@@ -46,8 +51,12 @@ func (p *outputProgress) computeRequestAge(waitDuration time.Duration, now time.
 func (c *connection) sampleOutput() {
 	if now := time.Now(); now.Sub(c.progress.latest.takenAt) >= c.socket.output.attemptInterval {
 		sample := outputSample{now, readDelivery(c.socket.credit.raw).acknowledgedBytes, c.server.measurePauses()}
+		inputAge, suspendedDuration := readPeerState(c.socket.credit.raw).inputIdleDuration, c.server.pauses.measureSuspensions()
+		if now.Add(-inputAge).After(c.progress.latest.takenAt.Add(maxKernelTick)) {
+			c.progress.initialSuspendedDuration = max(c.progress.initialSuspendedDuration, c.progress.latestSuspendedDuration)
+		}
+		c.progress.latestSuspendedDuration = suspendedDuration
 		c.progress.addSample(sample, c.server.MaxRequestAge)
-		suspendedDuration := c.server.pauses.measureSuspensions() - c.progress.initialSuspendedDuration
-		c.progress.recordInputAge(readPeerState(c.socket.credit.raw).inputIdleDuration+suspendedDuration, sample.pausedDuration)
+		c.progress.recordInputAge(inputAge+suspendedDuration-c.progress.initialSuspendedDuration, sample.pausedDuration)
 	}
 }

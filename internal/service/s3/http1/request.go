@@ -45,6 +45,8 @@ type Exchange struct {
 
 	// IsResponseOptional makes the server discard the response if the client has reset the connection, and serve the requests behind it.
 	IsResponseOptional bool
+	// headReceivedAt is the kernel's last receipt of data before the handler of a write started.
+	headReceivedAt time.Time
 }
 
 // protocolError refuses a request before it reaches the handler.

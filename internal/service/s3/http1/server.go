@@ -181,6 +181,8 @@ func (c *connection) run() {
 		delete(s.connections, c)
 	}()
 	c.reader = bufio.NewReaderSize(c.stream, readBufferSize)
+	// The connection may have waited in the accept queue.
+	c.socket.clock.restartAt(c.socket.readReceiptTime())
 	var idleSince time.Time
 	for timeout := s.StallTimeout; c.waitForRequest(timeout); timeout = idleTimeout {
 		startedAt := time.Now()
@@ -188,6 +190,7 @@ func (c *connection) run() {
 		endedAt := time.Now()
 		cpuload.RecordClientRequest(startedAt.Sub(idleSince), endedAt.Sub(startedAt))
 		idleSince = endedAt
+		c.socket.clock.restartAt(endedAt)
 		if !isReusable {
 			c.drainInput()
 			return

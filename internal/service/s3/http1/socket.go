@@ -25,6 +25,7 @@ type socket struct {
 	*net.TCPConn
 	input, output direction
 	credit        deliveryCredit
+	clock         inputClock
 	// batch, if not nil, collects the writes.
 	batch *buffer.Buffer
 }
@@ -43,7 +44,7 @@ type direction struct {
 	mayExtend func() bool
 	// isCanceled, if not nil, reports whether a deadline ends the wait although budget remains.
 	isCanceled func() bool
-	// onAttempt, if not nil, precedes each system call, which a wait then repeats after each attemptInterval.
+	// onAttempt, if not nil, precedes each system call, which a wait repeats after each attemptInterval unless that is 0.
 	onAttempt       func()
 	attemptInterval time.Duration
 
@@ -76,6 +77,7 @@ func newSocket(accepted net.Conn, stallTimeout time.Duration) (*socket, error) {
 		},
 	}
 	s.input.attempt, s.output.attempt = s.input.attemptTransfer, s.output.attemptTransfer
+	s.input.onAttempt = s.sampleInput
 	s.credit.raw, s.output.mayExtend = raw, s.credit.spendCredit
 	return s, nil
 }
@@ -93,6 +95,10 @@ func (s *socket) Read(destination []byte) (int, error) {
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		byteCount, err = s.readWithoutWaiting(destination)
 	}
+	if !s.input.waitingSince.IsZero() {
+		s.clock.recordWait(s.input.waitingSince)
+	}
+	s.clock.recordBytes(byteCount)
 	if byteCount == 0 && err == nil && len(destination) > 0 {
 		err = io.EOF
 	}
@@ -181,7 +187,7 @@ func (d *direction) attemptTransfer(descriptor uintptr) bool {
 		d.waitingSince = time.Now()
 	}
 	limit := d.waitingSince.Add(d.budget)
-	if d.onAttempt != nil {
+	if d.attemptInterval > 0 {
 		limit = sched.Earliest(limit, time.Now().Add(d.attemptInterval))
 	}
 	if d.deadline.IsZero() || limit.Before(d.deadline) {

@@ -1,0 +1,174 @@
+package register_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/replication/register/registertest"
+	"ringstore/internal/testing/sim"
+	"ringstore/internal/testing/sim/simtest"
+	"ringstore/internal/transport/rpc"
+)
+
+// timedRequest is a request whose first and last byte arrived at the given times of world.
+type timedRequest struct {
+	world                  *sim.World
+	startedAt, completedAt time.Time
+}
+
+func (r timedRequest) MeasureAge() register.RequestAge {
+	return register.RequestAge{SinceFirstByte: r.world.Now().Sub(r.startedAt), SinceLastByte: r.world.Now().Sub(r.completedAt)}
+}
+
+// receiveRequest returns a request that arrives now.
+func (c *scriptedCluster) receiveRequest() timedRequest {
+	return timedRequest{c.World, c.World.Now(), c.World.Now()}
+}
+
+// commitValue writes value to firstKey.
+func (r timedRequest) commitValue(gateway *registertest.Client, value uint64) error {
+	write, err := gateway.Records.Begin(firstKey, blob.Buffered)
+	if err == nil {
+		_, err = gateway.Records.Commit(write, register.Change{
+			Command: operation{value: value}.encode(), Authorizer: registertest.Authorizer{}, Request: r, MayUndoWrites: true,
+		})
+	}
+	return err
+}
+
+func (c *scriptedCluster) requireCommitCode(request timedRequest, value uint64, expected rpc.Code) {
+	c.t.Helper()
+	register.RequireCode(c.t, c.runTask(c.gateway, func() error { return request.commitValue(c.gateway, value) }), expected)
+}
+
+func TestDelayedWriteUndoesNoLaterWrite(t *testing.T) {
+	for name, injectFault := range map[string]func(*scriptedCluster){
+		"none":     func(*scriptedCluster) {},
+		"takeover": func(c *scriptedCluster) { c.Nodes[0].Process.Kill() },
+		"step of reference time": func(c *scriptedCluster) {
+			c.gateway.Source.ReferenceOffset = time.Hour
+			for _, node := range c.Nodes {
+				node.Source.ReferenceOffset = time.Hour
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newScriptedCluster(t, swapMachine{})
+			abandoned := c.receiveRequest()
+			c.World.RunFor(time.Second)
+			c.requireCommitCode(c.receiveRequest(), 2, 0)
+			// A long upload ends after that write, and must not hide it.
+			c.requireCommitCode(timedRequest{c.World, abandoned.startedAt, c.World.Now()}, 3, 0)
+			injectFault(c)
+			c.requireCommitCode(abandoned, 1, rpc.CodeOverloaded)
+			c.requireValue(firstKey, 3)
+		})
+	}
+}
+
+func TestWritesThatWaitInOrderAreAccepted(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	requests := make([]timedRequest, 10)
+	for index := range requests {
+		requests[index] = c.receiveRequest()
+		c.World.RunFor(2 * time.Second)
+	}
+	for index, request := range requests {
+		c.requireCommitCode(request, uint64(index+1), 0)
+		if index == len(requests)/2 {
+			c.Nodes[0].Process.Kill()
+		}
+	}
+}
+
+func TestArrivalFromClockThatWasAheadRefusesNoPromptWrite(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.gateway.Source.ReferenceOffset, c.Nodes[0].Source.ReferenceOffset = time.Hour, time.Hour
+	c.requireCommitCode(c.receiveRequest(), 1, 0)
+	c.Nodes[0].Process.Kill()
+	c.writeValue(secondKey, 1)
+	c.requireCommitCode(c.receiveRequest(), 2, 0)
+}
+
+func TestDelayBetweenGatewayAndCoordinatorCounts(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	paused, delayedCount := c.NewClient(rpc.RoleGateway), 0
+	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		if method.Name != "register.update" {
+			return 0, false
+		}
+		delayedCount++
+		return 4 * time.Second, false
+	}
+	paused.Process.Run(200*time.Millisecond, func() { _ = c.receiveRequest().commitValue(paused, 2) })
+	paused.Process.Pause()
+	c.Network.Intercept = nil
+	if delayedCount != 1 {
+		t.Fatalf("delayed_count=%d, expected 1", delayedCount)
+	}
+	c.World.RunFor(time.Second)
+	c.requireCommitCode(c.receiveRequest(), 3, 0)
+	c.World.RunFor(10 * time.Second)
+	c.requireValue(firstKey, 3)
+}
+
+func TestArrivalIsNotStoredBeforeItsGate(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	m := *c.Map()
+	m.Revision, m.ClusterVersion = m.Revision+1, rpc.ClusterVersion(rpc.GateDelayedWriteCheck-1)
+	c.publishMapTo(&m, c.gateway)
+	c.requireCommitCode(c.receiveRequest(), 1, 0)
+	c.requireNoError(c.runTask(c.daemon, func() error {
+		result, err := c.daemon.Records.Read(firstKey, register.ReadOptions{WithHistory: true})
+		if err == nil && result.Record.History.LatestArrival != nil {
+			return fmt.Errorf("the record has arrival=%+v, expected none", result.Record.History.LatestArrival)
+		}
+		return err
+	}))
+}
+
+// One client writes rising values through random gateways, and abandons each request after 1 s. No read may be below an acknowledged value.
+func TestSimulationOfAbandonedWrites(t *testing.T) {
+	simtest.RunSeeds(t, 32, func(seed uint64) (map[string]int, error) {
+		c := &scriptedCluster{t: t, Cluster: registertest.NewCluster(registertest.Options{
+			Seed: seed, Machine: swapMachine{}, Catalog: catalogtest.Options{SpareNodeCount: 5, PartitionCount: 1},
+		})}
+		defer c.Close()
+		c.setPlacement(ring.List{1, 2, 3, 4, 5}, nil)
+		reader, counts := c.NewClient(rpc.RoleGateway), map[string]int{}
+		gateways := []*registertest.Client{c.NewClient(rpc.RoleGateway), c.NewClient(rpc.RoleGateway), c.NewClient(rpc.RoleGateway)}
+		var acknowledged uint64
+		for value := uint64(1); value <= 60; value++ {
+			gateway, request := sim.DrawElement(c.World, gateways...), c.receiveRequest()
+			if c.World.DrawBool(0.3) {
+				process := sim.DrawElement(c.World, gateway.Process, sim.DrawElement(c.World, c.Nodes...).Process)
+				c.World.Schedule(c.World.DrawDuration(2*time.Millisecond), process.Pause)
+				c.World.Schedule(time.Second+c.World.DrawDuration(5*time.Second), process.Resume)
+			}
+			var err error
+			isAnswered := gateway.Process.Run(time.Second, func() {
+				err = request.commitValue(gateway, value)
+				if err != nil && strings.Contains(err.Error(), "a later request") {
+					counts["overtaken"]++
+				}
+			})
+			if isAnswered && err == nil {
+				acknowledged = value
+			}
+			var found uint64
+			var readErr error
+			isRead := reader.Process.Run(time.Second, func() { found, readErr = executeOperation(reader, firstKey, operation{}) })
+			if isRead && readErr == nil && found < acknowledged {
+				return counts, fmt.Errorf("read value=%d after value=%d was acknowledged", found, acknowledged)
+			}
+		}
+		return counts, nil
+	}, "overtaken")
+}

@@ -1,0 +1,70 @@
+package http1
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"ringstore/internal/testing/testutil"
+)
+
+// Each case has one delay of delayDuration, which must count toward the age only if the server has caused it.
+func TestRequestAge(t *testing.T) {
+	const delayDuration = 3 * time.Second
+	for name, c := range map[string]struct {
+		bodySize int
+		// delayedStep is the step that the delay precedes.
+		delayedStep        string
+		isResponseOptional bool
+		// expected tells whether the delay counts since the first byte, and since the last.
+		expected string
+	}{
+		"accept queue":                       {10, "accept", false, "true true"},
+		"accept queue and full buffers":      {pathBufferSize / 2, "accept", false, "true true"},
+		"admission":                          {10, "handler", false, "true true"},
+		"admission and full buffers":         {pathBufferSize / 2, "handler", false, "true true"},
+		"body above all buffers":             {2*pathBufferSize + 1<<20, "handler", false, "true false"},
+		"idle connection":                    {10, "head", false, "false false"},
+		"slow client":                        {10, "body", false, "true false"},
+		"optional response":                  {10, "handler", true, "true true"},
+		"optional response and full buffers": {pathBufferSize / 2, "handler", true, "true false"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			delayStep := func(step string) {
+				if step == c.delayedStep {
+					time.Sleep(delayDuration)
+				}
+			}
+			server := &Server{StallTimeout: time.Minute, MaxRequestAge: time.Hour, Logger: slog.Default(), Handle: func(e *Exchange) {
+				e.IsResponseOptional = c.isResponseOptional
+				delayStep("handler")
+				testutil.MustSucceed(io.Copy(io.Discard, e))
+				sinceFirstByte, sinceLastByte := e.MeasureAge()
+				sendText(e, 200, fmt.Sprint(sinceFirstByte > delayDuration/2, sinceLastByte > delayDuration/2))
+			}}
+			listener := testutil.MustSucceed(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+			client := testutil.MustSucceed(new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String()))
+			var tasks sync.WaitGroup
+			defer tasks.Wait()
+			defer server.Close()
+			defer client.Close()
+			tasks.Go(func() {
+				delayStep("accept")
+				_ = server.Serve(listener) // readResponse reports a failure.
+			})
+			delayStep("head")
+			testutil.MustSucceed(fmt.Fprintf(client, "%sContent-Length: %d\r\n\r\n", putHead, c.bodySize))
+			delayStep("body")
+			testutil.MustSucceed(client.Write(make([]byte, c.bodySize)))
+			if response := readResponse(t, bufio.NewReader(client)); response != "200 "+c.expected {
+				t.Errorf("response=%q, expected %q", response, c.expected)
+			}
+		})
+	}
+}
