@@ -9,6 +9,8 @@ var verdictGroups = []mutationGroup{
 		{"verdict-needs-redundancy", "cluster/controlapi", "UpdateDrainVerdicts", "isRedundant && ", "(isRedundant || true) && "},
 		{"verdict-undrained-device", "service/admin", "listUndrainedDevices", "device.IsDraining() && ", "false && "},
 		{"verdict-silent-voter", "service/admin", "addLostQuorums", "case partition.isUndecided():", "case false:"},
+		{"verdict-required-zone", "service/admin", "computeFaultTolerance", "> policy.FaultTolerance()", "> policy.QuorumSize()"},
+		{"declared-loss-intact-quorum", "service/admin", "makeLossPlan", "len(withoutQuorum) > 0", "false"},
 	}},
 	{[]string{"internal/service/node"}, []mutation{
 		{"reservation-counts-suspension", "service/node", "readBootClock", ".BootNow()", ".Now()"},
@@ -21,6 +23,15 @@ var verdictGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/controller/state"}, []mutation{
 		{"verdict-reweight-without-effect", "service/controller/state", "reweightDevices", "err == nil && e.isRemoved(node)", "false"},
+		{"declared-loss-gate", "cluster/catalog", "CheckLossDeclaration", "!m.ClusterVersion.Permits(rpc.GateTrustedQuorum)", "false"},
+		{"declared-loss-device-is-down", "cluster/catalog", "CheckLossDeclaration", "!m.IsDeviceDown(id)", "false"},
+		{"declared-loss-running-quorum", "cluster/catalog", "CheckLossDeclaration", "len(blocked) > 0", "false"},
+		{"declared-loss-concurrent-loss", "service/controller/state", "declareLost", "LostIncarnationSum != ", "LostIncarnationSum > "},
+		{"declared-loss-supersedes", "service/controller/state", "declareLost", "IncarnationFloor)+1", "IncarnationFloor)"},
+		{"declared-loss-refuses-old-catalogs", "service/controller/state", "declareLost", ", delta.Revision", ", 0"},
+		{"declared-loss-never-returns", "service/controller/state", "startDevices", " || device.IsDeclaredLost", ""},
+		{"declared-loss-stays-offline", "service/controller/state", "markDevices", " && !device.IsDeclaredLost", ""},
+		{"declared-loss-survives-fork", "service/controller/state", "mergeStarts", "mergeDeclaredLoss(&merged, device, branches)", ""},
 		{"verdict-revoke-reused-name", "service/controller/state", "revokeNode", "node.Name == name && ", "false && "},
 	}},
 	{[]string{"internal/cluster/controlapi"}, []mutation{

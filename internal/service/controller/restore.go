@@ -313,6 +313,6 @@ func (l *leader) restoreBackup(caller rpc.Peer, request *controlapi.RestoreReque
 	if err != nil {
 		return nil, err
 	}
-	l.logger.Warn("restored the controllers' state; removals are paused", "revision", result.Revision)
+	l.logger.Warn("restored the controllers' state; removals are paused", "caller", caller.String(), "revision", result.Revision)
 	return &controlapi.ChangeReply{Revision: result.Revision}, nil
 }

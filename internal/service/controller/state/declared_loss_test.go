@@ -152,3 +152,12 @@ func TestLossDeclarationNeedsItsGate(t *testing.T) {
 		t.Errorf("error=%v, expected a conflict at cluster_version=%d", err, m.ClusterVersion)
 	}
 }
+
+func TestDeclaredLossCoversTheDisksThatTheDeviceHasReplaced(t *testing.T) {
+	d := statetest.NewDriver(t, 5, 8)
+	d.ConfirmDevice(1, originalDiskPosition.Incarnation, originalDiskPosition.Sequence)
+	d.ConfirmDevice(1, d.StartDevice(1, controlapi.Position{}).Incarnation, 10)
+	d.AdvanceTime(0, 1)
+	d.Administer(makeLossDeclaration(d.Map(), 1), 0)
+	requireStartWithLoss(t, d, originalDiskPosition)
+}
