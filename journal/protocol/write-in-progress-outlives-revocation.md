@@ -1,4 +1,6 @@
-# Open: a write in progress can take effect after a revocation
+# A write in progress could take effect after a revocation
+
+The [barrier](settlement-barrier.md) has since fixed this.
 
 **Found by** a model that compared the documents, and shown in the simulation. The promise that a revocation stops requests in progress had been weakened, and is restored.
 

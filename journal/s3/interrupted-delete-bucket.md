@@ -11,7 +11,7 @@ that the state overtakes is repeated.
 
 **Test.** `TestGateway/abandoned-deletion`.
 
-Still open: the cancellation needs the controllers. Serving the read without it was rejected, because an unacknowledged write can be chosen after the
+Until the [barrier](../protocol/settlement-barrier.md), the cancellation needed the controllers. Serving the read without it was rejected, because an unacknowledged write can be chosen after the
 bucket was found empty, and would be read and then vanish.
 
 A model examined three narrower rules by reading. Each can serve a version that a successful DeleteBucket then discards:
