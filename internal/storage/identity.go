@@ -22,6 +22,7 @@ type identity struct {
 	FormatVersion int    `json:"format_version"`
 	ClusterID     string `json:"cluster_id"`
 	DeviceID      uint32 `json:"device_id"`
+	DeviceNonce   uint64 `json:"device_nonce,string,omitempty"`
 	Salt          uint64 `json:"salt,string"`
 }
 
@@ -72,6 +73,10 @@ func (l *directoryLock) loadIdentity() (identity, error) {
 	if !acceptsAny && (stored.ClusterID != l.options.ClusterID || stored.DeviceID != l.options.DeviceID) {
 		return identity{}, fmt.Errorf("%w: found cluster_id=%q device_id=%d, expected cluster_id=%q device_id=%d",
 			ErrWrongIdentity, stored.ClusterID, stored.DeviceID, l.options.ClusterID, l.options.DeviceID)
+	}
+	if !acceptsAny && stored.DeviceNonce != l.options.DeviceNonce {
+		return identity{}, fmt.Errorf("%w: found device_nonce=%d, expected %d: a restore of the controllers has issued device_id=%d again",
+			ErrWrongIdentity, stored.DeviceNonce, l.options.DeviceNonce, stored.DeviceID)
 	}
 	l.salt = stored.Salt
 	return stored, nil
@@ -163,7 +168,10 @@ func (l *directoryLock) writePendingIdentity() error {
 		return err
 	}
 	defer file.Close()
-	pending := identity{FormatVersion: formatVersion, ClusterID: l.options.ClusterID, DeviceID: l.options.DeviceID, Salt: l.salt}
+	pending := identity{
+		FormatVersion: formatVersion, ClusterID: l.options.ClusterID, DeviceID: l.options.DeviceID, DeviceNonce: l.options.DeviceNonce,
+		Salt: l.salt,
+	}
 	if _, err := file.WriteAt(pending.encode(), 0); err != nil {
 		return err
 	}

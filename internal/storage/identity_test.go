@@ -31,6 +31,7 @@ func TestOpenRefusesWrongDirectory(t *testing.T) {
 	expectRefusal(Options{Directory: options.Directory, ClusterID: "b", DeviceID: 1},
 		`found cluster_id="a" device_id=1, expected cluster_id="b"`)
 	expectRefusal(Options{Directory: options.Directory, ClusterID: "a", DeviceID: 2}, ErrWrongIdentity.Error())
+	expectRefusal(Options{Directory: options.Directory, ClusterID: "a", DeviceID: 1, DeviceNonce: 7}, "device_nonce=0, expected 7")
 	for _, name := range []string{"log/0000000000000001.log", indexDirectoryName, identityName} {
 		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(options.Directory, name)))
 		expectRefusal(options, ErrCorrupt.Error())

@@ -16,9 +16,10 @@ type Options struct {
 	Directory string
 	// IndexDirectory holds the index. The default is Directory.
 	IndexDirectory string
-	// ClusterID and DeviceID are recorded when the device is formatted and must match afterwards.
-	ClusterID string
-	DeviceID  uint32
+	// ClusterID, DeviceID and DeviceNonce are recorded when the device is formatted and must match afterwards.
+	ClusterID   string
+	DeviceID    uint32
+	DeviceNonce uint64
 	// AllowEmpty permits formatting an empty or missing Directory.
 	AllowEmpty bool
 	// ReadOnly opens a stopped device or a copy without locking or changing it. An empty ClusterID

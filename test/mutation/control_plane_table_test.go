@@ -32,7 +32,7 @@ var controlPlaneGroups = []mutationGroup{
 		{"restore-checks-catalog-of-nodes", "service/controller", "checkCaller", "state.CheckNotRevoked(r.nodeCatalog, caller)", "nil"},
 	}},
 	{[]string{"internal/service/controller/state"}, []mutation{
-		{"restore-skips-node-ids", "service/controller/state", "SkipDeviceIDs", "+nodeIDGap", ""},
+		{"restore-skips-node-ids", "service/controller/state", "SkipDeviceIDs", " + nodeIDGap", ""},
 		{"member-ids-depend-on-backup-age", "service/controller/state", "addAgeOffset", "%rangeSize)", "%rangeSize*0)"},
 		{"rollback-charges-breakers", "service/controller/state", "recoverClusterTime", "t.chargeLostRemovals()", ""},
 		{"breaker-counts-take-revision", "service/controller/state", "revisionsPerLimit",

@@ -79,7 +79,11 @@ func (in *invocation) commitNewNodes(change controlapi.AdminChange, specs []cont
 	if err != nil {
 		return result, err
 	}
-	if result.Files, err = issuer.WriteNodeFiles(specs...); err != nil {
+	err = in.client.FetchNonces(in.Context(), specs)
+	if err == nil {
+		result.Files, err = issuer.WriteNodeFiles(specs...)
+	}
+	if err != nil {
 		err = fmt.Errorf("the nodes were added; run `ringstore credentials node` to write their files: %w", err)
 	}
 	return result, err

@@ -37,6 +37,9 @@ type Node struct {
 	DownSince int64
 	// IsRevoked means that no process accepts the credentials of the node or of its daemon.
 	IsRevoked bool
+	// Nonce is random, and is in the certificates of the node and of its daemon. It distinguishes the nodes to which restored controllers
+	// have issued one ID. It is 0 for the initial nodes, which every backup has, and for those from before rpc.GateMemberIdentity.
+	Nonce uint64 `msg:",omitempty"`
 }
 
 // Device is a disk of a node.
@@ -45,6 +48,8 @@ type Device struct {
 	Node   ring.NodeID
 	Name   string
 	Weight uint32
+	// Nonce is like Node.Nonce, and is in the identity file of the disk.
+	Nonce uint64 `msg:",omitempty"`
 	// Incarnation is the latest one that the controller has issued.
 	Incarnation Incarnation
 	// LostIncarnation is the latest incarnation that started with an old or empty disk or that a declaration of loss issued, or 0.

@@ -473,16 +473,20 @@ func (z BucketState) Msgsize() (s int) {
 func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
+	if z.Nonce == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
 	if z.ReturnedDisk == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000
+		zb0001Mask |= 0x8000
 	}
 	if z.IsDeclaredLost == false {
 		zb0001Len--
-		zb0001Mask |= 0x8000
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -509,6 +513,11 @@ func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Weight"
 		o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
 		o = msgp.AppendUint32(o, z.Weight)
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Nonce"
+			o = append(o, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
+			o = msgp.AppendUint64(o, z.Nonce)
+		}
 		// string "Incarnation"
 		o = append(o, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 		o = msgp.AppendUint32(o, uint32(z.Incarnation))
@@ -539,7 +548,7 @@ func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "OfflineSince"
 		o = append(o, 0xac, 0x4f, 0x66, 0x66, 0x6c, 0x69, 0x6e, 0x65, 0x53, 0x69, 0x6e, 0x63, 0x65)
 		o = msgp.AppendInt64(o, z.OfflineSince)
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "ReturnedDisk"
 			o = append(o, 0xac, 0x52, 0x65, 0x74, 0x75, 0x72, 0x6e, 0x65, 0x64, 0x44, 0x69, 0x73, 0x6b)
 			if z.ReturnedDisk == nil {
@@ -552,7 +561,7 @@ func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "IsDeclaredLost"
 			o = append(o, 0xae, 0x49, 0x73, 0x44, 0x65, 0x63, 0x6c, 0x61, 0x72, 0x65, 0x64, 0x4c, 0x6f, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.IsDeclaredLost)
@@ -601,6 +610,12 @@ func (z *Device) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Weight, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Weight")
+				return
+			}
+		case "Nonce":
+			z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nonce")
 				return
 			}
 		case "Incarnation":
@@ -716,7 +731,7 @@ func (z *Device) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Device) Msgsize() (s int) {
-	s = 3 + 3 + z.ID.Msgsize() + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 12 + msgp.Uint32Size + 16 + msgp.Uint32Size + 19 + msgp.Uint32Size + 16 + msgp.Uint64Size + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.BoolSize + 13 + msgp.Int64Size + 13
+	s = 3 + 3 + z.ID.Msgsize() + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 6 + msgp.Uint64Size + 12 + msgp.Uint32Size + 16 + msgp.Uint32Size + 19 + msgp.Uint32Size + 16 + msgp.Uint64Size + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.BoolSize + 13 + msgp.Int64Size + 13
 	if z.ReturnedDisk == nil {
 		s += msgp.NilSize
 	} else {
@@ -842,35 +857,53 @@ func (z Incarnation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
-	// string "ID"
-	o = append(o, 0x88, 0xa2, 0x49, 0x44)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
+	_ = zb0001Mask
+	if z.Nonce == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
-	// string "Name"
-	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Zone"
-	o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
-	o = msgp.AppendString(o, z.Zone)
-	// string "Address"
-	o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-	o = msgp.AppendString(o, z.Address)
-	// string "IsDown"
-	o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
-	o = msgp.AppendBool(o, z.IsDown)
-	// string "IsUnreachable"
-	o = append(o, 0xad, 0x49, 0x73, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65)
-	o = msgp.AppendBool(o, z.IsUnreachable)
-	// string "DownSince"
-	o = append(o, 0xa9, 0x44, 0x6f, 0x77, 0x6e, 0x53, 0x69, 0x6e, 0x63, 0x65)
-	o = msgp.AppendInt64(o, z.DownSince)
-	// string "IsRevoked"
-	o = append(o, 0xa9, 0x49, 0x73, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.IsRevoked)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Zone"
+		o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
+		o = msgp.AppendString(o, z.Zone)
+		// string "Address"
+		o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+		o = msgp.AppendString(o, z.Address)
+		// string "IsDown"
+		o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
+		o = msgp.AppendBool(o, z.IsDown)
+		// string "IsUnreachable"
+		o = append(o, 0xad, 0x49, 0x73, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65)
+		o = msgp.AppendBool(o, z.IsUnreachable)
+		// string "DownSince"
+		o = append(o, 0xa9, 0x44, 0x6f, 0x77, 0x6e, 0x53, 0x69, 0x6e, 0x63, 0x65)
+		o = msgp.AppendInt64(o, z.DownSince)
+		// string "IsRevoked"
+		o = append(o, 0xa9, 0x49, 0x73, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.IsRevoked)
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Nonce"
+			o = append(o, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
+			o = msgp.AppendUint64(o, z.Nonce)
+		}
+	}
 	return
 }
 
@@ -940,6 +973,12 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsRevoked")
 				return
 			}
+		case "Nonce":
+			z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nonce")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -954,7 +993,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 7 + msgp.BoolSize + 14 + msgp.BoolSize + 10 + msgp.Int64Size + 10 + msgp.BoolSize
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 7 + msgp.BoolSize + 14 + msgp.BoolSize + 10 + msgp.Int64Size + 10 + msgp.BoolSize + 6 + msgp.Uint64Size
 	return
 }
 

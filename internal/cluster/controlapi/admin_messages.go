@@ -82,6 +82,8 @@ type NodeSpec struct {
 	Devices []DeviceSpec
 	// AwaitsApproval is set by the leader, for catalog.Device.AwaitsApproval.
 	AwaitsApproval bool
+	// Nonce is the catalog.Node.Nonce of a node that exists. It is 0 in a request.
+	Nonce uint64 `json:"-" msg:",omitempty"`
 }
 
 // DeviceSpec describes a new device. Device IDs are issued in the order of the specs.

@@ -2432,38 +2432,56 @@ func (z *NodeAdmission) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "ID"
-	o = append(o, 0x86, 0xa2, 0x49, 0x44)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.Nonce == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
-	// string "Name"
-	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Zone"
-	o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
-	o = msgp.AppendString(o, z.Zone)
-	// string "Address"
-	o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-	o = msgp.AppendString(o, z.Address)
-	// string "Devices"
-	o = append(o, 0xa7, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
-	for za0001 := range z.Devices {
-		// map header, size 2
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
 		// string "Name"
-		o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-		o = msgp.AppendString(o, z.Devices[za0001].Name)
-		// string "Weight"
-		o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
-		o = msgp.AppendUint32(o, z.Devices[za0001].Weight)
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Zone"
+		o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
+		o = msgp.AppendString(o, z.Zone)
+		// string "Address"
+		o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+		o = msgp.AppendString(o, z.Address)
+		// string "Devices"
+		o = append(o, 0xa7, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
+		for za0001 := range z.Devices {
+			// map header, size 2
+			// string "Name"
+			o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+			o = msgp.AppendString(o, z.Devices[za0001].Name)
+			// string "Weight"
+			o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
+			o = msgp.AppendUint32(o, z.Devices[za0001].Weight)
+		}
+		// string "AwaitsApproval"
+		o = append(o, 0xae, 0x41, 0x77, 0x61, 0x69, 0x74, 0x73, 0x41, 0x70, 0x70, 0x72, 0x6f, 0x76, 0x61, 0x6c)
+		o = msgp.AppendBool(o, z.AwaitsApproval)
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Nonce"
+			o = append(o, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
+			o = msgp.AppendUint64(o, z.Nonce)
+		}
 	}
-	// string "AwaitsApproval"
-	o = append(o, 0xae, 0x41, 0x77, 0x61, 0x69, 0x74, 0x73, 0x41, 0x70, 0x70, 0x72, 0x6f, 0x76, 0x61, 0x6c)
-	o = msgp.AppendBool(o, z.AwaitsApproval)
 	return
 }
 
@@ -2575,6 +2593,12 @@ func (z *NodeSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AwaitsApproval")
 				return
 			}
+		case "Nonce":
+			z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nonce")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2593,7 +2617,7 @@ func (z *NodeSpec) Msgsize() (s int) {
 	for za0001 := range z.Devices {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Devices[za0001].Name) + 7 + msgp.Uint32Size
 	}
-	s += 15 + msgp.BoolSize
+	s += 15 + msgp.BoolSize + 6 + msgp.Uint64Size
 	return
 }
 

@@ -38,7 +38,7 @@ func (c *Client) CheckIdentity(peer rpc.Peer) error {
 
 // RenewCertificate returns a new certificate of the caller.
 func (c *Client) RenewCertificate(publicKey ed25519.PublicKey) ([]byte, error) {
-	reply, err := callLeader(c, RenewCertificateMethod, &RenewalRequest{publicKey}, queryAttemptTimeout)
+	reply, err := callLeader(c, RenewCertificateMethod, &RenewalRequest{PublicKey: publicKey}, queryAttemptTimeout)
 	if err != nil {
 		return nil, err
 	}

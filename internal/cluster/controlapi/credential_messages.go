@@ -41,7 +41,14 @@ type TokenList struct{ Tokens []TokenStatus }
 type TokenRevocation struct{ ID string }
 
 // RenewalRequest asks for a certificate with the caller's identity and a new Ed25519 key.
-type RenewalRequest struct{ PublicKey []byte }
+type RenewalRequest struct {
+	PublicKey []byte
+	// CallerNonce is that of the certificate that is renewed.
+	CallerNonce uint64 `msg:"-"`
+}
+
+// SetCallerNonce implements rpc.NonceReceiver.
+func (r *RenewalRequest) SetCallerNonce(nonce uint64) { r.CallerNonce = nonce }
 
 // RenewalReply holds an encoded X.509 certificate.
 type RenewalReply struct{ Certificate []byte }

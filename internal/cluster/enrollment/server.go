@@ -67,7 +67,7 @@ func (s *Server) answerRequest(received *request, logger *slog.Logger) (*reply, 
 	if err != nil {
 		return nil, err
 	}
-	id, err := s.assignID(received.Application, reserved)
+	id, nonce, err := s.assignID(received.Application, reserved)
 	if err != nil {
 		reserved.release()
 		return nil, err
@@ -75,7 +75,8 @@ func (s *Server) answerRequest(received *request, logger *slog.Logger) (*reply, 
 	authorityKey, authorityCertificate := s.Authority.Export()
 	outgoing := &reply{AuthorityCertificate: authorityCertificate, Controllers: s.Controllers, Certificates: make([][]byte, len(roles))}
 	for index, role := range roles {
-		if outgoing.Certificates[index], err = s.Authority.Sign(rpc.Peer{Role: role, ID: id}, received.PublicKeys[index]); err != nil {
+		outgoing.Certificates[index], err = s.Authority.WithNonce(nonce).Sign(rpc.Peer{Role: role, ID: id}, received.PublicKeys[index])
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -86,21 +87,21 @@ func (s *Server) answerRequest(received *request, logger *slog.Logger) (*reply, 
 	return outgoing, nil
 }
 
-func (s *Server) assignID(application Application, reserved *reservation) (uint32, error) {
+func (s *Server) assignID(application Application, reserved *reservation) (_ uint32, nonce uint64, _ error) {
 	switch id := application.ControllerID; {
 	case application.Role == rpc.RoleNode:
 		admitted, err := s.AdmitNode(reserved.admission)
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		// Another node may have taken the name since an earlier join of the host.
-		return uint32(admitted.ID), reserved.bindNode(rpc.NodePeer(admitted.ID))
+		return uint32(admitted.ID), admitted.Nonce, reserved.bindNode(rpc.NodePeer(admitted.ID))
 	case application.Role != rpc.RoleController:
 		// The identity may have been revoked since an earlier join of the host.
-		return reserved.identity.ID, s.CheckCreator(reserved.identity)
+		return reserved.identity.ID, 0, s.CheckCreator(reserved.identity)
 	case id < 1 || int(id) > len(s.Controllers):
-		return 0, rpc.Errorf(rpc.CodeInvalid, "controller_id=%d is not from 1 to %d", id, len(s.Controllers))
+		return 0, 0, rpc.Errorf(rpc.CodeInvalid, "controller_id=%d is not from 1 to %d", id, len(s.Controllers))
 	default:
-		return id, nil
+		return id, 0, nil
 	}
 }

@@ -49,6 +49,7 @@ func ConnectWithCredentials(
 	}
 	endpoint := rpc.NewEndpoint(credentials, follower.ResolveAddress)
 	endpoint.SetRevocationCheck(func(peer rpc.Peer) bool { return follower.Current().IsRevoked(peer) })
+	endpoint.SetNonceLookup(func(peer rpc.Peer) (uint64, bool) { return follower.Current().FindNonce(peer) })
 	endpoint.SetClusterVersions(rpc.SupportedClusterVersion, func() rpc.ClusterVersion { return follower.Current().ClusterVersion })
 	lifetime, stopRenewal := context.WithCancel(context.WithoutCancel(ctx))
 	connection := &Connection{

@@ -58,5 +58,5 @@ func renewFirstStage(stage *pki.Credentials, previousAuthorityPath string) error
 	if err != nil {
 		return err
 	}
-	return stage.Renew(previous.MakeSigner(stage.Peer()))
+	return stage.Renew(previous.WithNonce(stage.Nonce()).MakeSigner(stage.Peer()))
 }

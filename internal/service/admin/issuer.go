@@ -54,6 +54,11 @@ func (c *Client) OpenIssuer(directory string) (*Issuer, error) {
 	return &Issuer{authority, c.configuration.Controllers, directory}, os.MkdirAll(directory, 0o700)
 }
 
+// WithNonce returns a copy of i whose certificates hold the catalog.Node.Nonce nonce.
+func (i *Issuer) WithNonce(nonce uint64) *Issuer {
+	return &Issuer{i.Authority.WithNonce(nonce), i.Controllers, i.Directory}
+}
+
 // WriteFiles writes new credentials of peer to NAME.pem, and file, completed with them, to NAME.toml,
 // whose path it returns. The two files can be moved together.
 func (i *Issuer) WriteFiles(name string, peer rpc.Peer, file config.File) (string, error) {

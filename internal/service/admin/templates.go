@@ -78,11 +78,12 @@ func (i *Issuer) WriteNodeFiles(specs ...controlapi.NodeSpec) ([]string, error) 
 		for _, device := range spec.Devices {
 			node.Devices = append(node.Devices, config.Device{Name: device.Name, Directory: filepath.Join(defaultMountDirectory, device.Name)})
 		}
-		nodePath, err := i.WriteFiles(filepath.Join(spec.Name, "node"), rpc.NodePeer(spec.ID), node)
+		issuer := i.WithNonce(spec.Nonce)
+		nodePath, err := issuer.WriteFiles(filepath.Join(spec.Name, "node"), rpc.NodePeer(spec.ID), node)
 		if err != nil {
 			return nil, err
 		}
-		daemonPath, err := i.WriteFiles(filepath.Join(spec.Name, "daemon"), rpc.Peer{Role: rpc.RoleDaemon, ID: uint32(spec.ID)},
+		daemonPath, err := issuer.WriteFiles(filepath.Join(spec.Name, "daemon"), rpc.Peer{Role: rpc.RoleDaemon, ID: uint32(spec.ID)},
 			new(config.Daemon))
 		if err != nil {
 			return nil, err

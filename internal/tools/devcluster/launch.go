@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 
@@ -85,6 +86,13 @@ func (c *Cluster) wasRevoked(p *Process) bool {
 	return p.peer.Role != rpc.RoleController && slices.Contains(c.revokedNodes, ring.NodeID(p.peer.ID))
 }
 
+func (c *Cluster) getNonce(p *Process) uint64 {
+	if p.peer.Role == rpc.RoleController {
+		return 0
+	}
+	return c.layout.Nonces[ring.NodeID(p.peer.ID)]
+}
+
 func (c *Cluster) saveLayout() error { return writeJSONFile(c.getPath(layoutFileName), c.layout) }
 
 // addProcesses defines, configures and starts processes until the list has count of them.
@@ -100,7 +108,7 @@ func (c *Cluster) addProcesses(processes *[]*Process, count int, define func(ind
 			if c.options.EditConfig != nil {
 				c.options.EditConfig(p.Name, p.file)
 			}
-			if _, err := c.issuer.WriteFiles(p.Name, p.peer, p.file); err != nil {
+			if _, err := c.issuer.WithNonce(c.getNonce(p)).WriteFiles(p.Name, p.peer, p.file); err != nil {
 				return err
 			}
 			if p.peer.Role == rpc.RoleDaemon && c.options.AreDaemonsStopped || c.wasRevoked(p) {
@@ -211,6 +219,13 @@ func (c *Cluster) AddNodes(ctx context.Context, count int) ([]*Process, error) {
 	change := controlapi.MembershipChange{AddNodes: c.listNodeSpecs(startIndex, startIndex+count)}
 	if _, err := c.Admin.Administer(controlapi.AdminChange{ChangeMembership: &change}); err != nil {
 		return nil, fmt.Errorf("add node_count=%d: %w", count, err)
+	}
+	if err := c.Admin.FetchNonces(ctx, change.AddNodes); err != nil {
+		return nil, err
+	}
+	c.layout.Nonces = maps.Collect(maps.All(c.layout.Nonces))
+	for _, spec := range change.AddNodes {
+		c.layout.Nonces[spec.ID] = spec.Nonce
 	}
 	c.layout.NodeCount += count
 	if err := c.saveLayout(); err != nil {

@@ -12,6 +12,7 @@ import (
 	"os"
 
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/transport/pki"
 )
 
@@ -49,6 +50,8 @@ const (
 type layout struct {
 	Version          int `json:"version"`
 	InitialNodeCount int `json:"initial_nodes"`
+	// Nonces holds the catalog.Node.Nonce of each node of AddNodes.
+	Nonces map[ring.NodeID]uint64 `json:"nonces,omitempty"`
 	// NodeCount includes the nodes of AddNodes.
 	NodeCount      int    `json:"nodes"`
 	PartitionCount int    `json:"partitions"`

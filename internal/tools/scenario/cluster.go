@@ -102,7 +102,8 @@ func (r *run) issueCredentials(peer rpc.Peer) (*pki.Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	return authority.Issue(peer)
+	nonce, _ := r.administrator.Follower.Current().FindNonce(peer)
+	return authority.WithNonce(nonce).Issue(peer)
 }
 
 // openEnvironment returns an Environment that sends its requests with credentials.

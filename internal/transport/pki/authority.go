@@ -33,6 +33,7 @@ type Authority struct {
 	Lifetime time.Duration
 	// keyPair has a self-signed leaf whose common name is the cluster ID.
 	keyPair tls.Certificate
+	nonce   uint64
 }
 
 // NewClusterID returns a random cluster ID.
@@ -104,7 +105,7 @@ func (a *Authority) Sign(peer rpc.Peer, publicKey ed25519.PublicKey) ([]byte, er
 	}
 	now := time.Now()
 	return x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject:     pkix.Name{CommonName: peer.String(), SerialNumber: fmt.Sprint(now.Unix())},
+		Subject:     pkix.Name{CommonName: peer.String(), SerialNumber: fmt.Sprint(now.Unix()), OrganizationalUnit: formatNonce(a.nonce)},
 		DNSNames:    []string{formatName(a.ClusterID(), peer)},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},

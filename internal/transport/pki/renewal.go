@@ -55,8 +55,8 @@ func (c *Credentials) Renew(sign Signer) error {
 	if err != nil {
 		return err
 	}
-	if renewed.peer != c.peer {
-		return fmt.Errorf("the renewed certificate names peer=%v, expected %v", renewed.peer, c.peer)
+	if renewed.peer != c.peer || renewed.Nonce() != c.Nonce() {
+		return fmt.Errorf("the renewed certificate names peer=%v nonce=%d, expected %v and %d", renewed.peer, renewed.Nonce(), c.peer, c.Nonce())
 	}
 	// The signer's clock may be behind. A holder of an expired certificate could not connect to renew it.
 	if expiresAt := renewed.ExpiresAt(); expiresAt.Before(c.ExpiresAt()) && expiresAt.Before(time.Now()) {

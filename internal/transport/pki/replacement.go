@@ -32,7 +32,7 @@ func (c *Credentials) PlanReplacement(next *Authority) (stages [ReplacementStage
 	case c.IsReplacingAuthority() || previous.Equal(replacement):
 		return stages, fmt.Errorf("peer=%v already trusts a second authority or the new one", c.peer)
 	}
-	issued, err := createKeyPair(next.MakeSigner(c.peer))
+	issued, err := createKeyPair(next.WithNonce(c.Nonce()).MakeSigner(c.peer))
 	if err != nil {
 		return stages, err
 	}

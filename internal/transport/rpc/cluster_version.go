@@ -64,7 +64,7 @@ func (e *Endpoint) ListPeerVersions() map[Peer]ClusterVersion {
 		c.mutex.Lock()
 		s := c.socket
 		c.mutex.Unlock()
-		if known, found := versions[c.remote.peer]; s != nil && (!found || s.peerVersion < known) {
+		if known, found := versions[c.remote.peer]; s != nil && !s.isForeign && (!found || s.peerVersion < known) {
 			versions[c.remote.peer] = s.peerVersion
 		}
 	}

@@ -89,7 +89,7 @@ func (c *connection) start(s *socket) {
 }
 
 func (c *connection) runReader(s *socket) {
-	reader := frameReader{connection: c, peerVersion: s.peerVersion}
+	reader := frameReader{connection: c, socket: s}
 	err := s.runReadLoop(reader.readFrames)
 	c.close(fmt.Errorf("read from address=%v: %w", s.RemoteAddr(), err))
 	reader.abandonFrame()

@@ -25,6 +25,8 @@ type Credentials interface {
 	ClientConfig(expected Peer) *tls.Config
 	// IdentifyPeer returns the identity of the other side of a completed handshake.
 	IdentifyPeer(state tls.ConnectionState) (Peer, error)
+	// ReadPeerNonce returns the nonce in the certificate of that side, or 0.
+	ReadPeerNonce(state tls.ConnectionState) uint64
 }
 
 // Resolver returns the host:port of peer, or false if it is unknown. It is called before each dial,
@@ -62,9 +64,10 @@ type Endpoint struct {
 	credentials Credentials
 	resolve     Resolver
 	limits      limits
-	// serveJoin and isRevoked may be nil.
+	// serveJoin, isRevoked and findNonce may be nil.
 	serveJoin func(net.Conn)
 	isRevoked func(Peer) bool
+	findNonce func(Peer) (uint64, bool)
 
 	supportedVersion ClusterVersion
 	// getActiveVersion may be nil.

@@ -24,7 +24,7 @@ func newManualConnection() *connection {
 
 // serveFrames returns a description of each request in source, in the order of dispatch.
 func serveFrames(t *testing.T, source io.Reader) (requests []string, err error) {
-	reader := frameReader{connection: newManualConnection()}
+	reader := frameReader{connection: newManualConnection(), socket: new(socket)}
 	err = reader.readFrames(source)
 	reader.abandonFrame()
 	e := reader.connection.endpoint

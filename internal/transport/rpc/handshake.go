@@ -111,11 +111,11 @@ func (e *Endpoint) dial(ctx context.Context, peer Peer, requested lane) (*socket
 		if err != nil {
 			return err
 		}
-		s.peerVersion = received.version
+		s.peerVersion, s.peerNonce = received.version, e.credentials.ReadPeerNonce(s.secure.ConnectionState())
 		// TCP, TLS and the hello take one round trip each.
 		now := getInstant()
 		e.roundTrip.addSample((now-startedAt)/3, now)
-		return nil
+		return e.checkNonce(peer, s.peerNonce)
 	})
 }
 
@@ -166,7 +166,8 @@ func (e *Endpoint) acceptConnection(conn net.Conn) {
 		if received.lane == laneStream && (peer.Role != RoleController || e.streams.Load() == nil) {
 			return fmt.Errorf("stream from %v to %v is not permitted", peer, e.self)
 		}
-		s.peerVersion = received.version
+		s.peerVersion, s.peerNonce = received.version, e.credentials.ReadPeerNonce(s.secure.ConnectionState())
+		s.isForeign = e.checkNonce(peer, s.peerNonce) != nil
 		return writeHello(s.secure, hello{lane: received.lane, isServing: true, version: e.supportedVersion})
 	})
 	permit.releaseAfter(0)
@@ -181,6 +182,9 @@ func (e *Endpoint) acceptConnection(conn net.Conn) {
 		_ = s.Close()
 	case received.lane == laneStream:
 		e.streams.Load().deliver(s.secure)
+	case s.isForeign:
+		// The connection only delivers refusals. It must not affect the lanes or the health of the present holder of the ID.
+		(&remotePeer{endpoint: e, peer: peer}).addInbound(s, hello{lane: received.lane})
 	default:
 		if tcp, isTCP := conn.(*net.TCPConn); isTCP {
 			// A failure only leaves the kernel's probes enabled.

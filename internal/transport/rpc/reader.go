@@ -18,8 +18,8 @@ const (
 
 // frameReader parses frames incrementally, straight into the memory that their consumers keep.
 type frameReader struct {
-	connection  *connection
-	peerVersion ClusterVersion
+	connection *connection
+	socket     *socket
 
 	encodedHeader [frameHeaderSize]byte
 	// offset counts the bytes of the current frame that have been read.
@@ -84,6 +84,12 @@ func (r *frameReader) advance(count int, now instant) (err error) {
 		if r.header, err = decodeFrameHeader(&r.encodedHeader); err != nil {
 			return err
 		}
+		if !r.socket.isForeign {
+			// The ID of the peer may have been issued again since the handshake.
+			if err := r.connection.endpoint.checkNonce(r.connection.remote.peer, r.socket.peerNonce); err != nil {
+				return err
+			}
+		}
 		r.lastProgressAt = now
 		r.startFrame()
 	}
@@ -103,7 +109,7 @@ func (r *frameReader) startFrame() {
 	r.isAccepted = header.kind == frameReply || header.kind == frameError
 	if header.kind == frameRequest {
 		var err error
-		if r.handler, err = c.endpoint.admitRequest(c.remote.peer, r.peerVersion, header); err != nil {
+		if r.handler, err = c.endpoint.admitRequest(c.remote.peer, r.socket, header); err != nil {
 			c.enqueueError(header.callID, err)
 		}
 		r.isAccepted = err == nil
@@ -139,7 +145,7 @@ func (r *frameReader) dispatchFrame(now instant) {
 		if r.isAccepted {
 			request := r.handler.newInboundRequest()
 			request.connection, request.callID, request.message, request.payload = c, r.header.callID, r.message, r.payload
-			request.callerVersion = r.peerVersion
+			request.callerVersion, request.callerNonce = r.socket.peerVersion, r.socket.peerNonce
 			c.endpoint.executor.submit(request)
 		}
 	case frameReply, frameError:

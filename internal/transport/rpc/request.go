@@ -18,6 +18,7 @@ type inboundRequest struct {
 	payload    Payload
 
 	callerVersion ClusterVersion
+	callerNonce   uint64
 }
 
 func (e *Endpoint) findHandler(caller Peer, method MethodID) (*Handler, error) {
@@ -32,8 +33,13 @@ func (e *Endpoint) findHandler(caller Peer, method MethodID) (*Handler, error) {
 }
 
 // admitRequest reserves capacity, which releaseRequest returns, unless it fails.
-func (e *Endpoint) admitRequest(caller Peer, callerVersion ClusterVersion, header *frameHeader) (*Handler, error) {
-	if err := e.checkPeerVersion(caller, callerVersion); err != nil {
+func (e *Endpoint) admitRequest(caller Peer, s *socket, header *frameHeader) (*Handler, error) {
+	if s.isForeign {
+		if err := e.checkNonce(caller, s.peerNonce); err != nil {
+			return nil, err
+		}
+	}
+	if err := e.checkPeerVersion(caller, s.peerVersion); err != nil {
 		return nil, err
 	}
 	handler, err := e.findHandler(caller, header.method)
@@ -69,6 +75,9 @@ func (r *inboundRequest) run() {
 	if err := decodeMessage(r.request, r.message, r.payload); err != nil {
 		r.respond(nil, Errorf(CodeInvalid, "malformed request for %s: %v", r.handler.Method.Name, err))
 		return
+	}
+	if receiver, needsNonce := r.request.(NonceReceiver); needsNonce {
+		receiver.SetCallerNonce(r.callerNonce)
 	}
 	r.serve(r.connection.remote.peer, r.request)
 }

@@ -44,6 +44,9 @@ type socket struct {
 	secure *tls.Conn
 	// peerVersion is the one in the hello of the other side.
 	peerVersion ClusterVersion
+	// peerNonce is the one in the certificate of the other side. isForeign means that it was wrong when the socket was accepted.
+	peerNonce uint64
+	isForeign bool
 	// raw is nil until startBatching.
 	raw syscall.RawConn
 

@@ -30,6 +30,8 @@ type Command struct {
 	ReferenceTime int64
 	// SkippedIDCount is random, so that rolled-back controllers do not give a new bucket or tenant the ID of a lost one.
 	SkippedIDCount uint32 `msg:",omitempty"`
+	// MemberNonce is the Nonce of each node and device that the command adds. It needs rpc.GateMemberIdentity.
+	MemberNonce uint64 `msg:",omitempty"`
 
 	Initialize   *Initialization            `msg:",omitempty"`
 	Administer   *controlapi.AdminChange    `msg:",omitempty"`

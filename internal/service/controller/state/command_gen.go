@@ -14,8 +14,8 @@ import (
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(24)
-	var zb0001Mask uint32 /* 24 bits */
+	zb0001Len := uint32(25)
+	var zb0001Mask uint32 /* 25 bits */
 	_ = zb0001Mask
 	if z.Administrator == "" {
 		zb0001Len--
@@ -25,77 +25,81 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Initialize == nil {
+	if z.MemberNonce == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Administer == nil {
+	if z.Initialize == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.AdmitNode == nil {
+	if z.Administer == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.ChangeBucket == nil {
+	if z.AdmitNode == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Start == nil {
+	if z.ChangeBucket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Confirm == nil {
+	if z.Start == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Report == nil {
+	if z.Confirm == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Surveys == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.AcquireLease == nil {
+	if z.Surveys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Permit == nil {
+	if z.AcquireLease == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Tick == nil {
+	if z.Permit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Epoch == nil {
+	if z.Tick == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Fork == nil {
+	if z.Epoch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.SeenClusterTime == 0 {
+	if z.Fork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.ActivateVersion == 0 {
+	if z.SeenClusterTime == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.BarrierRevision == 0 {
+	if z.ActivateVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.ComputeDigest == false {
+	if z.BarrierRevision == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Restore == nil {
+	if z.ComputeDigest == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000
+	}
+	if z.Restore == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -133,6 +137,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint32(o, z.SkippedIDCount)
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "MemberNonce"
+			o = append(o, 0xab, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
+			o = msgp.AppendUint64(o, z.MemberNonce)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Initialize"
 			o = append(o, 0xaa, 0x49, 0x6e, 0x69, 0x74, 0x69, 0x61, 0x6c, 0x69, 0x7a, 0x65)
 			if z.Initialize == nil {
@@ -145,7 +154,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Administer"
 			o = append(o, 0xaa, 0x41, 0x64, 0x6d, 0x69, 0x6e, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Administer == nil {
@@ -158,7 +167,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "AdmitNode"
 			o = append(o, 0xa9, 0x41, 0x64, 0x6d, 0x69, 0x74, 0x4e, 0x6f, 0x64, 0x65)
 			if z.AdmitNode == nil {
@@ -171,7 +180,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "ChangeBucket"
 			o = append(o, 0xac, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.ChangeBucket == nil {
@@ -184,7 +193,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Start"
 			o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
 			if z.Start == nil {
@@ -197,7 +206,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Confirm"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d)
 			if z.Confirm == nil {
@@ -210,7 +219,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -223,7 +232,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Surveys"
 			o = append(o, 0xa7, 0x53, 0x75, 0x72, 0x76, 0x65, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Surveys)))
@@ -235,7 +244,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "AcquireLease"
 			o = append(o, 0xac, 0x41, 0x63, 0x71, 0x75, 0x69, 0x72, 0x65, 0x4c, 0x65, 0x61, 0x73, 0x65)
 			if z.AcquireLease == nil {
@@ -248,7 +257,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Permit"
 			o = append(o, 0xa6, 0x50, 0x65, 0x72, 0x6d, 0x69, 0x74)
 			if z.Permit == nil {
@@ -261,7 +270,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Tick"
 			o = append(o, 0xa4, 0x54, 0x69, 0x63, 0x6b)
 			if z.Tick == nil {
@@ -274,7 +283,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Epoch"
 			o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
 			if z.Epoch == nil {
@@ -287,7 +296,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Fork"
 			o = append(o, 0xa4, 0x46, 0x6f, 0x72, 0x6b)
 			if z.Fork == nil {
@@ -306,27 +315,27 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Fork.Hash)
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "SeenClusterTime"
 			o = append(o, 0xaf, 0x53, 0x65, 0x65, 0x6e, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
 			o = msgp.AppendInt64(o, z.SeenClusterTime)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "ActivateVersion"
 			o = append(o, 0xaf, 0x41, 0x63, 0x74, 0x69, 0x76, 0x61, 0x74, 0x65, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint8(o, z.ActivateVersion)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "BarrierRevision"
 			o = append(o, 0xaf, 0x42, 0x61, 0x72, 0x72, 0x69, 0x65, 0x72, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint64(o, z.BarrierRevision)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "ComputeDigest"
 			o = append(o, 0xad, 0x43, 0x6f, 0x6d, 0x70, 0x75, 0x74, 0x65, 0x44, 0x69, 0x67, 0x65, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.ComputeDigest)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Restore"
 			o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
 			o = msgp.AppendBytes(o, z.Restore)
@@ -387,6 +396,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.SkippedIDCount, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SkippedIDCount")
+				return
+			}
+		case "MemberNonce":
+			z.MemberNonce, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MemberNonce")
 				return
 			}
 		case "Initialize":
@@ -685,7 +700,7 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Command) Msgsize() (s int) {
-	s = 3 + 3 + z.ID.Msgsize() + 5 + msgp.Uint64Size + 5 + z.Node.Msgsize() + 14 + msgp.StringPrefixSize + len(z.Administrator) + 14 + msgp.Int64Size + 15 + msgp.Uint32Size + 11
+	s = 3 + 3 + z.ID.Msgsize() + 5 + msgp.Uint64Size + 5 + z.Node.Msgsize() + 14 + msgp.StringPrefixSize + len(z.Administrator) + 14 + msgp.Int64Size + 15 + msgp.Uint32Size + 12 + msgp.Uint64Size + 11
 	if z.Initialize == nil {
 		s += msgp.NilSize
 	} else {

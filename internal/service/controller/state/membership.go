@@ -64,6 +64,16 @@ func (t *transaction) changeMembership(change *controlapi.MembershipChange) erro
 	}
 	delta := t.editCatalog()
 	delta.Nodes, delta.Devices = listReplaced(t.current.Nodes, edited.Nodes), listReplaced(t.current.Devices, edited.Devices)
+	for _, node := range delta.Nodes {
+		if t.current.FindNode(node.ID) == nil {
+			node.Nonce = t.command.MemberNonce
+		}
+	}
+	for _, device := range delta.Devices {
+		if t.current.FindDevice(device.ID) == nil {
+			device.Nonce = t.command.MemberNonce
+		}
+	}
 	return t.resumeMoves()
 }
 

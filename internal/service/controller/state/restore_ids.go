@@ -6,6 +6,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
 )
 
 // MaxIDStep is the largest difference between the IDs of two consecutive tenants or buckets.
@@ -23,9 +24,6 @@ const (
 	// These gaps are small because the IDs index slices.
 	deviceIDGap = 1 << 12
 	nodeIDGap   = 1 << 10
-	// A restore skips one more of each for every memberIDInterval of the backup's age, modulo 1/memberIDRangeDivisor of the unused IDs.
-	memberIDInterval     = 250 * time.Millisecond
-	memberIDRangeDivisor = 32
 )
 
 // SkipIssuedIDs precedes RaiseClusterTime and PrepareRestore. It skips the ring epochs, tenant IDs and bucket IDs that
@@ -39,16 +37,12 @@ func (s *State) SkipIssuedIDs(now time.Time) {
 	s.backupAge = now.Sub(time.UnixMilli(s.persistent.ClusterTime)).Abs()
 }
 
-// SkipDeviceIDs precedes the PrepareRestore of a catalog that may lack devices, so that no new device accepts one of their disks.
-// It also skips node IDs, for which the certificates of dropped nodes are valid.
+// SkipDeviceIDs precedes the PrepareRestore of a catalog that may lack nodes and devices. Stored ballots and receipts may name their IDs.
+// Another restore of s skips to the same IDs, so only the nonces distinguish the certificates and disks of their holders.
 func (s *State) SkipDeviceIDs(selected *catalog.Map) {
-	deviceIDFloor := max(s.persistent.DeviceIDFloor, ring.DeviceID(len(selected.Devices))) + deviceIDGap
-	s.persistent.DeviceIDFloor = addAgeOffset(deviceIDFloor, s.backupAge)
-	s.nodeIDFloor = addAgeOffset(max(s.current.GetNextNodeID(), selected.GetNextNodeID())+nodeIDGap, s.backupAge)
-}
-
-// addAgeOffset separates the IDs of two restores of one backup. The offset wraps around, because catalog.MaxMemberID bounds them.
-func addAgeOffset[ID ring.NodeID | ring.DeviceID](floor ID, backupAge time.Duration) ID {
-	rangeSize := max(1, (catalog.MaxMemberID-int64(floor))/memberIDRangeDivisor)
-	return floor + ID(int64(backupAge/memberIDInterval)%rangeSize)
+	s.persistent.DeviceIDFloor = max(s.persistent.DeviceIDFloor, ring.DeviceID(len(selected.Devices))) + deviceIDGap
+	s.nodeIDFloor = max(s.current.GetNextNodeID(), selected.GetNextNodeID()) + nodeIDGap
+	if !selected.ClusterVersion.Permits(rpc.GateMemberIdentity) {
+		s.skipMemberIDsByAge()
+	}
 }

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -67,34 +68,17 @@ func restoreAndAddNodes(d *statetest.Driver, backup []byte, age time.Duration, n
 	return added
 }
 
-func TestTwoForcedRestoresOfOneBackupIssueDifferentNodeIDs(t *testing.T) {
+func TestOnlyAddedMembersGetTheNonceOfACommand(t *testing.T) {
 	d := statetest.NewDriver(t, 5, 8)
-	backup := d.Snapshot().Encode()
-	var issued []*catalog.Device
-	for _, age := range []time.Duration{time.Hour, time.Hour + 4*time.Second, 2 * time.Hour, 24 * time.Hour, 400 * 24 * time.Hour} {
-		for _, added := range restoreAndAddNodes(d, backup, age, 8) {
-			for _, earlier := range issued {
-				if added.ID == earlier.ID || added.Node == earlier.Node {
-					t.Fatalf("age=%v: device_id=%d or node_id=%d was issued before", age, added.ID, added.Node)
-				}
-			}
-			issued = append(issued, added)
-		}
+	d.Execute(state.Command{MemberNonce: 7, Administer: &controlapi.AdminChange{ChangeMembership: &controlapi.MembershipChange{
+		AddNodes:   []controlapi.NodeSpec{statetest.MakeNodeSpec(6)},
+		AddDevices: []controlapi.DeviceWeight{{Selector: controlapi.DeviceSelector{Node: "node-2", Device: "second"}, Weight: 1}},
+		Revoke:     []string{"node-1"},
+	}}}, 0)
+	restoreAt(d, d.Snapshot().Encode(), time.Hour)
+	m := d.Map()
+	actual := []uint64{m.Nodes[1].Nonce, m.Devices[1].Nonce, m.Nodes[2].Nonce, m.Nodes[6].Nonce, m.Devices[6].Nonce, m.Devices[7].Nonce}
+	if expected := []uint64{0, 0, 0, 7, 7, 7}; !slices.Equal(actual, expected) {
+		t.Errorf("nonces=%v, expected %v", actual, expected)
 	}
-}
-
-func TestSuccessiveForcedRestoresLeaveMemberIDs(t *testing.T) {
-	d := statetest.NewDriver(t, 5, 8)
-	for range 40 {
-		restoreAt(d, d.Snapshot().Encode(), 2*time.Hour)
-	}
-	restoreAndAddNodes(d, d.Snapshot().Encode(), 2*time.Hour, 1)
-}
-
-func TestMemberIDsOfForcedRestoresWrapAround(t *testing.T) {
-	const period = 32639 * 250 * time.Millisecond
-	d := statetest.NewDriver(t, 5, 8)
-	backup := d.Snapshot().Encode()
-	testutil.ExpectFailure(t, "two forced restores of one backup can issue the same device or node ID",
-		restoreAndAddNodes(d, backup, time.Hour, 1)[0].ID == restoreAndAddNodes(d, backup, time.Hour+period, 1)[0].ID)
 }
