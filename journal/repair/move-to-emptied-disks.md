@@ -16,4 +16,5 @@ although the simulation had counted it as recovered. It is not established which
 
 **Fix.** None was tried, because there was no time to test a change of the protocol.
 
-**Test.** `TestMoveToEmptiedDisksRecoversAfterPowerLoss`, an expected failure. Any change of the schedule of that seed can hide the symptom without fixing it.
+**Test.** `TestMoveToEmptiedDisksRecoversAfterPowerLoss`, an expected failure. It first replayed the seed, until an unrelated change of the schedule hid
+the symptom. It now scripts the faults, and also shows that `ring abort` makes the partition serve again.

@@ -1,20 +1,37 @@
 package simulation
 
 import (
-	"strings"
 	"testing"
+	"time"
 
-	"ringstore/internal/testing/sim/simtest"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object"
 	"ringstore/internal/testing/testutil"
 )
 
-// The seed empties three disks of a move's next list, one of them before the move, and then cuts the power of all nodes.
+// Three disks of a move's next list are emptied, of which only two are on its current list. Then all nodes lose power.
 func TestMoveToEmptiedDisksRecoversAfterPowerLoss(t *testing.T) {
-	simtest.RedirectLog()
-	_, err := runSimulation(2100026458)
-	isRecovering := err != nil && strings.Contains(err.Error(), "timed out: device=3 is recovering in partition=hot/0")
-	if !isRecovering {
-		testutil.RequireNoError(t, err)
+	s := newScenario(t, ring.Hot)
+	_, joint, etag := s.backUpDuringMove()
+	s.dropRequests("register.recover", "register.activate", "redundancy.finish_moves")
+	s.restartWithEmptyDisks(joint.Next[:ring.Hot.QuorumSize()])
+	for _, h := range s.hosts {
+		h.cutPower()
 	}
-	testutil.ExpectFailure(t, "a moving partition with three emptied disks on its next list stays unavailable", isRecovering)
+	s.network.Intercept = nil
+	for _, h := range s.hosts {
+		h.restorePower()
+	}
+	s.world.RunFor(time.Minute)
+	var code object.Code
+	s.runTask(func() {
+		code = s.requireCode(s.getObject(s.key, "", 0), "", object.CodeServiceUnavailable, object.CodeSlowDown).code
+	})
+	testutil.ExpectFailure(t, "a moving partition with three emptied disks on its next list stays unavailable", code != "")
+
+	s.applyChange(controlapi.AdminChange{AbortMoves: &controlapi.MoveAbort{IsAll: true}})
+	s.waitForList(joint.Current)
+	s.runUntil(time.Minute, s.checkNodesAreActive)
+	s.requireETag(s.key, etag)
 }
