@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/continuity"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
@@ -31,6 +32,8 @@ type Disk struct {
 	HasLostData bool
 	Store       storage.Store
 	Blobs       *blob.Device
+	// Continuity may be nil.
+	Continuity *continuity.Evidence
 }
 
 // device holds the replicas on one disk.

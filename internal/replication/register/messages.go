@@ -130,6 +130,8 @@ type statusReply struct {
 	ActiveIncarnation catalog.Incarnation
 	// LostKeys holds each skippedKey with HasLostData of which the replica has no record at or above its version.
 	LostKeys []change
+	// IsCurrent means that the node has evidence that the disk holds all votes of the replica. It needs rpc.GateTrustedQuorum.
+	IsCurrent bool
 	// Accepted is replica.accepted.
 	Accepted []versionSpan
 }

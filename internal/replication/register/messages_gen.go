@@ -4039,8 +4039,8 @@ func (z *stageRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Markers.Floor.MarshalMsg(o)
@@ -4140,6 +4140,7 @@ func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsCurrent)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Accepted)))
 	for za0005 := range z.Accepted {
 		// array header, size 2
@@ -4459,6 +4460,14 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsCurrent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCurrent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		var zb0010 uint32
 		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
@@ -4524,7 +4533,7 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *statusReply) Msgsize() (s int) {
-	s = 1 + 1 + z.Markers.Floor.Msgsize() + z.Markers.CompleteThrough.Msgsize() + z.Markers.ReclaimedThrough.Msgsize() + z.Promise.Msgsize() + z.Highest.Msgsize() + z.Incarnation.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + 1 + z.Markers.Floor.Msgsize() + z.Markers.CompleteThrough.Msgsize() + z.Markers.ReclaimedThrough.Msgsize() + z.Promise.Msgsize() + z.Highest.Msgsize() + z.Incarnation.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Incarnations {
 		s += 1 + z.Incarnations[za0001].Device.Msgsize() + z.Incarnations[za0001].Incarnation.Msgsize()
 	}
@@ -4540,7 +4549,7 @@ func (z *statusReply) Msgsize() (s int) {
 	for za0004 := range z.LostKeys {
 		s += 1 + z.LostKeys[za0004].Key.Msgsize() + z.LostKeys[za0004].Version.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0005 := range z.Accepted {
 		s += 1 + z.Accepted[za0005].After.Msgsize() + z.Accepted[za0005].Through.Msgsize()
 	}

@@ -495,13 +495,16 @@ func (r *replica) getStatus(m *catalog.Map) (*statusReply, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	isRecovering, c := r.isRecovering.Load(), r.coordinator.Load()
+	activeIncarnation := r.visible.Load().activeIncarnation
 	return &statusReply{
 		Markers: r.visible.Load().markers, Promise: r.state.Promise, Highest: r.highest,
 		Incarnation: r.device.Incarnation, Incarnations: r.state.Incarnations,
 		IsRecovering: isRecovering, IsFull: status.IsFull,
-		IsIntact: r.isIntactLocked(m), ObsoleteRanges: r.state.ObsoleteRanges, ActiveIncarnation: r.visible.Load().activeIncarnation,
+		IsIntact: r.isIntactLocked(m), ObsoleteRanges: r.state.ObsoleteRanges, ActiveIncarnation: activeIncarnation,
 		Progress: r.progress.clone(), RepairedThrough: r.state.RepairedThrough, IsCoordinating: c != nil && c.IsCurrent(),
 		LostKeys: r.listLostKeysLocked(), Accepted: slices.Clone(r.accepted),
+		IsCurrent: isRecovering && m.ClusterVersion.Permits(rpc.GateTrustedQuorum) &&
+			r.device.Continuity.IsCurrentSince(activeIncarnation),
 	}, nil
 }
 

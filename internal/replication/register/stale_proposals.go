@@ -178,7 +178,7 @@ func (c *coordinator) isBucketFinished(key catalog.Key) bool {
 // isDownAndOut reports whether no decision waits for the return of a device.
 func isDownAndOut(m *catalog.Map, id ring.DeviceID) bool {
 	device := m.FindDevice(id)
-	return m.IsDeviceDown(id) && (device.IsOut || device.IsRemoved)
+	return m.IsDeviceDown(id) && (device.IsOut || device.IsRemoved || device.IsDeclaredLost)
 }
 
 // pollVoters reads key from all voters. Under dropIfProven it omits proposer, and the voters that are unreachable.

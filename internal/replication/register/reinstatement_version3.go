@@ -20,37 +20,6 @@ import (
 //   - A reinstated record is not void, and descends from the latest chosen record of its key.
 //   - It was chosen, or else is a client's write with an unknown outcome that no retry and no restricting change has followed.
 
-// getContentVersion returns the version at which the contents of r were first proposed.
-func (r *Record) getContentVersion() version.Version {
-	if r != nil && r.ContentVersion != nil {
-		return *r.ContentVersion
-	}
-	return r.GetVersion()
-}
-
-// descendsFrom reports whether the contents of r are later than those of other, and include all its writes and fences.
-func (r *Record) descendsFrom(other *Record) bool {
-	for class, fence := range other.History.BlobFences {
-		// The fences of an absent key rise with every reclaimed tombstone of its partition.
-		if r.History.BlobFences[class].Less(fence) && !other.getContentVersion().IsZero() {
-			return false
-		}
-	}
-	omittedThrough := version.Max(r.History.DiscardedThrough, r.History.AcknowledgedThrough)
-	return other.getContentVersion().Less(r.getContentVersion()) && !slices.ContainsFunc(other.History.Writes, func(write AppliedWrite) bool {
-		if own := r.History.findWrite(write.ID); own != nil {
-			// Another attempt of the same write is no descendant.
-			return own.Version != write.Version
-		}
-		return omittedThrough.Less(write.Version)
-	})
-}
-
-// markRepeated precedes the proposal of record under a new version.
-func (c *coordinator) markRepeated(record *Record) {
-	record.ContentVersion = new(record.getContentVersion())
-}
-
 // mayLackWrites is false once a checkpoint of the ballot has compared all primaries.
 func (c *coordinator) mayLackWrites() bool {
 	return c.replica.visible.Load().markers.CompleteThrough.Ballot != c.ballot
