@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"ringstore/internal/base/buffer"
+	"ringstore/internal/base/encryption"
 	"ringstore/internal/base/lru"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
@@ -46,6 +47,8 @@ type Service struct {
 	maps    catalog.Source
 	records Records
 	blobs   *blob.Client
+	// keyring is nil in a process that neither reads nor writes contents.
+	keyring encryption.Keyring
 
 	configurations machine.ConfigurationCache
 	smallBlobs     blobCache
@@ -76,6 +79,9 @@ func NewService(environment catalog.Environment, records Records, blobs *blob.Cl
 func (s *Service) LowerSizeLimits(minPartSize uint64, streamingThreshold int64) {
 	s.minPartSize, s.streamingThreshold = min(minPartSize, MinPartSize), min(streamingThreshold, maxBufferedSize)
 }
+
+// SetKeyring supplies the cluster's encryption keys. It must precede all requests.
+func (s *Service) SetKeyring(keyring encryption.Keyring) { s.keyring = keyring }
 
 // GetConfiguration returns the decoded documents of bucket from a cache.
 func (s *Service) GetConfiguration(bucket *catalog.Bucket) (*Configuration, error) {

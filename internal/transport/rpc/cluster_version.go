@@ -46,6 +46,9 @@ const (
 
 	// GateMemberIdentity binds certificates and disks to an identity that no restore issues again.
 	GateMemberIdentity = Gate(ClusterVersion4)
+
+	// GateEncryption adds encrypted versions, uploads and blobs, and the keys of the cluster.
+	GateEncryption = Gate(ClusterVersion4)
 )
 
 // Permits reports whether a cluster whose active version is v may use gate.
