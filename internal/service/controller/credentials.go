@@ -39,7 +39,7 @@ func (c *controller) serveCredentials(mux *rpc.Mux) {
 		if err := checkMayIssue(caller); err != nil {
 			return nil, err
 		}
-		certificate, err := authority.Sign(caller, request.PublicKey)
+		certificate, err := authority.WithNonce(request.CallerNonce).Sign(caller, request.PublicKey)
 		return &controlapi.RenewalReply{Certificate: certificate}, err
 	})
 	controlapi.CreateTokenMethod.Handle(mux, func(caller rpc.Peer, spec *controlapi.TokenSpec) (*controlapi.CreatedToken, error) {
@@ -134,5 +134,6 @@ func (l *leader) admitNode(_ rpc.Peer, admission *controlapi.NodeAdmission) (*co
 		"is_existing", admission.IsExisting, "error", err)
 	admitted := admission.Node
 	admitted.ID = result.Node
+	admitted.Nonce, _ = l.machine.getMap().FindNonce(rpc.NodePeer(result.Node))
 	return &admitted, err
 }

@@ -3,10 +3,12 @@ package controller
 import (
 	"slices"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/service/controller/scheduler"
 	"ringstore/internal/service/controller/state"
+	"ringstore/internal/transport/rpc"
 )
 
 // markForApproval returns the nodes that change adds, with AwaitsApproval decided. The leader decides, so that
@@ -34,13 +36,21 @@ func (l *leader) proposeMembership(command state.Command) (state.Result, error) 
 	change, membership := *command.Administer, *command.Administer.ChangeMembership
 	membership.AddNodes = l.markForApproval(&membership)
 	change.ChangeMembership, command.Administer = &membership, &change
+	command.MemberNonce = l.drawMemberNonce()
 	return l.propose(command)
 }
 
 func (l *leader) proposeAdmission(admission controlapi.NodeAdmission) (state.Result, error) {
 	l.membershipMutex.Lock()
 	defer l.membershipMutex.Unlock()
-	admission.Node.ID, admission.Node.AwaitsApproval = 0, false
+	admission.Node.ID, admission.Node.Nonce, admission.Node.AwaitsApproval = 0, 0, false
 	admission.Node = l.markForApproval(&controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{admission.Node}})[0]
-	return l.propose(state.Command{AdmitNode: &admission})
+	return l.propose(state.Command{AdmitNode: &admission, MemberNonce: l.drawMemberNonce()})
+}
+
+func (l *leader) drawMemberNonce() uint64 {
+	if !l.machine.getMap().ClusterVersion.Permits(rpc.GateMemberIdentity) {
+		return 0
+	}
+	return max(1, sched.System{}.Uint64())
 }

@@ -91,6 +91,7 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 	c.endpoint = rpc.NewEndpoint(options.Credentials, c.resolveAddress)
 	defer c.endpoint.Close()
 	c.endpoint.SetRevocationCheck(func(peer rpc.Peer) bool { return c.machine.getMap().IsRevoked(peer) })
+	c.endpoint.SetNonceLookup(func(peer rpc.Peer) (uint64, bool) { return c.machine.getMap().FindNonce(peer) })
 	c.endpoint.SetClusterVersions(options.supportedVersion, func() rpc.ClusterVersion { return c.machine.getMap().ClusterVersion })
 
 	// The controller outlives ctx by the time that it takes to transfer leadership.

@@ -1,0 +1,57 @@
+package controller
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/enrollment"
+	"ringstore/internal/service/controller/state/statetest"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/pki"
+	"ringstore/internal/transport/rpc"
+)
+
+func (c *testCluster) joinAsNode(spec controlapi.NodeSpec) []*pki.Credentials {
+	created := testutil.MustSucceed(c.admin.CreateToken(controlapi.TokenSpec{Role: "node", MaxUseCount: 1, Lifetime: time.Hour}))
+	client := testutil.MustSucceed(enrollment.Dial(c.t.Context(), enrollment.Token{
+		Authority: c.issueCredentials(rpc.Peer{Role: rpc.RoleAdmin}).AuthorityFingerprint(),
+		Secret:    created.Secret, ControllerAddress: c.addresses[created.ControllerID-1],
+	}))
+	defer client.Close()
+	return testutil.MustSucceed(client.Join(c.t.Context(), enrollment.Application{Role: rpc.RoleNode, Node: spec})).Credentials
+}
+
+func (c *testCluster) renewCredentials(credentials *pki.Credentials) error {
+	endpoint := rpc.NewEndpoint(credentials, func(peer rpc.Peer) (string, bool) { return controlapi.ResolveController(c.addresses, peer) })
+	defer endpoint.Close()
+	return credentials.Renew(controlapi.NewClient(sched.System{}, endpoint, len(c.addresses)).WithTimeout(testTimeout).RenewCertificate)
+}
+
+func TestDroppedNodeIsRefusedAfterItsIDIsIssuedAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, useShortTimeouts)
+	c.initialize(5, 16)
+	backup := testutil.MustSucceed(c.admin.Backup())
+	c.configure = func(options *Options) {
+		useShortTimeouts(options)
+		options.Authority = c.authority
+	}
+	restoreAndJoin := func(nodeIndex int) []*pki.Credentials {
+		c.eraseControllers(1)
+		c.startControllers(1)
+		testutil.MustSucceed(c.admin.WithAuthorityProof(c.authority.ProvePossession(rpc.Peer{Role: rpc.RoleAdmin})).Restore(backup, true))
+		return c.joinAsNode(statetest.MakeNodeSpec(nodeIndex))
+	}
+	dropped, present := restoreAndJoin(6), restoreAndJoin(7)
+	for index := range 2 {
+		if dropped[index].Peer() != present[index].Peer() {
+			t.Fatalf("the restores have issued %v and %v, expected one ID", dropped[index].Peer(), present[index].Peer())
+		}
+		requireCode(t, c.renewCredentials(dropped[index]), rpc.CodeForbidden)
+		// The second renewal presents the renewed certificate.
+		testutil.RequireNoError(t, errors.Join(c.renewCredentials(present[index]), c.renewCredentials(present[index])))
+	}
+}
