@@ -14,8 +14,7 @@ import (
 type uploadAccess struct {
 	actions []access.Action
 	// creator has only the fields from which the condition keys of tags and locks are read.
-	creator         *requester
-	candidateValues map[string]access.Candidates
+	creator *requester
 }
 
 // listAttributeActions returns the actions that the tags and the lock of a new object require.
@@ -38,34 +37,26 @@ func (a *authorizer) newUploadAccess(attributes *object.Attributes, acl access.A
 		actions: append([]access.Action{access.PutObject}, listAttributeActions(attributes)...),
 		creator: &requester{request: &request{tags: attributes.Tags, lock: attributes.Lock, startedAt: a.requester.request.startedAt}},
 	}
-	if hasUploadHeaders(attributes) {
-		upload.candidateValues = readUploadHeaders(attributes)
-	} else {
-		upload.candidateValues = listHeaderCandidates(acl, a.bucket.Tenant)
-	}
 	if acl.IsShared(a.bucket.Tenant) {
 		upload.actions = append(upload.actions, access.PutObjectACL)
 	}
 	return upload
 }
 
-// listHeaderCandidates returns access.Request.CandidateValues for an upload of cluster version 2, which stores only acl.
+// listHeaderCandidates returns access.Request.CandidateValues for an upload of an earlier release that has stored only acl.
 func listHeaderCandidates(acl access.ACL, owner catalog.TenantID) map[string]access.Candidates {
 	cannedNames := acl.ListCannedNames(owner)
 	isCanned := len(cannedNames) > 0
-	// Grants that equal a shared canned ACL count as that ACL, so that a denial of its name applies.
-	if !isCanned || !acl.IsShared(owner) {
-		cannedNames = append(cannedNames, "")
-	}
 	candidates := map[string]access.Candidates{
-		"s3:" + cannedACLHeader: {Values: cannedNames}, "s3:" + storageClassHeader: {Values: append([]string{""}, acceptedStorageClasses...)},
+		"s3:" + cannedACLHeader:    {Values: append(cannedNames, "")},
+		"s3:" + storageClassHeader: {Values: append([]string{""}, acceptedStorageClasses...)},
 	}
 	for permission := access.Read; permission <= access.FullControl; permission++ {
 		values := formatGrantHeaders(acl, permission)
 		if isCanned {
 			values = append(values, "")
 		}
-		candidates["s3:"+aclHeaders[permission]] = access.Candidates{Values: slices.Compact(values), IsAnyMatchDenied: acl.IsShared(owner)}
+		candidates["s3:"+aclHeaders[permission]] = access.Candidates{Values: slices.Compact(values)}
 	}
 	return candidates
 }
@@ -96,7 +87,7 @@ func (a *authorizer) checkUploadRules(rules *access.Rules) error {
 		return nil
 	}
 	request := a.makeRequest(nil)
-	request.CandidateValues, request.FindValue = upload.candidateValues, func(key access.Key) (string, bool) {
+	request.FindValue = func(key access.Key) (string, bool) {
 		if key.Name == access.RequestTagKey || strings.HasPrefix(key.Name, "s3:object-lock-") {
 			return upload.creator.findConditionValue(key, nil)
 		}
@@ -125,9 +116,14 @@ var pendingUploadHeaders = func() map[string]access.Candidates {
 
 // AuthorizePart implements object.UploadAuthorizer. It makes the decision that pendingUploadHeaders has deferred.
 func (a *authorizer) AuthorizePart(attributes *object.Attributes) error {
-	a.uploadHeaders = nil
 	if hasUploadHeaders(attributes) {
 		a.uploadHeaders = readUploadHeaders(attributes)
+	} else {
+		acl, err := access.DecodeACL(attributes.ACL, a.bucket.Tenant)
+		if err != nil {
+			return err
+		}
+		a.uploadHeaders = listHeaderCandidates(acl, a.bucket.Tenant)
 	}
 	return a.checkCatalog(a.requester.handler.catalog.Current())
 }
@@ -139,8 +135,8 @@ func (r *requester) addUploadHeaders(attributes *object.Attributes) {
 			attributes.Headers = append(attributes.Headers, object.Header{Name: object.UploadHeaderPrefix + name, Value: value})
 		}
 	}
-	// This entry distinguishes an upload without such headers from one of cluster version 2.
-	if !hasUploadHeaders(attributes) && len(listAttributeActions(attributes)) > 0 {
+	// This entry distinguishes an upload without such headers from one of an earlier release.
+	if !hasUploadHeaders(attributes) {
 		attributes.Headers = append(attributes.Headers, object.Header{Name: object.UploadHeaderPrefix})
 	}
 }

@@ -97,10 +97,13 @@ func testCompletionWithUnstoredHeaders(f *fixture) {
 		operands := fmt.Sprintf(`{"s3:%s":%q}`, name, value)
 		f.putPolicy(formatObjectStatement("Allow", "PutObject", ""), formatObjectStatement("Allow", "PutObject*", `"StringEquals":`+operands),
 			`"Effect":"Deny","NotAction":"s3:PutObject","Resource":"BUCKET/*","Condition":{"StringNotEquals":`+operands+"}")
-		for _, prepare := range []func(...string) (string, string){guest.prepareCompletion, guest.prepareStoredCompletion} {
-			target, partList := prepare(append(headers, "x-amz-tagging: state=draft")...)
-			guest.send("POST", target, partList).expect("200")
-		}
+		target, partList := guest.prepareCompletion(append(headers, "x-amz-tagging: state=draft")...)
+		guest.send("POST", target, partList).expect("200")
+		// Other headers, which the policy denies, yield the same stored upload.
+		f.putPolicy(formatObjectStatement("Allow", "PutObject*", ""))
+		target, partList = guest.prepareStoredCompletion(headers...)
+		f.putPolicy(formatObjectStatement("Allow", "PutObject*", ""), formatObjectStatement("Deny", "PutObject", `"StringNotEquals":`+operands))
+		guest.send("POST", target, partList).expect(denied)
 	}
 }
 
@@ -188,15 +191,29 @@ func testRequiredUploadHeader(f *fixture) {
 }
 
 func testPolicyOnUploadOfClusterVersion2(f *fixture) {
-	const isInfrequent = `"StringEquals":{"s3:x-amz-storage-class":"STANDARD_IA"}`
+	const (
+		isInfrequent    = `"StringEquals":{"s3:x-amz-storage-class":"STANDARD_IA"}`
+		isNotInfrequent = `"StringNotEquals":{"s3:x-amz-storage-class":"STANDARD_IA"}`
+	)
 	guest, allowAll := f.withNewTenant("guest"), formatObjectStatement("Allow", "PutObject*", "")
-	f.putPolicy(allowAll)
-	target, partList := guest.prepareStoredCompletion("x-amz-storage-class: STANDARD_IA")
-
-	f.putPolicy(formatObjectStatement("Allow", "PutObject*", isInfrequent))
-	testutil.ExpectFailure(f, "an upload of cluster version 2 fails an Allow of its storage class",
-		guest.send("POST", target, partList).status == 403)
-	f.putPolicy(allowAll, formatObjectStatement("Deny", "PutObject", isInfrequent))
-	testutil.ExpectFailure(f, "an upload of cluster version 2 escapes a later Deny of its storage class",
-		guest.send("POST", target, partList).status == 200)
+	for _, c := range []struct {
+		statements []string
+		expected   string
+	}{
+		{[]string{allowAll, formatObjectStatement("Deny", "PutObject", isInfrequent)}, denied},
+		{[]string{allowAll, formatObjectStatement("Deny", "PutObject", `"StringEquals":{"s3:x-amz-acl":"private"}`)}, denied},
+		{[]string{formatObjectStatement("Allow", "PutObject", isNotInfrequent)}, denied},
+		// The stored ACL excludes this header.
+		{[]string{allowAll, formatObjectStatement("Deny", "PutObject", `"StringEquals":{"s3:x-amz-acl":"public-read"}`)}, "200"},
+	} {
+		f.putPolicy(allowAll)
+		target, partList := guest.prepareStoredCompletion("x-amz-storage-class: STANDARD_IA", "x-amz-acl: private")
+		f.putPolicy(c.statements...)
+		guest.send("PUT", target+"&partNumber=2", "content").expect(c.expected)
+		guest.send("POST", target, partList).expect(c.expected)
+		// A new upload shows that it had no such header.
+		target, partList = guest.prepareCompletion()
+		guest.send("POST", target, partList).expect("200")
+		guest.send("POST", target, partList).expect("200")
+	}
 }

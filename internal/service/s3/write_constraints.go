@@ -35,7 +35,7 @@ func (w *writeConstraints) checkCatalog(m *catalog.Map, current *sharing) error 
 
 // AuthorizeUpload implements object.UploadAuthorizer: an upload's tags, lock and ACL take effect when it completes.
 func (a *authorizer) AuthorizeUpload(attributes *object.Attributes) (err error) {
-	if len(listAttributeActions(attributes)) == 0 && len(attributes.ACL) == 0 && !hasUploadHeaders(attributes) {
+	if len(listAttributeActions(attributes)) == 0 && len(attributes.ACL) == 0 {
 		return a.AuthorizePart(attributes)
 	}
 	if a.constraints.acl, err = access.DecodeACL(attributes.ACL, a.bucket.Tenant); err != nil {

@@ -35,12 +35,10 @@ type Request struct {
 	Conditions *ConditionCache
 }
 
-// Candidates holds the possible values of a condition key. A condition of an Allow must hold for some value, and one of a Deny for all.
+// Candidates holds the possible values of a condition key. A condition of an Allow must hold for all, and one of a Deny for any.
 type Candidates struct {
 	// Values has "" for an absent key.
 	Values []string
-	// IsAnyMatchDenied means that one value suffices for a condition of a Deny, unless its operator is negated.
-	IsAnyMatchDenied bool
 	// IsPending leaves the key to a later decision: every condition of an Allow holds, and none of a Deny.
 	IsPending bool
 }

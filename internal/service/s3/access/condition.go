@@ -53,7 +53,7 @@ func (c *condition) holds(request *Request, isDenial bool) bool {
 	if candidates.IsPending {
 		return !isDenial
 	}
-	if isDenial && (c.isNegated || !candidates.IsAnyMatchDenied) {
+	if !isDenial {
 		return !slices.ContainsFunc(candidates.Values, func(value string) bool { return !c.holdsForValue(request, value, value != "") })
 	}
 	return slices.ContainsFunc(candidates.Values, func(value string) bool { return c.holdsForValue(request, value, value != "") })
