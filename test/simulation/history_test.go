@@ -91,7 +91,14 @@ func (o *operation) Authorize(m *catalog.Map) (catalog.Access, error) {
 	return catalog.Access{Tenant: tenantID, Revision: m.Revision}, nil
 }
 
+// MeasureAge implements register.TimedRequest.
+func (o *operation) MeasureAge() register.RequestAge {
+	return register.RequestAge{SinceFirstByte: o.measureAge(), SinceLastByte: o.measureAge()}
+}
+
 func (h *history) beginOperation(o *operation) object.Target {
+	arrivedAt := h.world.Now()
+	o.measureAge = func() time.Duration { return h.world.Now().Sub(arrivedAt) }
 	o.enforcedRevision = h.controllers.enforcedRevision
 	o.calledAt, h.operations[o.key] = h.advanceClock(), append(h.operations[o.key], o)
 	h.Tracef("call %d %s key=%v", o.calledAt, o.kind, o.key)

@@ -2,10 +2,13 @@ package http1
 
 import (
 	"bufio"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"sync"
 	"testing"
 	"time"
@@ -66,5 +69,27 @@ func TestRequestAge(t *testing.T) {
 				t.Errorf("response=%q, expected %q", response, c.expected)
 			}
 		})
+	}
+}
+
+// The client sends its request only after the handshake, which the server has delayed.
+func TestRequestAgeIncludesDelayedHandshake(t *testing.T) {
+	t.Parallel()
+	const delayDuration = 2 * time.Second
+	template := httptest.NewTLSServer(nil)
+	defer template.Close()
+	server := &Server{TLSConfig: template.TLS, StallTimeout: time.Minute, Logger: slog.Default(), Handle: func(e *Exchange) {
+		_, sinceLastByte := e.MeasureAge()
+		sendText(e, 200, fmt.Sprint(sinceLastByte > delayDuration/2))
+	}}
+	defer server.Close()
+	listener := testutil.MustSucceed(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	time.AfterFunc(delayDuration, func() { _ = server.Serve(listener) })
+	dialer := tls.Dialer{Config: template.Client().Transport.(*http.Transport).TLSClientConfig}
+	client := testutil.MustSucceed(dialer.DialContext(t.Context(), "tcp", listener.Addr().String()))
+	defer client.Close()
+	testutil.MustSucceed(io.WriteString(client, putHead+"\r\n"))
+	if response := readResponse(t, bufio.NewReader(client)); response != "200 true" {
+		t.Errorf("response=%q, expected an age above %v", response, delayDuration/2)
 	}
 }
