@@ -99,4 +99,24 @@ var gatewayGroups = []mutationGroup{
 	{[]string{"internal/replication/blob"}, []mutation{
 		{"uploads-must-fit-together", "replication/blob", "admitExtent", "other.tenant == added.tenant", "other.blob == added.blob"},
 	}},
+	{[]string{"internal/replication/register"}, []mutation{
+		{"arrival-refuses-overtaken-write", "replication/register", "evaluateUpdate", "c.isOvertaken(history, update)", "false"},
+		{"arrival-includes-transit", "replication/register", "getSendTime", "min(u.Timing.SentAt.Time, u.receivedAt.Time)", "u.receivedAt.Time"},
+		{"arrival-uses-monotonic-clock", "replication/register", "convertArrival", "arrival.Ballot == c.ballot", "false"},
+		{"arrival-is-not-in-future", "replication/register", "convertArrival", "ReferenceTime, 0)", "ReferenceTime, -1<<40)"},
+		{"arrival-never-decreases", "replication/register", "recordArrival", "history.LatestArrival != nil", "false"},
+		{"arrival-needs-gate", "replication/register", "makeTiming", "!m.ClusterVersion.Permits(rpc.GateDelayedWriteCheck)",
+			"!m.ClusterVersion.Permits(rpc.GateDelayedWriteCheck - 1)"},
+	}},
+	{[]string{"internal/service/s3/http1"}, []mutation{
+		{"arrival-includes-handshake", "service/s3/http1", "run", "c.socket.readReceiptTime()", "time.Now()"},
+		{"arrival-of-ffmpeg-is-certain", "service/s3/http1", "MeasureAge", "e.IsResponseOptional", "false"},
+	}},
+	{[]string{"internal/service/s3"}, []mutation{
+		{"arrival-orders-bucket-changes", "service/s3", "checkArrivalOrder", "changedAt > t.initialRevision", "changedAt < 0"},
+	}},
+	{[]string{"internal/domain/object"}, []mutation{
+		{"reserved-id-is-newest", "domain/object/machine", "checkReservedID", "reserved.Timestamp <= u.value.LastTimestamp", "false"},
+		{"reserved-id-precedes-commit", "domain/object", "ReserveVersionID", "r.isCommitting && !selector.IsNull", "false"},
+	}},
 }

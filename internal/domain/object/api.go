@@ -144,6 +144,8 @@ type CopyInput struct {
 	// ChecksumAlgorithm is checksum.None to keep the algorithm of the source.
 	ChecksumAlgorithm checksum.Algorithm
 	Conditions        WriteConditions
+	// Reservation is nil unless the caller may use ReserveVersionID.
+	Reservation *VersionReservation
 }
 
 // CopyOutput is the output of Copy.

@@ -46,6 +46,8 @@ func (s *Service) attemptCopy(input CopyInput) (CopyOutput, error) {
 	if err = cmp.Or(err, input.Attributes.Validate()); err != nil {
 		return CopyOutput{}, err
 	}
+	h.reservation = input.Reservation
+	h.reservation.setCommitting(false)
 	source, reader, err := s.openCopySource(&input.Source, nil)
 	if err != nil {
 		return CopyOutput{}, err

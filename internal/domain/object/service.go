@@ -105,6 +105,8 @@ type objectRequest struct {
 	throttle blob.Throttle
 	// copyCondition is set for a copy within the key.
 	copyCondition *machine.SourceCondition
+	// reservation is CopyInput.Reservation.
+	reservation *VersionReservation
 }
 
 func (s *Service) openTarget(target Target) (objectRequest, error) {
@@ -264,6 +266,9 @@ func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *b
 			h.records.Abandon(write)
 		}
 		return nil, err
+	}
+	if m.command.Put != nil {
+		m.command.Put.Reserved = h.reservation.setCommitting(true)
 	}
 	m.command.LocalTime, m.command.Nonce = h.runtime.Now().UnixMicro(), uint32(h.runtime.Uint64())
 	change := register.Change{Command: machine.Encode(&m.command), Authorizer: h.authorizer, Upload: upload, Referenced: m.referenced}

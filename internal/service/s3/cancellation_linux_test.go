@@ -225,7 +225,7 @@ func testLongCopyVersionHeader(f *fixture) {
 	f.startServer(ServerOptions{})
 	copied := f.send("PUT", "/copy", "", copySourceHeader+": "+f.bucket+"/key").expect("200", "<VersionId>")
 	f.send("HEAD", "/copy", "").expectHeader(versionIDHeader, copied.joinElements("VersionId"))
-	testutil.ExpectFailure(f, "the response to a long copy lacks x-amz-version-id", copied.header.Get(versionIDHeader) == "")
+	copied.expectHeader(versionIDHeader, copied.joinElements("VersionId"))
 }
 
 func testLongWork(f *fixture) {

@@ -4,11 +4,12 @@ import (
 	"strings"
 	"time"
 
+	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/s3xml"
 )
 
 // By default the AWS SDK for C++, which pyarrow uses, ends a request after 3 s below 1 byte/s. Other clients
-// keep the longer interval, because a response that starts early lacks its version ID and its error status.
+// keep the longer interval, because a response that starts early lacks its error status.
 const (
 	cppUserAgent         = "aws-sdk-cpp/"
 	cppMaxSilence        = 1500 * time.Millisecond
@@ -32,7 +33,15 @@ func (r *response) runWithKeepAlive(interval time.Duration, work func()) {
 	sendKeepAlive := func() {
 		data := " "
 		if !r.isKeptAlive {
+			id, isReserved := object.VersionID(""), true
+			if r.reserveVersionID != nil {
+				id, isReserved = r.reserveVersionID()
+			}
+			if !isReserved {
+				return
+			}
 			r.headers = r.headers[:headerCount]
+			r.setHeader(versionIDHeader, string(id))
 			r.setHeader("Content-Type", "application/xml")
 			r.setHeader("X-Accel-Buffering", "no") // By default nginx would hold the spaces back.
 			r.exchange.StartUnsizedResponse(200, r.headers)

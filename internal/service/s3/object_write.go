@@ -75,6 +75,8 @@ func (h writeHandler) copyObject() (err error) {
 	if len(h.request.tags) > 0 && !input.ReplacesTags {
 		return newError(object.CodeInvalidRequest, "x-amz-tagging requires x-amz-tagging-directive=REPLACE.")
 	}
+	input.Reservation = &object.VersionReservation{}
+	h.response.reserveVersionID = func() (object.VersionID, bool) { return h.objects.ReserveVersionID(&input) }
 	if input.Source, err = h.admitCopySource(nil); err != nil {
 		return err
 	}
@@ -87,7 +89,7 @@ func (h writeHandler) copyObject() (err error) {
 	h.response.setHeader("x-amz-copy-source-version-id", string(output.SourceVersionID))
 	writer := s3xml.NewResultWriter("CopyObjectResult")
 	if h.response.isKeptAlive {
-		// The commit assigns the ID, after the headers were sent.
+		// The headers lack the ID before rpc.GateReservedVersionID.
 		writer.AddOptionalText("VersionId", string(output.VersionID))
 	}
 	writer.AddTime("LastModified", output.LastModified)

@@ -36,6 +36,8 @@ type response struct {
 	hasResponded      bool
 	// isKeptAlive means that the status 200, the headers and the XML declaration were sent before the result was known.
 	isKeptAlive bool
+	// reserveVersionID, unless it is nil, must succeed before such a response starts.
+	reserveVersionID func() (object.VersionID, bool)
 	// status and sentBytes are kept for recordResult.
 	status    int
 	sentBytes int64

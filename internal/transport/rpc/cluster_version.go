@@ -38,8 +38,11 @@ const (
 	// replaces the handover from former primaries.
 	GateDurableShardMove = Gate(ClusterVersion4)
 
-	// GateDelayedWriteCheck refuses a delayed write whose key has changed since the write arrived.
+	// GateDelayedWriteCheck refuses a delayed write whose key has a write that arrived later.
 	GateDelayedWriteCheck = Gate(ClusterVersion4)
+
+	// GateReservedVersionID lets a long copy announce its version ID before its commit.
+	GateReservedVersionID = Gate(ClusterVersion4)
 
 	// GateCatalogWitnesses makes the nodes witnesses of the controllers' history.
 	GateCatalogWitnesses = Gate(ClusterVersion4)

@@ -163,7 +163,7 @@ func (u *update) putVersion() error {
 	if err := u.command.Put.Conditions.Check(u.value.FindCurrent()); err != nil {
 		return err
 	}
-	if err := u.command.Put.Source.check(u); err != nil {
+	if err := cmp.Or(u.checkReservedID(u.command.Put.Reserved), u.command.Put.Source.check(u)); err != nil {
 		return err
 	}
 	if err := u.addVersion(version); err != nil {
@@ -173,6 +173,7 @@ func (u *update) putVersion() error {
 	if retention := &added.Attributes.Lock.Retention; retention.Mode == NoRetention && !added.IsDeleteMarker {
 		*retention = u.configuration.Lock.makeDefaultRetention(ConvertTimestamp(added.Timestamp))
 	}
+	u.assignReservedID(added, u.command.Put.Reserved)
 	if !added.IsNull {
 		u.result.VersionID = added.FormatID()
 	}

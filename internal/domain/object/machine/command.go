@@ -91,6 +91,8 @@ type PutCommand struct {
 	Conditions WriteConditions
 	// Source is set for a copy within one key.
 	Source *SourceCondition
+	// Reserved, from rpc.GateReservedVersionID, is nil or the ID that a response has already announced.
+	Reserved *Selector
 }
 
 // SourceCondition requires that Requested still selects the version Read.

@@ -1620,8 +1620,8 @@ func (z *Promotion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PutCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -1640,6 +1640,15 @@ func (z *PutCommand) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Source")
 			return
 		}
+	}
+	if z.Reserved == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendBool(o, z.Reserved.IsNull)
+		o = msgp.AppendInt64(o, z.Reserved.Timestamp)
+		o = msgp.AppendUint32(o, z.Reserved.Nonce)
 	}
 	return
 }
@@ -1688,6 +1697,59 @@ func (z *PutCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Reserved = nil
+		} else {
+			if z.Reserved == nil {
+				z.Reserved = new(Selector)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reserved")
+				return
+			}
+			for zb0002 > 0 {
+				z.Reserved.IsNull, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reserved", "IsNull")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Reserved.Timestamp, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reserved", "Timestamp")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Reserved.Nonce, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reserved", "Nonce")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1707,6 +1769,11 @@ func (z *PutCommand) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Source.Msgsize()
+	}
+	if z.Reserved == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size
 	}
 	return
 }

@@ -1,0 +1,27 @@
+package machine
+
+import "time"
+
+// checkReservedID refuses a Put that can no longer have the ID reserved, which may be nil.
+func (u *update) checkReservedID(reserved *Selector) error {
+	switch {
+	case reserved == nil:
+		return nil
+	case reserved.IsNull == (u.configuration.Versioning == VersioningEnabled):
+		return NewError(CodeSlowDown, "the versioning of the bucket changed during the copy")
+	case !reserved.IsNull && reserved.Timestamp <= u.value.LastTimestamp:
+		return NewError(CodeSlowDown, "the key received a newer version or upload during the copy")
+	}
+	return nil
+}
+
+// assignReservedID replaces the ID of added. Its default retention, and the noncurrent age of its predecessor, still begin at the commit.
+func (u *update) assignReservedID(added *Descriptor, reserved *Selector) {
+	if reserved == nil || reserved.IsNull {
+		return
+	}
+	u.recordClusterTimeAge()
+	added.Timestamp, added.Nonce = reserved.Timestamp, reserved.Nonce
+	added.ClusterTimeLag = uint32(max(ConvertTimestamp(added.Timestamp).Sub(u.input.ClusterTime), 0) / time.Second)
+	u.value.LastTimestamp, u.result.Timestamp = max(u.value.LastTimestamp, added.Timestamp), added.Timestamp
+}
