@@ -47,6 +47,8 @@ type history struct {
 	beforeCommit func()
 	// maxUploadDelay, unless it is 0, bounds a delay between the upload of a client's blob and its commit.
 	maxUploadDelay time.Duration
+	// hasRequestAges gives each write of a client its age.
+	hasRequestAges bool
 	// commands holds the operation of each encoded command.
 	commands map[string]*operation
 }
@@ -91,18 +93,15 @@ func (o *operation) Authorize(m *catalog.Map) (catalog.Access, error) {
 	return catalog.Access{Tenant: tenantID, Revision: m.Revision}, nil
 }
 
-// MeasureAge implements register.TimedRequest.
-func (o *operation) MeasureAge() register.RequestAge {
-	return register.RequestAge{SinceFirstByte: o.measureAge(), SinceLastByte: o.measureAge()}
-}
-
 func (h *history) beginOperation(o *operation) object.Target {
-	arrivedAt := h.world.Now()
-	o.measureAge = func() time.Duration { return h.world.Now().Sub(arrivedAt) }
 	o.enforcedRevision = h.controllers.enforcedRevision
 	o.calledAt, h.operations[o.key] = h.advanceClock(), append(h.operations[o.key], o)
 	h.Tracef("call %d %s key=%v", o.calledAt, o.kind, o.key)
-	return object.Target{Bucket: o.key.Bucket(), Name: o.key.Name(), Authorizer: o}
+	target := object.Target{Bucket: o.key.Bucket(), Name: o.key.Name(), Authorizer: o}
+	if h.hasRequestAges {
+		target.Authorizer = timedOperation{operation: o, world: h.world, arrivedAt: h.world.Now()}
+	}
+	return target
 }
 
 func (h *history) finishOperation(o *operation, err error) *operation {
@@ -110,6 +109,9 @@ func (h *history) finishOperation(o *operation, err error) *operation {
 	h.Tracef("return %v error=%v", o, err)
 	outcome := string(cmp.Or(o.code, "ok"))
 	h.Counts["outcome."+outcome]++
+	if err != nil && strings.Contains(err.Error(), "a later request") {
+		h.Counts["write.overtaken"]++
+	}
 	if err == nil {
 		h.Counts["operation."+string(o.kind)]++
 	}
@@ -133,6 +135,9 @@ type observedRecords struct {
 }
 
 func (r observedRecords) Commit(write register.Write, change register.Change) ([]byte, error) {
+	if timed, isTimed := change.Authorizer.(timedOperation); isTimed {
+		change.Authorizer = timed.operation
+	}
 	o, isFromClient := change.Authorizer.(*operation)
 	if !isFromClient {
 		o = &operation{kind: kindInternal, key: write.Key.Owner()}

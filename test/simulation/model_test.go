@@ -3,7 +3,6 @@ package simulation
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/anishathalye/porcupine"
 
@@ -69,8 +68,6 @@ type operation struct {
 	revision catalog.Revision
 	// enforcedRevision is that of the controllers at calledAt.
 	enforcedRevision catalog.Revision
-	// measureAge returns the time since the call.
-	measureAge func() time.Duration
 
 	// calledAt, returnedAt and chosenAt are logical times, or 0.
 	calledAt, returnedAt, chosenAt int64
