@@ -18,3 +18,5 @@ The three cases with 27 s or more of pauses or silence after the PUT still get 5
 
 **Tests.** `TestOnlyPausesAfterArrivalAgeRequest` and `TestWritePipelinedBehindLongDownload`. The latter skipped when its host stalled. It now repeats such a run
 on a doubled time scale, and fails at once for a refusal that no measured delay explains.
+
+**Later.** Input that follows a sample now drops the suspensions before that sample. The test became `TestWritePipelinedBehindLongDownload/earlier-suspension`.

@@ -36,3 +36,5 @@ The final playlist was then current in 131 of 131 runs, against 122. A model tes
 Discarding the earlier upload was rejected, because a versioned bucket would lose a version.
 
 **Tests.** `TestDelayedRequests/late-ffmpeg-upload` and `reordered-ffmpeg-uploads`.
+
+**Later.** [The order of arrival](../gateway/writes-ordered-by-arrival.md) refuses a late upload that fits into the receive buffer. Both tests now assert that.

@@ -40,6 +40,9 @@ func (s clockSample) computeUpperBound(now time.Time) clockReading {
 
 // recordClock keeps the sample that gives the lower bound, unless that is older than sequenceLifetime.
 func (c *Client) recordClock(device ring.DeviceID, sample clockSample) {
+	if sample.reading.ClockID == 0 {
+		return
+	}
 	node := c.getKnownNode(device)
 	node.mutex.Lock()
 	defer node.mutex.Unlock()

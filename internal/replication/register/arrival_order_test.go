@@ -100,6 +100,8 @@ func TestDelayBetweenGatewayAndCoordinatorCounts(t *testing.T) {
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	paused, delayedCount := c.NewClient(rpc.RoleGateway), 0
+	// The reply to the first write has no clock, and must not erase its gateway's sample.
+	c.gateway, paused = paused, c.gateway
 	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
 		if method.Name != "register.update" {
 			return 0, false
