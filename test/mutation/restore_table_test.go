@@ -16,7 +16,7 @@ var restoreGroups = []mutationGroup{
 	}},
 	{[]string{"test/simulation"}, []mutation{
 		{"restore-hides-no-loss", "replication/register", "mayLackRestoredVotes", "m.GetRestoreEpoch() == 0 && ", ""},
-		{"loss-is-stored-with-incarnation", "service/node", "storeIncarnations", "batch.Set(register.LostStartKey, encoded)", ""},
+		{"loss-is-stored-with-incarnation", "service/node", "makeIncarnationBatch", "batch.Set(register.LostStartKey, encoded)", ""},
 		{"new-voter-promises-ballot", "replication/register", "runMonitor", "unproven = s.listUnprovenVoters(m)", ""},
 		{"stopped-device-confirms-move", "replication/register", "RemoveDisk", "s.stoppedDevices.SetValue(id, d.copyPromises())", ""},
 		{"restore-ends-rebuild-orders", "service/controller/state", "PrepareRestore",

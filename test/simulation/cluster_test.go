@@ -66,6 +66,8 @@ type cluster struct {
 	// violation is the first failed check.
 	violation    error
 	gatewayCount uint32
+	// mayAwaitDevices means that a host has lost its memory or a disk has been reverted. No other fault may need an operator.
+	mayAwaitDevices bool
 }
 
 // waitUntil blocks a task until isDone holds, and reports false after timeout.

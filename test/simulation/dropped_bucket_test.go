@@ -16,10 +16,14 @@ import (
 
 // restoreWithoutNodeCatalogs loses the power and the system disks of all hosts, and restores backup.
 func (c *cluster) restoreWithoutNodeCatalogs(backup *state.State, branches ...*catalog.Map) {
+	c.restoreWithStoppedHosts((*host).cutPower, backup, branches...)
+}
+
+func (c *cluster) restoreWithStoppedHosts(stopHost func(*host), backup *state.State, branches ...*catalog.Map) {
 	clusterTime := c.getClusterTime()
 	c.controllers.stopLeader()
 	for _, h := range c.hosts {
-		h.cutPower()
+		stopHost(h)
 	}
 	c.startRestoredLeader(backup, clusterTime, branches...)
 	for _, h := range c.hosts {

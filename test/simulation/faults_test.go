@@ -158,7 +158,7 @@ func (c *cluster) toleratesDiskLoss(h *host) bool {
 	lost := makeDeviceSet(h.device)
 	for _, other := range c.hosts {
 		isSettled := other.isActive() || other.isDestroyed && !c.isListed(other.device) && !c.getMap().FindDevice(other.device).IsAssignable()
-		other.hasLostData = other.hasLostData && !isSettled
+		other.hasLostData = other.hasLostData && !isSettled || !other.isDestroyed && c.getMap().FindDevice(other.device).IsDeclaredLost
 		if other.hasLostData {
 			lost |= makeDeviceSet(other.device)
 		}

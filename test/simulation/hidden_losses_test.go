@@ -49,7 +49,7 @@ func TestVotersThatJoinedAfterTheirLossKeepTheQuorumAfterARestore(t *testing.T) 
 
 			// The joiner must count as intact at once, and the other two running voters are no quorum without it.
 			others := slices.DeleteFunc(slices.Clone(list), func(device ring.DeviceID) bool { return device == joiner })
-			s.restoreWithoutNodeCatalogs(testutil.MustSucceed(state.Decode(s.cluster.controllers.state.Snapshot().Encode())))
+			s.restoreWithStoppedHosts((*host).killProcesses, testutil.MustSucceed(state.Decode(s.cluster.controllers.state.Snapshot().Encode())))
 			for _, device := range others[2:] {
 				s.hosts[device-1].cutPower()
 			}

@@ -13,6 +13,8 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/listing"
+	"ringstore/internal/replication/continuity"
+	"ringstore/internal/replication/continuity/continuitytest"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/service/daemon"
 	"ringstore/internal/service/node"
@@ -22,13 +24,16 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-var incarnationKey, stoppedKey = []byte{storage.PrefixNode, 'i'}, []byte{storage.PrefixNode, 's'}
+var incarnationKey = []byte{storage.PrefixNode, 'i'}
 
 // disk is the medium of one device.
 type disk struct {
 	owner  *host
 	device ring.DeviceID
 	store  *memstore.Store
+	// memory is the part of the host's memory that outlives a process. evidence belongs to the running one.
+	memory   continuitytest.Memory
+	evidence *continuity.Evidence
 	// hasLostData holds from the loss of the disk until the device votes again or is on no list.
 	hasLostData bool
 	// isDetached means that the disk was discarded while its node stays.
@@ -81,9 +86,16 @@ func (h *host) startNode() {
 
 func (d *disk) openStore() {
 	h := d.owner
+	if d.evidence == nil {
+		d.evidence = continuity.NewEvidence(&d.memory)
+	}
+	d.evidence.ObserveSequence(d.store.Status().Sequence)
 	d.store = memstore.Open(h.node, d.store.Snapshot(), memstore.Options{
 		MinCommitLatency: 100 * time.Microsecond, MaxCommitLatency: 2 * time.Millisecond,
-		OnDurable: func(batch *storage.Batch) { h.disks.observeDisk(d, batch) },
+		OnDurable: func(batch *storage.Batch) {
+			d.evidence.ObserveSequence(d.store.Status().Sequence)
+			h.disks.observeDisk(d, batch)
+		},
 	})
 }
 
@@ -107,6 +119,7 @@ func (h *host) killNode() {
 		h.collectStatistics()
 		for _, d := range h.opened {
 			d.recordServiceEnd()
+			d.evidence = nil
 			d.store.Crash()
 		}
 		h.node.Kill()
@@ -126,21 +139,26 @@ func (h *host) stopNode() {
 	if !isServing {
 		return
 	}
-	for _, d := range h.opened {
-		d.store = memstore.Open(inlineRuntime{}, d.store.Snapshot(), memstore.Options{})
-		batch := new(storage.Batch)
-		if incarnation := testutil.MustSucceed(d.store.Get(incarnationKey)); incarnation != nil {
-			batch.Set(stoppedKey, incarnation)
-		}
-		if err := d.store.Commit(batch, func(error) {}); err != nil {
+	for _, served := range h.diskSet.ListDisks() {
+		d := h.devices[served.ID-1]
+		d.store, d.memory = memstore.Open(inlineRuntime{}, d.store.Snapshot(), memstore.Options{}), continuitytest.Memory{}
+		if err := d.store.Commit(h.diskSet.MakeStopBatch(served), func(error) {}); err != nil {
 			h.reportViolation("record the stop of device=%d: %v", d.device, err)
 		}
 	}
 }
 
-func (h *host) cutPower() {
+func (h *host) killProcesses() {
 	h.killNode()
 	h.daemon.Kill()
+}
+
+func (h *host) cutPower() {
+	h.killProcesses()
+	for _, d := range h.attached {
+		d.memory = continuitytest.Memory{}
+	}
+	h.mayAwaitDevices = h.mayAwaitDevices || !h.isDestroyed
 }
 
 func (h *host) restorePower() {
@@ -169,7 +187,7 @@ func (d *disk) replaceContents(image *memstore.Snapshot) {
 	h.Tracef("replace device=%d of node=%d has_image=%v", d.device, h.id, image != nil)
 	d.hasLostData, d.store = true, memstore.New(nil, memstore.Options{})
 	if image != nil {
-		d.store = memstore.Open(nil, image, memstore.Options{})
+		d.store, h.mayAwaitDevices = memstore.Open(nil, image, memstore.Options{}), true
 	}
 	h.disks.removeDevice(d.device, true)
 	h.disks.loadImage(d.device, d.store)
@@ -217,7 +235,7 @@ func readPosition(store *memstore.Store) controlapi.Position {
 func (h *host) runNode(f *follower, attached []*disk) {
 	var opened []register.Disk
 	for _, d := range attached {
-		opened = append(opened, register.Disk{ID: d.device, Store: d.store})
+		opened = append(opened, register.Disk{ID: d.device, Store: d.store, Continuity: d.evidence})
 	}
 	disks, err := node.StartDisks(f.getEnvironment(), f.controller, opened)
 	for ; err != nil; disks, err = node.StartDisks(f.getEnvironment(), f.controller, opened) {
@@ -237,6 +255,7 @@ func (h *host) runNode(f *follower, attached []*disk) {
 	h.services.Records.Start()
 	var clock controlapi.LeaderClock
 	for ; ; f.Sleep(controlapi.HeartbeatInterval) {
+		h.restartIfDeclaredLost(f)
 		heartbeat := new(h.services.MakeHeartbeat(disks))
 		heartbeat.Revision, heartbeat.CollectedAt = f.current.Revision, clock.ComputeTime(f.Now())
 		sentAt := f.Now()

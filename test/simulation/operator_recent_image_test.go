@@ -9,8 +9,8 @@ import (
 	"ringstore/internal/testing/sim"
 )
 
-// revertToRecentImage reverts a disk to an image that no reported position need expose. At most one other node is
-// down when it starts, because reads may be stale while two are.
+// revertToRecentImage reverts a disk to an image that no reported position need expose. Up to two other nodes are
+// down when it starts.
 func (o *operator) revertToRecentImage() bool {
 	o.healFaults()
 	hosts := o.drawHosts()
@@ -18,7 +18,7 @@ func (o *operator) revertToRecentImage() bool {
 	image := d.store.Snapshot()
 	o.runLoad(o.world.DrawDuration(minImageAge / 4))
 	o.destroyDisk(d, image)
-	for _, h := range hosts[1:sim.DrawElement(o.world, 1, ring.Hot.FaultTolerance())] {
+	for _, h := range hosts[1:sim.DrawElement(o.world, 1, 2, 1+ring.Hot.FaultTolerance())] {
 		h.killNode()
 	}
 	hosts[0].startNode()
@@ -46,8 +46,8 @@ func TestObjectsThatARecentImageLacksReturnWithTheOtherPrimaries(t *testing.T) {
 			reverted.replaceDisk(image)
 			reverted.startNode()
 			s.world.RunFor(20 * time.Second)
-			if lost := s.getMap().FindDevice(reverted.device).LostIncarnation; !reverted.isActive() || lost != 0 {
-				s.t.Fatalf("the image has not passed as intact: lost_incarnation=%d", lost)
+			if lost := s.getMap().FindDevice(reverted.device).LostIncarnation; reverted.isActive() || lost != 0 {
+				s.t.Fatalf("is_active=%t lost_incarnation=%d, expected an unrecognized image that waits", reverted.isActive(), lost)
 			}
 			for _, h := range s.hosts {
 				h.startNode()

@@ -129,7 +129,7 @@ func TestRestoredMoveCompletesWithoutARebuildOrder(t *testing.T) {
 func TestRestoredMoveToAStoppedNodeIsAbortedWithoutARebuildOrder(t *testing.T) {
 	runForPolicies(t, func(s *scenario) {
 		backup, joint, etag := s.backUpDuringMove()
-		s.restoreWithoutNodeCatalogs(backup)
+		s.restoreWithStoppedHosts((*host).killProcesses, backup)
 		s.hosts[joint.Next[1]-1].cutPower()
 		s.applyChange(controlapi.AdminChange{AbortMoves: &controlapi.MoveAbort{IsAll: true}})
 		s.waitForList(joint.Current)

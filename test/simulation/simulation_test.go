@@ -80,6 +80,7 @@ func runFaults(c *cluster, seed uint64) (map[string]int, error) {
 func (w *workload) checkRecovery() {
 	c := w.cluster
 	c.Stop()
+	c.declareDestroyedHosts()
 	c.Counts["outcome.ok_during_faults"], c.Counts["event.during_faults"] = c.Counts["outcome.ok"], int(c.world.EventCount())
 
 	g := c.checkConvergence(w.checkWorkersReturned)

@@ -26,7 +26,7 @@ type Directory struct{ path, ownerPath string }
 // OpenDirectory creates the directory at path, or one in /dev/shm if path is empty. ownerPath names a file that exists for as long
 // as the records are needed, such as the credentials of the process. OpenDirectory removes the unused records whose owners are gone.
 func OpenDirectory(path, ownerPath string) (*Directory, error) {
-	path = cmp.Or(path, fmt.Sprintf("/dev/shm/ringstore-%d", os.Geteuid()))
+	path = resolvePath(path)
 	ownerPath, err := filepath.Abs(ownerPath)
 	if err == nil {
 		err = os.MkdirAll(path, 0o700)
@@ -46,6 +46,8 @@ func OpenDirectory(path, ownerPath string) (*Directory, error) {
 	return &Directory{path: path, ownerPath: ownerPath}, nil
 }
 
+func resolvePath(path string) string { return cmp.Or(path, fmt.Sprintf("/dev/shm/ringstore-%d", os.Geteuid())) }
+
 // checkExclusiveAccess is needed because any user can create a directory in /dev/shm.
 func checkExclusiveAccess(path string) error {
 	info, err := os.Lstat(path)
@@ -58,9 +60,14 @@ func checkExclusiveAccess(path string) error {
 	return nil
 }
 
-// RemoveRecords removes the owner's records that no process has open, as a restart of the host does.
-func (d *Directory) RemoveRecords() error {
-	return removeRecords(d.path, func(ownerPath string) bool { return ownerPath == d.ownerPath })
+// RemoveRecords removes the owner's records that no process has open, as a restart of the host does. It takes
+// the path of OpenDirectory, and an absolute ownerPath.
+func RemoveRecords(path, ownerPath string) error {
+	// OpenDirectory accepts no such directory, so it has no records.
+	if checkExclusiveAccess(resolvePath(path)) != nil {
+		return nil
+	}
+	return removeRecords(resolvePath(path), func(other string) bool { return other == ownerPath })
 }
 
 func removeRecords(directory string, isSelected func(ownerPath string) bool) error {

@@ -38,7 +38,7 @@ func TestRecordOpensOnlyAfterItsWriterHasClosedIt(t *testing.T) {
 	testutil.RequireNoError(t, record.Close())
 	requireStoredValue(t, path, t.TempDir(), Value{})
 	requireStoredValue(t, path, ownerPath, Value{7})
-	testutil.RequireNoError(t, directory.RemoveRecords())
+	testutil.RequireNoError(t, RemoveRecords(path, ownerPath))
 	requireStoredValue(t, path, ownerPath, Value{})
 }
 

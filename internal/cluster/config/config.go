@@ -60,6 +60,7 @@ type Node struct {
 	S3
 	RPCAddress       string   `toml:"rpc_address" help:"[HOST]:PORT that serves the other processes"`
 	StateDirectory   string   `toml:"state_directory" path:"" help:"directory of the cached catalog"`
+	MemoryDirectory  string   `toml:"memory_directory,omitempty" path:"" help:"directory on a tmpfs that keeps the log positions of the devices through a crash (default /dev/shm/ringstore-UID)"`
 	ReloadSocketPath string   `toml:"reload_socket,omitempty" path:"" help:"Unix socket on which the node serves 'ringstore node reload' (default none)"`
 	HasGateway       bool     `toml:"gateway" help:"serve S3 on s3_address (default true)"`
 	Devices          []Device `toml:"device"`

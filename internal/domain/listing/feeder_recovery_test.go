@@ -173,22 +173,16 @@ func TestIndexOnRecentImageWhileOtherHoldersAreDown(t *testing.T) {
 		c.SetDown(ring.NodeID(device), true)
 	}
 	c.RestartUnclean(ring.NodeID(primaries[0]), image)
-	listAfterRecovery := func() (sizes map[string]int64) {
-		c.World.RunFor(time.Minute)
-		runTask(t, c.daemon.Process, func() (err error) {
-			sizes, err = listSizes(c.client, MaxPageSize)
-			return err
-		})
-		return sizes
+	if c.WaitUntilActive(time.Minute) {
+		t.Fatal("the image has recovered without the other holders")
 	}
-	listAfterRecovery()
 	for _, device := range primaries[1:] {
 		c.RestartUnclean(ring.NodeID(device), c.Node(ring.NodeID(device)).Store.Snapshot())
 	}
-	sizes := listAfterRecovery()
+	c.World.RunFor(time.Minute)
+	c.checkIndex()
 	runTask(t, c.gateway.Process, func() error {
 		_, err := c.objects.Head(object.GetInput{Target: makeTarget(key.Name())})
 		return err
 	})
-	testutil.ExpectFailure(t, "listings omit an object whose entry a disk image lacks", len(sizes) == 1 && sizes["first"] == 1)
 }

@@ -49,3 +49,12 @@ func (s *Server) resumeRecovery() {
 		s.environment.Runtime.Go(s.runRecovery)
 	}
 }
+
+// recordRecoveredDevices tells the evidence of each device without a recovering replica that its whole disk is current.
+func (s *Server) recordRecoveredDevices() {
+	for _, d := range s.devices.ListValues() {
+		if !d.Continuity.IsCurrent() && len(d.listReplicas(isRecovering)) == 0 {
+			d.Continuity.RecordRecovery(d.Incarnation)
+		}
+	}
+}

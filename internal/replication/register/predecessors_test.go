@@ -80,7 +80,7 @@ func TestPredecessorKeepsAFenceThatImagesLack(t *testing.T) {
 
 func TestObsoleteProposalIsReplacedByItsPredecessorWithoutAQuorum(t *testing.T) {
 	for name, failDisks := range map[string]func(c *scriptedCluster){
-		"crashes":    func(c *scriptedCluster) { c.restartAfterCrash(1, 2, 4, 5) },
+		"crashes":    func(c *scriptedCluster) { c.restartProcesses(1, 2, 4, 5) },
 		"lost disk":  func(c *scriptedCluster) { c.eraseNodes(4); c.World.RunFor(time.Minute); c.resumeNodes(2) },
 		"lost disks": func(c *scriptedCluster) { c.eraseNodes(3, 4); c.World.RunFor(time.Minute); c.resumeNodes(2) },
 	} {
@@ -95,8 +95,8 @@ func TestObsoleteProposalIsReplacedByItsPredecessorWithoutAQuorum(t *testing.T) 
 }
 
 // Node 1 has a corrupt copy, node 2 is an image, and node 3 is down.
-func TestImageDoesNotVoteToDropAWriteWithAnUnreadableInlineBlob(t *testing.T) {
-	c := newScriptedCluster(t, swapMachine{})
+// hideInlineBlob leaves value 2 of firstKey on node 3, which is paused, and on node 1, whose blob is corrupt. Node 2 is an image.
+func (c *scriptedCluster) hideInlineBlob() {
 	c.writeValue(firstKey, 1)
 	images, write := c.takeImages(), c.beginWrite(firstKey)
 	c.requireNoError(c.commitWrite(write, 2, c.uploadBlob(write, 100)))
@@ -105,8 +105,14 @@ func TestImageDoesNotVoteToDropAWriteWithAnUnreadableInlineBlob(t *testing.T) {
 	c.RestartUnclean(1, c.Node(1).Store.Snapshot())
 	c.Node(1).Store.CorruptBlob(makeAddress(write).StorageKey(), 0)
 	c.RestartUnclean(2, images[2])
-	c.requireActive()
+}
+
+func TestImageDoesNotVoteToDropAWriteWithAnUnreadableInlineBlob(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.hideInlineBlob()
+	c.requireAwaitedDevices(3)
 	c.resumeNodes(3)
+	c.requireActive()
 	c.requireCheckpointedValue(2)
 }
 

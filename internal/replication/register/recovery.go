@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/register/rules"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -36,6 +37,7 @@ func (s *Server) runRecovery() {
 	window := newRecoveryWindow(runtime)
 	for retryCount := 0; !s.isResigned.Load(); retryCount++ {
 		replicas := s.listRecovering()
+		s.recordRecoveredDevices()
 		if len(replicas) == 0 {
 			s.isRecovered.Store(true)
 			// A replica that was suspended before that store has started no other task.
@@ -264,19 +266,17 @@ func hasCompleteActiveQuorum(placement ring.Placement, statuses quorum.Votes[*st
 	return err == nil
 }
 
-// checkParticipants verifies that statuses omit only voters that are marked down, and that a quorum
-// of them is intact, unless a rebuild order waives that.
+// checkParticipants verifies that the partition may recover from the voters of statuses.
 func checkParticipants(d destination, statuses quorum.Votes[*statusReply]) error {
-	for _, voter := range d.placement.Voters() {
-		if !statuses.Contains(voter) && (!d.m.IsDeviceDown(voter) || voter == d.device.ID) {
-			return rpc.Errorf(rpc.CodeUnreachable, "device=%d of partition=%v neither answers nor is marked down", voter, d.partition)
-		}
-	}
-	isOrdered := d.m.FindRebuildOrder(d.placement) != nil
-	if !d.placement.HasQuorum(func(device ring.DeviceID) bool {
-		return statuses.Contains(device) && (isOrdered || statuses.Find(device).Reply.IsIntact)
-	}) {
+	switch outcome, awaited := evaluateRecovery(d.m, d.placement, statuses); {
+	case !statuses.Contains(d.device.ID):
+		return rpc.Errorf(rpc.CodeUnreachable, "device=%d does not answer its own recovery of partition=%v", d.device.ID, d.partition)
+	case outcome == rules.RecoveryAwaitsSilent:
+		return rpc.Errorf(rpc.CodeUnreachable, "devices=%v of partition=%v neither answer nor are marked down", awaited, d.partition)
+	case outcome == rules.RecoveryLacksQuorum:
 		return rpc.Errorf(rpc.CodeConflict, "partition=%v has no quorum of intact voters", d.partition)
+	case outcome == rules.RecoveryAwaitsDown:
+		return rpc.Errorf(rpc.CodeConflict, "devices=%v may hold the only copy of a record of partition=%v", awaited, d.partition)
 	}
 	return nil
 }

@@ -20,9 +20,10 @@ import (
 //   - A reinstated record is not void, and descends from the latest chosen record of its key.
 //   - It was chosen, or else is a client's write with an unknown outcome that no retry and no restricting change has followed.
 
-// mayLackWrites is false once a checkpoint of the ballot has compared all primaries.
+// mayLackWrites is false once a checkpoint of the ballot has compared all primaries, and with rpc.GateTrustedQuorum.
 func (c *coordinator) mayLackWrites() bool {
-	return c.replica.visible.Load().markers.CompleteThrough.Ballot != c.ballot
+	return !c.server.environment.Maps.Current().ClusterVersion.Permits(rpc.GateTrustedQuorum) &&
+		c.replica.visible.Load().markers.CompleteThrough.Ballot != c.ballot
 }
 
 // mayReinstateWrites is also false while no voter has ever started uncleanly.

@@ -33,10 +33,12 @@ func newScriptedCluster(t *testing.T, machine register.Machine) *scriptedCluster
 }
 
 func newScriptedClusterWithFeed(t *testing.T, machine register.Machine, newFeed func(*registertest.Node) register.Feed) *scriptedCluster {
-	c := &scriptedCluster{t: t, Cluster: registertest.NewCluster(registertest.Options{
-		Seed: 1, Machine: machine, NewFeed: newFeed,
-		Catalog: catalogtest.Options{SpareNodeCount: 5, PartitionCount: 1, Settings: []string{"tombstone-retention=0s"}},
-	})}
+	return newScriptedClusterWithOptions(t, registertest.Options{Machine: machine, NewFeed: newFeed})
+}
+
+func newScriptedClusterWithOptions(t *testing.T, options registertest.Options) *scriptedCluster {
+	options.Seed, options.Catalog = 1, catalogtest.Options{SpareNodeCount: 5, PartitionCount: 1, Settings: []string{"tombstone-retention=0s"}}
+	c := &scriptedCluster{t: t, Cluster: registertest.NewCluster(options)}
 	t.Cleanup(c.Close)
 	c.gateway, c.daemon = c.NewClient(rpc.RoleGateway), c.NewClient(rpc.RoleDaemon)
 	c.setPlacement(ring.List{1, 2, 3, 4, 5}, nil)

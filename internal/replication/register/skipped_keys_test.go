@@ -141,10 +141,14 @@ func (c *scriptedCluster) requireCheckpointedValue(expected uint64) {
 
 func TestCrashesWithOneNodeDownCostOnlyTheUndecidedKey(t *testing.T) {
 	runWithSkippedKey(t, func(c *scriptedCluster) {
-		for _, crashed := range [][]ring.NodeID{{4}, {5}, {1, 2, 4, 5}} {
+		for _, crashed := range [][]ring.NodeID{{4}, {5}} {
 			c.restartAfterCrash(crashed...)
 			c.requireOnlyFirstKeyUnavailable()
 		}
+		c.restartProcesses(1, 2, 4, 5)
+		c.requireActive()
+		c.World.RunFor(10 * time.Second)
+		c.requireOnlyFirstKeyUnavailable()
 		c.restartAfterCrash(3)
 		c.requireCheckpointedValue(2)
 	})

@@ -30,6 +30,7 @@ type deviceOpener struct {
 	stallTimeout time.Duration
 	// mountPoints maps each directory that has opened to its mount point at that time.
 	mountPoints *sync.Map
+	evidence    *evidenceSet
 	// mustWait, unless it is nil, reports whether an opening continues after stallTimeout.
 	// Once it is false, an opening that makes progress has only stallTimeout left.
 	mustWait func() bool
@@ -161,11 +162,11 @@ func (o deviceOpener) openDevice(setting config.Device, observeProgress func()) 
 }
 
 func (o deviceOpener) openEntry(m *catalog.Map, entry *catalog.Device, setting config.Device, observeProgress func()) (*device, error) {
-	formatErr := o.checkMayFormat(setting)
+	formatErr, evidence := o.checkMayFormat(setting), o.evidence.getEvidence(m.ClusterID, entry.ID)
 	store, err := storage.Open(storage.Options{
 		Directory: setting.Directory, IndexDirectory: setting.IndexDirectory, ClusterID: m.ClusterID, DeviceID: uint32(entry.ID),
-		AllowEmpty:    formatErr == nil || o.allowEmpty,
-		CapacityBytes: uint64(setting.CapacityBytes), CacheBytes: setting.CacheBytes,
+		DeviceNonce: entry.Nonce, AllowEmpty: formatErr == nil || o.allowEmpty,
+		CapacityBytes: uint64(setting.CapacityBytes), CacheBytes: setting.CacheBytes, ObserveSequence: evidence.ObserveSequence,
 		ObserveCommit: newCommitObserver(setting.Name), ObserveProgress: observeProgress, StallTimeout: o.stallTimeout, MustWait: o.mustStayOpen,
 	})
 	if errors.Is(err, storage.ErrEmptyDirectory) {
@@ -174,5 +175,5 @@ func (o deviceOpener) openEntry(m *catalog.Map, entry *catalog.Device, setting c
 		return nil, err
 	}
 	o.recordOpening(setting)
-	return &device{Disk: register.Disk{ID: entry.ID, Store: store}, store: store, setting: setting}, nil
+	return &device{Disk: register.Disk{ID: entry.ID, Store: store, Continuity: evidence}, store: store, setting: setting}, nil
 }

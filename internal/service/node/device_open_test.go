@@ -29,6 +29,7 @@ func newTestOpener(stallTimeout time.Duration) deviceOpener {
 	m.Devices = []*catalog.Device{nil, {ID: 1, Node: 1, Name: "hung"}, {ID: 2, Node: 1, Name: "healthy"}}
 	return deviceOpener{
 		getMap: func() *catalog.Map { return m }, node: 1, allowEmpty: true, stallTimeout: stallTimeout, mountPoints: new(sync.Map),
+		evidence: newEvidenceSet(nil),
 	}
 }
 

@@ -65,11 +65,13 @@ type deviceManager struct {
 }
 
 // openDevices fails only if no device opens. allowEmpty does not apply to later starts.
-func openDevices(ctx context.Context, connection *member.Connection, settings []config.Device, allowEmpty bool) (*deviceManager, error) {
+func openDevices(
+	ctx context.Context, connection *member.Connection, settings []config.Device, evidence *evidenceSet, allowEmpty bool,
+) (*deviceManager, error) {
 	m := &deviceManager{connection: connection, settings: settings, running: map[string]*device{}, locks: map[string]*sched.Semaphore{}}
 	m.opener = deviceOpener{
 		getMap: connection.Follower.Current, node: ring.NodeID(connection.Credentials.Peer().ID), stallTimeout: diskStallTimeout,
-		mountPoints: new(sync.Map),
+		mountPoints: new(sync.Map), evidence: evidence,
 		// A failed device needs a new incarnation, which only a started node with controllers can obtain.
 		mustStayOpen: func() bool { return ctx.Err() == nil && (!m.hasStarted.Load() || !connection.Follower.IsConnected()) },
 	}
@@ -243,7 +245,7 @@ func (m *deviceManager) stopDevice(name string, isSelected func(*device) bool) e
 		m.closeStore(d, func() {
 			m.recordClosedPosition(d)
 			unlock()
-		}, d.isResumed && !d.hasFailed())
+		}, (d.isResumed || m.isDeclaredLost(d)) && !d.hasFailed())
 	}()
 	return m.waitUntilUnlocked(name)
 }
@@ -258,6 +260,11 @@ func (m *deviceManager) waitUntilUnlocked(name string) error {
 
 func (d *device) hasFailed() bool { return d.store.Status().IsOffline }
 
+// isDeclaredLost holds for a device that was cut off or paused when an operator declared it lost. Its restart refills it.
+func (m *deviceManager) isDeclaredLost(d *device) bool {
+	return isDeclaredLost(m.opener.getMap(), d.ID)
+}
+
 // closeFailedDevices lets the operator unmount a disk that an I/O error has taken offline, and restarts a hung
 // one that answers again. It returns when ctx ends.
 func (m *deviceManager) closeFailedDevices(ctx context.Context) {
@@ -265,7 +272,9 @@ func (m *deviceManager) closeFailedDevices(ctx context.Context) {
 		for _, name := range m.restarts.takeDue() {
 			go m.restartDevice(name)
 		}
-		mustStop := func(d *device) bool { return d.hasFailed() || d.isResumed && m.connection.Follower.IsConnected() }
+		mustStop := func(d *device) bool {
+			return d.hasFailed() || m.isDeclaredLost(d) || d.isResumed && m.connection.Follower.IsConnected()
+		}
 		for _, d := range m.listRunning() {
 			if !mustStop(d) {
 				continue

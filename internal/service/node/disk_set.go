@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/continuity"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
@@ -28,6 +29,8 @@ var (
 	incarnationKey = []byte{storage.PrefixNode, 'i'}
 	// stoppedKey holds the latest one that stopped serving on this disk. No copy from while it served has that value.
 	stoppedKey = []byte{storage.PrefixNode, 's'}
+	// currentKey holds the latest one that stopped while continuity.Evidence.IsCurrent held.
+	currentKey = []byte{storage.PrefixNode, 'c'}
 )
 
 // ErrSuperseded means that another process has started a device of this node.
@@ -68,14 +71,14 @@ func (s *DiskSet) removeDisk(id ring.DeviceID) {
 // foundDisk is a disk with what its previous process has left on it.
 type foundDisk struct {
 	register.Disk
-	isStopped bool
+	isStopped, wasCurrent bool
 	// hasCorruptCopies means that the quarantine of the disk is not empty.
 	hasCorruptCopies bool
 	witnessed        []controlapi.DevicePosition
 }
 
-// StartDisks obtains a new incarnation for each of opened, which need only ID and Store. It omits a disk that fails or
-// hangs. After rpc.CodeUnavailable the caller may try again.
+// StartDisks obtains a new incarnation for each of opened, which need only ID, Store and Continuity. It omits a disk that
+// fails or hangs. After rpc.CodeUnavailable the caller may try again.
 //
 // The controller compares each log position with the last one that it or a peer has recorded. A device votes only after
 // the controller knows that its disk holds the new incarnation, so that any earlier image of the disk is recognized as old.
@@ -146,11 +149,15 @@ func (s *DiskSet) obtainIncarnations(controller *controlapi.Client, opened []reg
 		disk := &disks[index]
 		disk.Incarnation, disk.IsNew, disk.HasLostData = started.Incarnation, started.IsFirst, started.HasLostData
 		disk.Blobs = blob.NewDevice(disk.ID, started.Incarnation, disk.Store)
+		disk.Continuity.RecordStart(continuity.Start{
+			Found: found[index].Incarnation, Issued: started.Incarnation, IsFirst: started.IsFirst, HasLostData: started.HasLostData,
+			IsStopped: found[index].isStopped, WasCurrent: found[index].wasCurrent,
+		})
 		if started.HasLostData {
 			slog.Warn("the disk is empty, old or damaged, and will be repaired from other nodes", "device", disk.ID)
 		}
 	}
-	return s.storeIncarnations(disks, incarnationKey)
+	return s.commitToDisks(disks, func(disk register.Disk) *storage.Batch { return makeIncarnationBatch(disk, incarnationKey) })
 }
 
 func waitForRevision(environment catalog.Environment, revision catalog.Revision) error {
@@ -214,10 +221,11 @@ func mapDisks[Result any](runtime sched.Runtime, disks []register.Disk, process 
 func readDisk(disk register.Disk) (foundDisk, error) {
 	incarnation, incarnationErr := register.ReadIncarnation(disk.Store, incarnationKey)
 	stopped, stoppedErr := register.ReadIncarnation(disk.Store, stoppedKey)
+	current, currentErr := register.ReadIncarnation(disk.Store, currentKey)
 	witnessed, witnessedErr := readWitnessed(disk.Store)
 	disk.Incarnation = incarnation
-	found := foundDisk{Disk: disk, isStopped: stopped != 0 && stopped == incarnation, witnessed: witnessed}
-	return found, errors.Join(incarnationErr, stoppedErr, witnessedErr)
+	found := foundDisk{Disk: disk, isStopped: stopped != 0 && stopped == incarnation, wasCurrent: current == incarnation, witnessed: witnessed}
+	return found, errors.Join(incarnationErr, stoppedErr, currentErr, witnessedErr)
 }
 
 // findCorruptCopies quarantines what the opening of disk has found, and reports whether any copy is quarantined.
@@ -234,28 +242,54 @@ func findCorruptCopies(runtime sched.Runtime, disk register.Disk) (bool, error) 
 	return len(quarantined) > 0, err
 }
 
-// storeIncarnations returns the disks that durably hold their incarnation under key.
-func (s *DiskSet) storeIncarnations(disks []register.Disk, key []byte) ([]register.Disk, error) {
+// commitToDisks returns the disks that durably hold their batch.
+func (s *DiskSet) commitToDisks(disks []register.Disk, makeBatch func(register.Disk) *storage.Batch) ([]register.Disk, error) {
 	return mapDisks(s.environment.Runtime, disks, func(disk register.Disk) (register.Disk, error) {
-		batch := &storage.Batch{UsesReserve: true}
-		encoded := binary.BigEndian.AppendUint32(nil, uint32(disk.Incarnation))
-		batch.Set(key, encoded)
-		if disk.HasLostData {
-			batch.Set(register.LostStartKey, encoded)
-		}
-		return disk, storage.CommitAndWait(s.environment.Runtime, disk.Store, batch)
+		return disk, storage.CommitAndWait(s.environment.Runtime, disk.Store, makeBatch(disk))
 	})
 }
 
-// MarkStopped spares the next start a survey of the blobs. No reply or heartbeat may leave the process after the call.
-func (s *DiskSet) MarkStopped() error {
-	_, err := s.storeIncarnations(s.ListDisks(), stoppedKey)
-	return err
+// makeIncarnationBatch stores the incarnation of disk under keys.
+func makeIncarnationBatch(disk register.Disk, keys ...[]byte) *storage.Batch {
+	batch, encoded := &storage.Batch{UsesReserve: true}, binary.BigEndian.AppendUint32(nil, uint32(disk.Incarnation))
+	for _, key := range keys {
+		batch.Set(key, encoded)
+	}
+	if disk.HasLostData {
+		batch.Set(register.LostStartKey, encoded)
+	}
+	return batch
+}
+
+// MakeStopBatch returns what MarkStopped commits to disk.
+func (s *DiskSet) MakeStopBatch(disk register.Disk) *storage.Batch {
+	if disk.Continuity.IsCurrent() && s.environment.Maps.Current().ClusterVersion.Permits(rpc.GateTrustedQuorum) {
+		return makeIncarnationBatch(disk, stoppedKey, currentKey)
+	}
+	return makeIncarnationBatch(disk, stoppedKey)
+}
+
+// MarkStopped returns the disks whose next start needs no survey of the blobs. No reply or heartbeat may leave the process after the call.
+func (s *DiskSet) MarkStopped() []register.Disk {
+	stopped, err := s.commitToDisks(s.ListDisks(), s.MakeStopBatch)
+	if err != nil {
+		slog.Warn("could not record the stop, so the next start causes a survey", "error", err)
+	}
+	return stopped
+}
+
+func isDeclaredLost(m *catalog.Map, id ring.DeviceID) bool {
+	entry := m.FindDevice(id)
+	return entry != nil && entry.IsDeclaredLost
 }
 
 // CheckNotSuperseded returns ErrSuperseded if m has a later incarnation of one of the disks. The process must then exit.
 func (s *DiskSet) CheckNotSuperseded(m *catalog.Map) error {
 	for _, entry := range s.owned.ListValues() {
+		// No process has the incarnation of a declared loss.
+		if isDeclaredLost(m, entry.Device) {
+			continue
+		}
 		if err := m.CheckIncarnation(catalog.Route{Device: entry.Device}, entry.Position.Incarnation); err != nil {
 			return fmt.Errorf("%w: %w", ErrSuperseded, err)
 		}

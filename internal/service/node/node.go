@@ -17,6 +17,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -41,13 +42,19 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 		}
 		defer reloadListener.Close()
 	}
+	evidence, err := openEvidenceSet(settings)
+	if err != nil {
+		return err
+	}
+	var stopped []register.Disk
+	defer func() { err = errors.Join(err, evidence.closeRecords(stopped)) }()
 	connection, err := member.Connect(ctx, settings.Cluster, rpc.RoleNode, settings.StateDirectory)
 	if err != nil {
 		return err
 	}
 	closeConnection := sync.OnceFunc(connection.Close)
 	defer closeConnection()
-	devices, err := openDevices(ctx, connection, settings.Devices, allowEmpty)
+	devices, err := openDevices(ctx, connection, settings.Devices, evidence, allowEmpty)
 	if err != nil {
 		return err
 	}
@@ -63,8 +70,8 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 		closeConnection()
 		if cause := context.Cause(ctx); errors.Is(cause, ErrSuperseded) {
 			err = errors.Join(err, cause)
-		} else if err := disks.MarkStopped(); err != nil {
-			slog.Warn("could not record the stop, so the next start causes a survey", "error", err)
+		} else {
+			stopped = disks.MarkStopped()
 		}
 	}()
 

@@ -53,7 +53,9 @@ func newWitnessCluster(t *testing.T) *witnessCluster {
 func (c *witnessCluster) writeToFirstNode(t *testing.T) (witnesses []ring.NodeID) {
 	var written controlapi.DevicePosition
 	c.processes[0].Run(time.Minute, func() {
-		testutil.RequireNoError(t, c.nodes[0].MarkStopped())
+		if len(c.nodes[0].MarkStopped()) == 0 {
+			t.Error("no disk has recorded the stop")
+		}
 		written = listPositions(c.nodes[0].ListDisks())[0]
 	})
 	c.world.RunFor(4 * controlapi.HeartbeatInterval)
@@ -101,7 +103,8 @@ func TestStopCountsOnlyForItsIncarnation(t *testing.T) {
 				disk.Incarnation++
 				disks.addDisk(disk)
 			}
-			testutil.MustSucceed(disks.storeIncarnations(disks.ListDisks(), step.key))
+			testutil.RequireNoError(t, storage.CommitAndWait(c.processes[0], disks.ListDisks()[0].Store,
+				makeIncarnationBatch(disks.ListDisks()[0], step.key)))
 			if found := testutil.MustSucceed(readDisk(disks.ListDisks()[0])); found.isStopped != step.expectedStopped {
 				t.Errorf("after key=%q at incarnation=%d: is_stopped=%t", step.key, found.Incarnation, found.isStopped)
 			}

@@ -138,7 +138,7 @@ func (c *Cluster) Stop() error {
 	for _, processes := range [][]*Process{append(c.Daemons(), c.Nodes()...), c.Controllers()} {
 		var group errgroup.Group
 		for _, p := range processes {
-			group.Go(func() error { return errors.Join(p.Stop(), stopLockHolders(p.lockPath)) })
+			group.Go(func() error { return errors.Join(p.Stop(), stopLockHolders(p.lockPath), p.EraseHostMemory()) })
 		}
 		err = errors.Join(err, group.Wait())
 	}

@@ -3,6 +3,8 @@ package devcluster
 import (
 	"fmt"
 	"os"
+
+	"ringstore/internal/base/hostmemory"
 )
 
 // CopyDataDirectory copies the data directory to destination, which must hold no files. The copy is
@@ -32,3 +34,6 @@ func (p *Process) ReplaceDataDirectory(source string) error {
 	}
 	return os.CopyFS(p.DataDirectory, os.DirFS(source))
 }
+
+// EraseHostMemory removes what the stopped process has kept on a tmpfs. After Kill, that completes a power loss.
+func (p *Process) EraseHostMemory() error { return hostmemory.RemoveRecords("", p.GetCredentialsPath()) }

@@ -3,6 +3,7 @@
 package registertest
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -10,8 +11,11 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/continuity"
+	"ringstore/internal/replication/continuity/continuitytest"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/version"
+	"ringstore/internal/storage"
 	"ringstore/internal/storage/memstore"
 	"ringstore/internal/testing/sim"
 	"ringstore/internal/transport/rpc"
@@ -22,6 +26,8 @@ type Options struct {
 	Seed    uint64
 	Catalog catalogtest.Options
 	Machine register.Machine
+	// ClusterVersion defaults to rpc.SupportedClusterVersion.
+	ClusterVersion rpc.ClusterVersion
 	// NewFeed, if set, runs at each start of a node, before its Server exists.
 	NewFeed func(node *Node) register.Feed
 	// OnStart, if set, runs at each start of a node. It may add handlers to Mux and start tasks.
@@ -45,6 +51,7 @@ type Node struct {
 	Store  *memstore.Store
 	Disk   register.Disk
 	Server *register.Server
+	memory *continuitytest.Memory
 }
 
 // Cluster is a set of simulated nodes. Its methods are called outside tasks, or from one that does not block in them.
@@ -61,13 +68,14 @@ type Cluster struct {
 
 // NewCluster starts all nodes. The caller must Close the result.
 func NewCluster(options Options) *Cluster {
-	world := sim.NewWorld(options.Seed)
+	world, m := sim.NewWorld(options.Seed), catalogtest.NewMap(options.Catalog)
+	m.ClusterVersion = cmp.Or(options.ClusterVersion, m.ClusterVersion)
 	c := &Cluster{
-		World: world, Network: sim.NewNetwork(world), Publisher: sim.NewPublisher(world, catalogtest.NewMap(options.Catalog)), options: options,
+		World: world, Network: sim.NewNetwork(world), Publisher: sim.NewPublisher(world, m), options: options,
 	}
 	c.Network.IsIdempotent = register.IsIdempotent
 	for node := range c.Map().AllNodes() {
-		c.Nodes = append(c.Nodes, c.startNode(node.ID, nil))
+		c.Nodes = append(c.Nodes, c.startNode(node.ID, nil, nil))
 	}
 	return c
 }
@@ -96,11 +104,15 @@ func (c *Cluster) NewPeer(peer rpc.Peer, mux *rpc.Mux) *Client {
 	return client
 }
 
-func (c *Cluster) startNode(id ring.NodeID, image *memstore.Snapshot) *Node {
-	node := &Node{ID: id, Mux: rpc.NewMux()}
+func (c *Cluster) startNode(id ring.NodeID, image *memstore.Snapshot, memory *continuitytest.Memory) *Node {
+	node := &Node{ID: id, Mux: rpc.NewMux(), memory: cmp.Or(memory, new(continuitytest.Memory))}
+	evidence := continuity.NewEvidence(node.memory)
 	node.Client = *c.NewPeer(rpc.NodePeer(id), node.Mux)
 	node.Blobs.LocalNode = id
-	storeOptions := memstore.Options{MinCommitLatency: 100 * time.Microsecond, MaxCommitLatency: 2 * time.Millisecond}
+	storeOptions := memstore.Options{
+		MinCommitLatency: 100 * time.Microsecond, MaxCommitLatency: 2 * time.Millisecond,
+		OnDurable: func(*storage.Batch) { evidence.ObserveSequence(node.Store.Status().Sequence) },
+	}
 	node.Store = memstore.New(node.Process, storeOptions)
 	if image != nil {
 		node.Store = memstore.Open(node.Process, image, storeOptions)
@@ -108,8 +120,10 @@ func (c *Cluster) startNode(id ring.NodeID, image *memstore.Snapshot) *Node {
 	device := c.Map().FindDevice(ring.DeviceID(id))
 	node.Disk = register.Disk{
 		ID: device.ID, Incarnation: device.Incarnation, IsNew: device.Incarnation == 1,
-		Store: node.Store, Blobs: blob.NewDevice(device.ID, device.Incarnation, node.Store),
+		Store: node.Store, Blobs: blob.NewDevice(device.ID, device.Incarnation, node.Store), Continuity: evidence,
 	}
+	evidence.ObserveSequence(node.Store.Status().Sequence)
+	evidence.RecordStart(continuity.Start{Found: device.Incarnation - 1, Issued: device.Incarnation, IsFirst: node.Disk.IsNew})
 	var feed register.Feed = discardingFeed{}
 	if c.options.NewFeed != nil {
 		feed = c.options.NewFeed(node)
@@ -146,29 +160,32 @@ func (c *Cluster) SetDown(id ring.NodeID, isDown bool) {
 // Restart kills a node and starts it with its intact disk.
 func (c *Cluster) Restart(id ring.NodeID) {
 	c.Kill(id)
-	c.restart(id, c.Node(id).Store.Snapshot(), catalogtest.IncrementIncarnation)
+	c.restart(id, c.Node(id).Store.Snapshot(), nil, catalogtest.IncrementIncarnation)
 }
 
 // RestartWithLoss kills a node and starts it with an old disk image, or with an empty disk if image is nil.
 func (c *Cluster) RestartWithLoss(id ring.NodeID, image *memstore.Snapshot) {
 	c.Kill(id)
-	c.restart(id, image, catalogtest.MarkLost)
+	c.restart(id, image, nil, catalogtest.MarkLost)
 }
 
 // StartClone starts a second process of a node from image, and returns the first, which keeps running.
 func (c *Cluster) StartClone(id ring.NodeID, image *memstore.Snapshot) (superseded *Node) {
 	superseded = c.Node(id)
-	c.restart(id, image, catalogtest.MarkLost)
+	c.restart(id, image, nil, catalogtest.MarkLost)
 	return superseded
 }
 
 // Attach routes the requests for the node to this run of it.
 func (n *Node) Attach() { n.Environment.Transport.(*sim.Endpoint).Attach() }
 
-func (c *Cluster) restart(id ring.NodeID, image *memstore.Snapshot, issueIncarnation func(*catalog.Map, ring.DeviceID) *catalog.Map) {
+// restart also restarts the host if memory is nil.
+func (c *Cluster) restart(
+	id ring.NodeID, image *memstore.Snapshot, memory *continuitytest.Memory, issueIncarnation func(*catalog.Map, ring.DeviceID) *catalog.Map,
+) {
 	c.SetDown(id, false)
 	c.Publisher.Publish(issueIncarnation(c.Map(), ring.DeviceID(id)))
-	c.Nodes[id-1] = c.startNode(id, image)
+	c.Nodes[id-1] = c.startNode(id, image, memory)
 }
 
 // WaitUntilActive runs the World until no live node is recovering, and reports false after timeout.

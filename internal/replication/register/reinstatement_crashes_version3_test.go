@@ -8,54 +8,15 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/replication/blob"
-	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/register/registertest"
 	"ringstore/internal/transport/rpc"
 )
 
 // No schedule of this file reverts a disk.
 
-// crashDuringProposal kills coordinator and a new client once the proposal for request is on the coordinator's disk alone.
-func (c *scriptedCluster) crashDuringProposal(coordinator ring.NodeID, role rpc.Role, request func(*registertest.Client) error) {
-	c.t.Helper()
-	client, isProposed := c.NewClient(role), false
-	c.Network.Intercept = func(from, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
-		isAccept := method.Name == "register.accept"
-		isProposed = isProposed || isAccept && from == rpc.NodePeer(coordinator)
-		return 0, isAccept
-	}
-	var err error
-	if hasReturned := client.Process.Run(200*time.Millisecond, func() { err = request(client) }); hasReturned || !isProposed {
-		c.t.Fatalf("has_returned=%t error=%v, expected a pending proposal of node=%d", hasReturned, err, coordinator)
-	}
-	client.Process.Kill()
-	c.Kill(coordinator)
-	c.SetDown(coordinator, true)
-	c.dropRequests("")
-	c.World.RunFor(time.Second)
-}
-
-func (c *scriptedCluster) crashDuringWrite(coordinator ring.NodeID, write register.Write, value uint64) {
-	c.t.Helper()
-	c.crashDuringProposal(coordinator, rpc.RoleGateway, func(client *registertest.Client) error {
-		_, err := client.Records.Commit(write, register.Change{Command: operation{value: value}.encode(), Authorizer: registertest.Authorizer{}})
-		return err
-	})
-}
-
-func (c *scriptedCluster) restartAfterCrash(nodes ...ring.NodeID) {
-	c.t.Helper()
-	for _, id := range nodes {
-		c.RestartUnclean(id, c.Node(id).Store.Snapshot())
-	}
-	c.requireActive()
-	c.World.RunFor(10 * time.Second)
-}
-
 // The attempts have different values, as those of a PUT have different version IDs.
 func TestSecondAttemptOfAWriteDoesNotReplaceTheFirst(t *testing.T) {
-	c := newScriptedCluster(t, swapMachine{})
+	c := newReinstatingCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.requireNoError(c.takeCheckpoint())
 	write := c.beginWrite(firstKey)
@@ -69,7 +30,7 @@ func TestSecondAttemptOfAWriteDoesNotReplaceTheFirst(t *testing.T) {
 }
 
 func TestWriteIsNotReinstatedPastAFence(t *testing.T) {
-	c := newScriptedCluster(t, swapMachine{})
+	c := newReinstatingCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.requireNoError(c.takeCheckpoint())
 	write := c.beginWrite(firstKey)
@@ -86,7 +47,7 @@ func TestWriteIsNotReinstatedPastAFence(t *testing.T) {
 }
 
 func TestDeleteBeforeTheFirstUncleanStartSupersedesAFailedWrite(t *testing.T) {
-	c := newScriptedCluster(t, deletingMachine)
+	c := newReinstatingCluster(t, deletingMachine)
 	c.crashDuringWrite(1, c.beginWrite(firstKey), 2)
 	c.writeValue(firstKey, 0)
 	c.restartAfterCrash(2, 3, 4, 5)
@@ -96,29 +57,11 @@ func TestDeleteBeforeTheFirstUncleanStartSupersedesAFailedWrite(t *testing.T) {
 	c.requireValue(firstKey, 0)
 }
 
-// surveyHookMachine calls onSurvey when a coordinator lists the blobs of the value 1.
-type surveyHookMachine struct {
-	swapMachine
-	onSurvey func()
-}
-
-func (m *surveyHookMachine) ListBlobs(_ catalog.Key, state register.State) ([]blob.Ref, error) {
-	if onSurvey := m.onSurvey; onSurvey != nil && decodeValue(state.Value) == 1 {
-		m.onSurvey = nil
-		onSurvey()
-	}
-	return nil, nil
-}
-
-func (*surveyHookMachine) Postpone(_ catalog.Key, state register.State, _ time.Time) (register.State, error) {
-	return state, nil
-}
-
 func TestRevocationDuringTheBlobSurveyPreventsReinstatement(t *testing.T) {
 	for _, isCoordinatorInformed := range []bool{true, false} {
 		t.Run(fmt.Sprint("is_coordinator_informed=", isCoordinatorInformed), func(t *testing.T) {
 			machine := &surveyHookMachine{}
-			c := newScriptedCluster(t, machine)
+			c := newReinstatingCluster(t, machine)
 			m, grantee := catalogtest.AddTenant(c.Map(), "grantee")
 			c.Publisher.Publish(m)
 			c.World.RunFor(time.Second)
@@ -150,7 +93,7 @@ func TestRevocationDuringTheBlobSurveyPreventsReinstatement(t *testing.T) {
 // The survey would make the key wait for silent devices.
 func TestBlobsOfARestrictedWriteAreNotSurveyed(t *testing.T) {
 	machine := &surveyHookMachine{}
-	c := newScriptedCluster(t, machine)
+	c := newReinstatingCluster(t, machine)
 	c.writeValue(firstKey, 1)
 	c.crashDuringWrite(1, c.beginWrite(firstKey), 2)
 	c.restartAfterCrash(2, 3, 4, 5)

@@ -13,7 +13,7 @@ import (
 
 // forgetHandoffWrite has all voters but bypassed acknowledge value 2 of firstKey. It then pauses handoffs, and starts reverted from images.
 func forgetHandoffWrite(t *testing.T, reverted, handoffs, bypassed []ring.NodeID) *scriptedCluster {
-	c := newScriptedCluster(t, swapMachine{})
+	c := newReinstatingCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	images := c.takeImages()
 	c.dropRequests("register.accept", bypassed...)
@@ -44,7 +44,7 @@ func (c *scriptedCluster) requireCanCheckpoint(expected bool) {
 }
 
 func TestPrimariesAreRepairedWhileHandoffsAreSilent(t *testing.T) {
-	c := newScriptedCluster(t, swapMachine{})
+	c := newReinstatingCluster(t, swapMachine{})
 	c.restartAfterCrash(2)
 	c.writeValue(firstKey, 1)
 	c.dropRequests("register.accept", 2, 3)

@@ -9,41 +9,12 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/replication/blob"
-	"ringstore/internal/replication/register"
-	"ringstore/internal/storage/memstore"
 	"ringstore/internal/transport/rpc"
 )
 
-// blobMachine is a swapMachine whose value 2 references ref.
-type blobMachine struct {
-	surveyHookMachine
-	ref blob.Ref
-}
-
-func (m *blobMachine) ListBlobs(_ catalog.Key, state register.State) ([]blob.Ref, error) {
-	if decodeValue(state.Value) == 2 {
-		return []blob.Ref{m.ref}, nil
-	}
-	return nil, nil
-}
-
-// startBlobWrite leaves value 1 checkpointed and the blob of value 2 uploaded. images holds the disks of the primaries without that blob.
-func startBlobWrite(t *testing.T) (c *scriptedCluster, write register.Write, images map[ring.NodeID]*memstore.Snapshot) {
-	machine := &blobMachine{}
-	c, images = newScriptedCluster(t, machine), map[ring.NodeID]*memstore.Snapshot{}
-	c.writeValue(firstKey, 1)
-	c.requireNoError(c.takeCheckpoint())
-	for id := ring.NodeID(1); id <= 3; id++ {
-		images[id] = c.Node(id).Store.Snapshot()
-	}
-	write = c.beginWrite(firstKey)
-	machine.ref = c.uploadBlob(write, 512<<10).Ref
-	return c, write, images
-}
-
 func TestReinstatedBlobMeetsTheWriteRule(t *testing.T) {
 	c, write, images := startBlobWrite(t)
+	c.useClusterVersion3()
 	c.crashDuringWrite(1, write, 2)
 	c.RestartUnclean(2, images[2])
 	c.RestartUnclean(3, images[3])
@@ -64,6 +35,7 @@ func TestForgottenWriteOutlastsAFailureOfItsBlobHolders(t *testing.T) {
 		for _, droppedPrefix := range []string{"blob.", "blob.put"} {
 			t.Run(fmt.Sprintf("reverted=%v dropped_prefix=%s", s.reverted, droppedPrefix), func(t *testing.T) {
 				c, write, images := startBlobWrite(t)
+				c.useClusterVersion3()
 				c.dropRequests("register.accept", 4, 5)
 				c.requireNoError(c.commitWrite(write, 2, nil))
 				c.dropRequests("")
@@ -101,7 +73,7 @@ func TestRevocationDuringTheProposalOfAReinstatementKeepsWhatWasRead(t *testing.
 	for _, isRestarted := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_restarted=", isRestarted), func(t *testing.T) {
 			machine := &surveyHookMachine{}
-			c := newScriptedCluster(t, machine)
+			c := newReinstatingCluster(t, machine)
 			c.writeValue(firstKey, 1)
 			c.crashDuringWrite(1, c.beginWrite(firstKey), 2)
 			c.restartAfterCrash(2, 3, 4, 5)

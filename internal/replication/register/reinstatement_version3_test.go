@@ -9,11 +9,24 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/replication/register/registertest"
 	"ringstore/internal/storage/memstore"
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 var createdKey = catalog.MakeObjectKey(catalogtest.HotBucket, "created")
+
+func newReinstatingCluster(t *testing.T, machine register.Machine) *scriptedCluster {
+	return newScriptedClusterWithOptions(t, registertest.Options{Machine: machine, ClusterVersion: rpc.ClusterVersion3})
+}
+
+func (c *scriptedCluster) useClusterVersion3() {
+	m := catalogtest.Apply(c.Map(), catalog.Delta{})
+	m.ClusterVersion = rpc.ClusterVersion3
+	c.Publisher.Publish(m)
+	c.World.RunFor(2 * c.Publisher.MaxDelay)
+}
 
 // imageSchedule reverts some primaries to images that lack one write of each key, while the other primaries are absent.
 type imageSchedule struct {
@@ -33,7 +46,7 @@ var deletingMachine = machineFunc(func(input register.Input) (register.Outcome, 
 })
 
 func (s imageSchedule) forgetWrites(t *testing.T) *scriptedCluster {
-	c, images := newScriptedCluster(t, deletingMachine), map[ring.NodeID]*memstore.Snapshot{}
+	c, images := newReinstatingCluster(t, deletingMachine), map[ring.NodeID]*memstore.Snapshot{}
 	c.writeValue(firstKey, 1)
 	c.writeValue(secondKey, 1)
 	if s.isCheckpointedBefore {
@@ -111,15 +124,6 @@ func TestWritesThatAnImageLacksAreReinstated(t *testing.T) {
 			})
 		}
 	}
-}
-
-func (c *scriptedCluster) readValue(key catalog.Key) (value uint64) {
-	c.t.Helper()
-	c.requireNoError(c.runTask(c.gateway, func() (err error) {
-		value, err = executeOperation(c.gateway, key, operation{})
-		return err
-	}))
-	return value
 }
 
 var oneImageSchedule = imageSchedule{reverted: []ring.NodeID{1}, absent: []ring.NodeID{2, 3}}
