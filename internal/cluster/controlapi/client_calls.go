@@ -9,10 +9,10 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// ErrNotInForce means that a restricting change is committed, but too few nodes have confirmed it.
+// ErrNotInForce means that a change is committed, but too few nodes have confirmed it.
 // The call that returns it also returns its reply.
 var ErrNotInForce error = &rpc.Error{
-	Code: rpc.CodeUnavailable, Message: "the change is committed but not yet in force: some partition has a quorum that has not confirmed it",
+	Code: rpc.CodeUnavailable, Message: "the change is committed but not yet in force: too few nodes have stored it",
 }
 
 func checkInForce(reply *ChangeReply, err error) (*ChangeReply, error) {

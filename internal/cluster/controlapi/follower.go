@@ -18,7 +18,7 @@ import (
 // ErrUnconfirmed means that the controllers may have been rolled back, which only the nodes can show.
 var ErrUnconfirmed error = &rpc.Error{
 	Code:    rpc.CodeUnavailable,
-	Message: "all controllers have restarted, and most nodes have not confirmed their catalog since: start the nodes, and try again",
+	Message: "controllers have restarted, and most nodes have not confirmed their catalog since: start the nodes, and try again",
 }
 
 // FollowerConfig configures a Follower.

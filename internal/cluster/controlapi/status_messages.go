@@ -21,6 +21,10 @@ type Status struct {
 	OutdatedProcesses []string `json:"outdated_processes,omitempty"`
 	// ForkEvidence, unless it is empty, says which node holds a catalog that the controllers have lost.
 	ForkEvidence string `json:"fork_evidence,omitempty"`
+	// IsUnconfirmed means that the controllers may have been rolled back, and wait for MissingWitnessCount of SilentWitnesses.
+	IsUnconfirmed       bool     `json:"catalog_unconfirmed,omitempty" msg:",omitempty"`
+	SilentWitnesses     []string `json:"silent_witnesses,omitempty" msg:",omitempty"`
+	MissingWitnessCount int      `json:"missing_witness_count,omitempty" msg:",omitempty"`
 	// IsStateDisputed means that the controllers' states differ, and that no majority confirms the leader's.
 	IsStateDisputed bool `json:"state_disputed"`
 	// ClusterTime and ReferenceTime are in Unix milliseconds.
@@ -51,7 +55,7 @@ type Status struct {
 }
 
 // IsHalted reports whether the leader refuses changes, permits and requests for its catalog.
-func (s *Status) IsHalted() bool { return s.ForkEvidence != "" || s.IsStateDisputed }
+func (s *Status) IsHalted() bool { return s.ForkEvidence != "" || s.IsStateDisputed || s.IsUnconfirmed }
 
 // ControllerStatus is the state of one controller at the leader's latest probe.
 type ControllerStatus struct {

@@ -581,127 +581,166 @@ func (z *NodeStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 25
-	// string "ClusterID"
-	o = append(o, 0xde, 0x0, 0x19, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
-	o = msgp.AppendString(o, z.ClusterID)
-	// string "LeaderID"
-	o = append(o, 0xa8, 0x4c, 0x65, 0x61, 0x64, 0x65, 0x72, 0x49, 0x44)
-	o = msgp.AppendUint32(o, z.LeaderID)
-	// string "Revision"
-	o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
-	o, err = z.Revision.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Revision")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(28)
+	var zb0001Mask uint32 /* 28 bits */
+	_ = zb0001Mask
+	if z.IsUnconfirmed == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
-	// string "Epoch"
-	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
-	o, err = z.Epoch.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Epoch")
-		return
+	if z.SilentWitnesses == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
-	// string "ClusterVersion"
-	o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint8(o, z.ClusterVersion)
-	// string "OutdatedProcesses"
-	o = append(o, 0xb1, 0x4f, 0x75, 0x74, 0x64, 0x61, 0x74, 0x65, 0x64, 0x50, 0x72, 0x6f, 0x63, 0x65, 0x73, 0x73, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.OutdatedProcesses)))
-	for za0001 := range z.OutdatedProcesses {
-		o = msgp.AppendString(o, z.OutdatedProcesses[za0001])
+	if z.MissingWitnessCount == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
-	// string "ForkEvidence"
-	o = append(o, 0xac, 0x46, 0x6f, 0x72, 0x6b, 0x45, 0x76, 0x69, 0x64, 0x65, 0x6e, 0x63, 0x65)
-	o = msgp.AppendString(o, z.ForkEvidence)
-	// string "IsStateDisputed"
-	o = append(o, 0xaf, 0x49, 0x73, 0x53, 0x74, 0x61, 0x74, 0x65, 0x44, 0x69, 0x73, 0x70, 0x75, 0x74, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.IsStateDisputed)
-	// string "ClusterTime"
-	o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
-	o = msgp.AppendInt64(o, z.ClusterTime)
-	// string "ReferenceTime"
-	o = append(o, 0xad, 0x52, 0x65, 0x66, 0x65, 0x72, 0x65, 0x6e, 0x63, 0x65, 0x54, 0x69, 0x6d, 0x65)
-	o = msgp.AppendInt64(o, z.ReferenceTime)
-	// string "UpNodeCount"
-	o = append(o, 0xab, 0x55, 0x70, 0x4e, 0x6f, 0x64, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.UpNodeCount)
-	// string "DownNodeCount"
-	o = append(o, 0xad, 0x44, 0x6f, 0x77, 0x6e, 0x4e, 0x6f, 0x64, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.DownNodeCount)
-	// string "MovingPartitionCount"
-	o = append(o, 0xb4, 0x4d, 0x6f, 0x76, 0x69, 0x6e, 0x67, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.MovingPartitionCount)
-	// string "JointPartitionCount"
-	o = append(o, 0xb3, 0x4a, 0x6f, 0x69, 0x6e, 0x74, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.JointPartitionCount)
-	// string "HasHeldMoves"
-	o = append(o, 0xac, 0x48, 0x61, 0x73, 0x48, 0x65, 0x6c, 0x64, 0x4d, 0x6f, 0x76, 0x65, 0x73)
-	o = msgp.AppendBool(o, z.HasHeldMoves)
-	// string "HeldPartitionCount"
-	o = append(o, 0xb2, 0x48, 0x65, 0x6c, 0x64, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.HeldPartitionCount)
-	// string "AreRemovalsPaused"
-	o = append(o, 0xb1, 0x41, 0x72, 0x65, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x73, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.AreRemovalsPaused)
-	// string "RefusedRemovalCount"
-	o = append(o, 0xb3, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendUint64(o, z.RefusedRemovalCount)
-	// string "IsClusterBreakerTripped"
-	o = append(o, 0xb7, 0x49, 0x73, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x42, 0x72, 0x65, 0x61, 0x6b, 0x65, 0x72, 0x54, 0x72, 0x69, 0x70, 0x70, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.IsClusterBreakerTripped)
-	// string "TrippedTenants"
-	o = append(o, 0xae, 0x54, 0x72, 0x69, 0x70, 0x70, 0x65, 0x64, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.TrippedTenants)))
-	for za0002 := range z.TrippedTenants {
-		o, err = z.TrippedTenants[za0002].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ClusterID"
+		o = append(o, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
+		o = msgp.AppendString(o, z.ClusterID)
+		// string "LeaderID"
+		o = append(o, 0xa8, 0x4c, 0x65, 0x61, 0x64, 0x65, 0x72, 0x49, 0x44)
+		o = msgp.AppendUint32(o, z.LeaderID)
+		// string "Revision"
+		o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+		o, err = z.Revision.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "TrippedTenants", za0002)
+			err = msgp.WrapError(err, "Revision")
 			return
 		}
-	}
-	// string "Statistics"
-	o = append(o, 0xaa, 0x53, 0x74, 0x61, 0x74, 0x69, 0x73, 0x74, 0x69, 0x63, 0x73)
-	o, err = z.Statistics.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Statistics")
-		return
-	}
-	// string "Redundancy"
-	o = append(o, 0xaa, 0x52, 0x65, 0x64, 0x75, 0x6e, 0x64, 0x61, 0x6e, 0x63, 0x79)
-	o, err = z.Redundancy.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Redundancy")
-		return
-	}
-	// string "Nodes"
-	o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-	for za0003 := range z.Nodes {
-		o, err = z.Nodes[za0003].MarshalMsg(o)
+		// string "Epoch"
+		o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+		o, err = z.Epoch.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Nodes", za0003)
+			err = msgp.WrapError(err, "Epoch")
 			return
 		}
-	}
-	// string "Controllers"
-	o = append(o, 0xab, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Controllers)))
-	for za0004 := range z.Controllers {
-		o, err = z.Controllers[za0004].MarshalMsg(o)
+		// string "ClusterVersion"
+		o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint8(o, z.ClusterVersion)
+		// string "OutdatedProcesses"
+		o = append(o, 0xb1, 0x4f, 0x75, 0x74, 0x64, 0x61, 0x74, 0x65, 0x64, 0x50, 0x72, 0x6f, 0x63, 0x65, 0x73, 0x73, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.OutdatedProcesses)))
+		for za0001 := range z.OutdatedProcesses {
+			o = msgp.AppendString(o, z.OutdatedProcesses[za0001])
+		}
+		// string "ForkEvidence"
+		o = append(o, 0xac, 0x46, 0x6f, 0x72, 0x6b, 0x45, 0x76, 0x69, 0x64, 0x65, 0x6e, 0x63, 0x65)
+		o = msgp.AppendString(o, z.ForkEvidence)
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "IsUnconfirmed"
+			o = append(o, 0xad, 0x49, 0x73, 0x55, 0x6e, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.IsUnconfirmed)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "SilentWitnesses"
+			o = append(o, 0xaf, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.SilentWitnesses)))
+			for za0002 := range z.SilentWitnesses {
+				o = msgp.AppendString(o, z.SilentWitnesses[za0002])
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "MissingWitnessCount"
+			o = append(o, 0xb3, 0x4d, 0x69, 0x73, 0x73, 0x69, 0x6e, 0x67, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+			o = msgp.AppendInt(o, z.MissingWitnessCount)
+		}
+		// string "IsStateDisputed"
+		o = append(o, 0xaf, 0x49, 0x73, 0x53, 0x74, 0x61, 0x74, 0x65, 0x44, 0x69, 0x73, 0x70, 0x75, 0x74, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.IsStateDisputed)
+		// string "ClusterTime"
+		o = append(o, 0xab, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
+		o = msgp.AppendInt64(o, z.ClusterTime)
+		// string "ReferenceTime"
+		o = append(o, 0xad, 0x52, 0x65, 0x66, 0x65, 0x72, 0x65, 0x6e, 0x63, 0x65, 0x54, 0x69, 0x6d, 0x65)
+		o = msgp.AppendInt64(o, z.ReferenceTime)
+		// string "UpNodeCount"
+		o = append(o, 0xab, 0x55, 0x70, 0x4e, 0x6f, 0x64, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.UpNodeCount)
+		// string "DownNodeCount"
+		o = append(o, 0xad, 0x44, 0x6f, 0x77, 0x6e, 0x4e, 0x6f, 0x64, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.DownNodeCount)
+		// string "MovingPartitionCount"
+		o = append(o, 0xb4, 0x4d, 0x6f, 0x76, 0x69, 0x6e, 0x67, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.MovingPartitionCount)
+		// string "JointPartitionCount"
+		o = append(o, 0xb3, 0x4a, 0x6f, 0x69, 0x6e, 0x74, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.JointPartitionCount)
+		// string "HasHeldMoves"
+		o = append(o, 0xac, 0x48, 0x61, 0x73, 0x48, 0x65, 0x6c, 0x64, 0x4d, 0x6f, 0x76, 0x65, 0x73)
+		o = msgp.AppendBool(o, z.HasHeldMoves)
+		// string "HeldPartitionCount"
+		o = append(o, 0xb2, 0x48, 0x65, 0x6c, 0x64, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.HeldPartitionCount)
+		// string "AreRemovalsPaused"
+		o = append(o, 0xb1, 0x41, 0x72, 0x65, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x73, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.AreRemovalsPaused)
+		// string "RefusedRemovalCount"
+		o = append(o, 0xb3, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendUint64(o, z.RefusedRemovalCount)
+		// string "IsClusterBreakerTripped"
+		o = append(o, 0xb7, 0x49, 0x73, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x42, 0x72, 0x65, 0x61, 0x6b, 0x65, 0x72, 0x54, 0x72, 0x69, 0x70, 0x70, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.IsClusterBreakerTripped)
+		// string "TrippedTenants"
+		o = append(o, 0xae, 0x54, 0x72, 0x69, 0x70, 0x70, 0x65, 0x64, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.TrippedTenants)))
+		for za0003 := range z.TrippedTenants {
+			o, err = z.TrippedTenants[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "TrippedTenants", za0003)
+				return
+			}
+		}
+		// string "Statistics"
+		o = append(o, 0xaa, 0x53, 0x74, 0x61, 0x74, 0x69, 0x73, 0x74, 0x69, 0x63, 0x73)
+		o, err = z.Statistics.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Controllers", za0004)
+			err = msgp.WrapError(err, "Statistics")
 			return
 		}
-	}
-	// string "PendingNodes"
-	o = append(o, 0xac, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x4e, 0x6f, 0x64, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.PendingNodes)))
-	for za0005 := range z.PendingNodes {
-		o, err = z.PendingNodes[za0005].MarshalMsg(o)
+		// string "Redundancy"
+		o = append(o, 0xaa, 0x52, 0x65, 0x64, 0x75, 0x6e, 0x64, 0x61, 0x6e, 0x63, 0x79)
+		o, err = z.Redundancy.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "PendingNodes", za0005)
+			err = msgp.WrapError(err, "Redundancy")
 			return
+		}
+		// string "Nodes"
+		o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
+		for za0004 := range z.Nodes {
+			o, err = z.Nodes[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Nodes", za0004)
+				return
+			}
+		}
+		// string "Controllers"
+		o = append(o, 0xab, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Controllers)))
+		for za0005 := range z.Controllers {
+			o, err = z.Controllers[za0005].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Controllers", za0005)
+				return
+			}
+		}
+		// string "PendingNodes"
+		o = append(o, 0xac, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.PendingNodes)))
+		for za0006 := range z.PendingNodes {
+			o, err = z.PendingNodes[za0006].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "PendingNodes", za0006)
+				return
+			}
 		}
 	}
 	return
@@ -788,6 +827,41 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ForkEvidence")
 				return
 			}
+		case "IsUnconfirmed":
+			z.IsUnconfirmed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsUnconfirmed")
+				return
+			}
+		case "SilentWitnesses":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SilentWitnesses")
+				return
+			}
+			if zb0003 > z3c42946climitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.SilentWitnesses) >= int(zb0003) {
+				z.SilentWitnesses = (z.SilentWitnesses)[:zb0003]
+			} else {
+				z.SilentWitnesses = make([]string, zb0003)
+			}
+			for za0002 := range z.SilentWitnesses {
+				z.SilentWitnesses[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SilentWitnesses", za0002)
+					return
+				}
+			}
+		case "MissingWitnessCount":
+			z.MissingWitnessCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MissingWitnessCount")
+				return
+			}
 		case "IsStateDisputed":
 			z.IsStateDisputed, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -861,25 +935,25 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "TrippedTenants":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "TrippedTenants")
 				return
 			}
-			if zb0003 > z3c42946climitArrays {
+			if zb0004 > z3c42946climitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.TrippedTenants) >= int(zb0003) {
-				z.TrippedTenants = (z.TrippedTenants)[:zb0003]
+			if cap(z.TrippedTenants) >= int(zb0004) {
+				z.TrippedTenants = (z.TrippedTenants)[:zb0004]
 			} else {
-				z.TrippedTenants = make([]catalog.TenantID, zb0003)
+				z.TrippedTenants = make([]catalog.TenantID, zb0004)
 			}
-			for za0002 := range z.TrippedTenants {
-				bts, err = z.TrippedTenants[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.TrippedTenants {
+				bts, err = z.TrippedTenants[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "TrippedTenants", za0002)
+					err = msgp.WrapError(err, "TrippedTenants", za0003)
 					return
 				}
 			}
@@ -896,71 +970,71 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Nodes":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Nodes")
-				return
-			}
-			if zb0004 > z3c42946climitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Nodes) >= int(zb0004) {
-				z.Nodes = (z.Nodes)[:zb0004]
-			} else {
-				z.Nodes = make([]NodeStatus, zb0004)
-			}
-			for za0003 := range z.Nodes {
-				bts, err = z.Nodes[za0003].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Nodes", za0003)
-					return
-				}
-			}
-		case "Controllers":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Controllers")
+				err = msgp.WrapError(err, "Nodes")
 				return
 			}
 			if zb0005 > z3c42946climitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Controllers) >= int(zb0005) {
-				z.Controllers = (z.Controllers)[:zb0005]
+			if cap(z.Nodes) >= int(zb0005) {
+				z.Nodes = (z.Nodes)[:zb0005]
 			} else {
-				z.Controllers = make([]ControllerStatus, zb0005)
+				z.Nodes = make([]NodeStatus, zb0005)
 			}
-			for za0004 := range z.Controllers {
-				bts, err = z.Controllers[za0004].UnmarshalMsg(bts)
+			for za0004 := range z.Nodes {
+				bts, err = z.Nodes[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Controllers", za0004)
+					err = msgp.WrapError(err, "Nodes", za0004)
 					return
 				}
 			}
-		case "PendingNodes":
+		case "Controllers":
 			var zb0006 uint32
 			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PendingNodes")
+				err = msgp.WrapError(err, "Controllers")
 				return
 			}
 			if zb0006 > z3c42946climitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.PendingNodes) >= int(zb0006) {
-				z.PendingNodes = (z.PendingNodes)[:zb0006]
+			if cap(z.Controllers) >= int(zb0006) {
+				z.Controllers = (z.Controllers)[:zb0006]
 			} else {
-				z.PendingNodes = make([]NodeStatus, zb0006)
+				z.Controllers = make([]ControllerStatus, zb0006)
 			}
-			for za0005 := range z.PendingNodes {
-				bts, err = z.PendingNodes[za0005].UnmarshalMsg(bts)
+			for za0005 := range z.Controllers {
+				bts, err = z.Controllers[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "PendingNodes", za0005)
+					err = msgp.WrapError(err, "Controllers", za0005)
+					return
+				}
+			}
+		case "PendingNodes":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PendingNodes")
+				return
+			}
+			if zb0007 > z3c42946climitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.PendingNodes) >= int(zb0007) {
+				z.PendingNodes = (z.PendingNodes)[:zb0007]
+			} else {
+				z.PendingNodes = make([]NodeStatus, zb0007)
+			}
+			for za0006 := range z.PendingNodes {
+				bts, err = z.PendingNodes[za0006].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PendingNodes", za0006)
 					return
 				}
 			}
@@ -982,21 +1056,25 @@ func (z *Status) Msgsize() (s int) {
 	for za0001 := range z.OutdatedProcesses {
 		s += msgp.StringPrefixSize + len(z.OutdatedProcesses[za0001])
 	}
-	s += 13 + msgp.StringPrefixSize + len(z.ForkEvidence) + 16 + msgp.BoolSize + 12 + msgp.Int64Size + 14 + msgp.Int64Size + 12 + msgp.IntSize + 14 + msgp.IntSize + 21 + msgp.IntSize + 20 + msgp.IntSize + 13 + msgp.BoolSize + 19 + msgp.IntSize + 18 + msgp.BoolSize + 20 + msgp.Uint64Size + 24 + msgp.BoolSize + 15 + msgp.ArrayHeaderSize
-	for za0002 := range z.TrippedTenants {
-		s += z.TrippedTenants[za0002].Msgsize()
+	s += 13 + msgp.StringPrefixSize + len(z.ForkEvidence) + 14 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize
+	for za0002 := range z.SilentWitnesses {
+		s += msgp.StringPrefixSize + len(z.SilentWitnesses[za0002])
+	}
+	s += 20 + msgp.IntSize + 16 + msgp.BoolSize + 12 + msgp.Int64Size + 14 + msgp.Int64Size + 12 + msgp.IntSize + 14 + msgp.IntSize + 21 + msgp.IntSize + 20 + msgp.IntSize + 13 + msgp.BoolSize + 19 + msgp.IntSize + 18 + msgp.BoolSize + 20 + msgp.Uint64Size + 24 + msgp.BoolSize + 15 + msgp.ArrayHeaderSize
+	for za0003 := range z.TrippedTenants {
+		s += z.TrippedTenants[za0003].Msgsize()
 	}
 	s += 11 + z.Statistics.Msgsize() + 11 + z.Redundancy.Msgsize() + 6 + msgp.ArrayHeaderSize
-	for za0003 := range z.Nodes {
-		s += z.Nodes[za0003].Msgsize()
+	for za0004 := range z.Nodes {
+		s += z.Nodes[za0004].Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0004 := range z.Controllers {
-		s += z.Controllers[za0004].Msgsize()
+	for za0005 := range z.Controllers {
+		s += z.Controllers[za0005].Msgsize()
 	}
 	s += 13 + msgp.ArrayHeaderSize
-	for za0005 := range z.PendingNodes {
-		s += z.PendingNodes[za0005].Msgsize()
+	for za0006 := range z.PendingNodes {
+		s += z.PendingNodes[za0006].Msgsize()
 	}
 	return
 }

@@ -12,10 +12,24 @@ func (r *Report) assessHalt() {
 		}
 		r.addFinding(HealthCritical, "catalog_forked", "the controllers have lost state, and refuse changes and removals: "+r.ForkEvidence, action)
 	}
+	if r.IsUnconfirmed {
+		r.assessWitnesses()
+	}
 	if r.IsStateDisputed {
 		r.addFinding(HealthCritical, "controllers_disagree", "the controllers have different states, and refuse changes and removals",
 			"start every controller, so that a majority decides; if that is impossible, restore them from a backup")
 	}
+}
+
+func (r *Report) assessWitnesses() {
+	const code, summary = "catalog_unconfirmed", "controllers have restarted, and serve nothing until the nodes confirm their catalog"
+	if r.MissingWitnessCount == 0 {
+		r.addFinding(HealthAttention, code, summary, "wait a few seconds")
+		return
+	}
+	r.addNames(HealthCritical, code, summary+"; silent nodes", r.SilentWitnesses, fmt.Sprintf("start %d of them; if they or their state "+
+		"directories are lost, run `ringstore controller backup`, start all controllers with empty data directories, "+
+		"then run `ringstore controller restore --force`", r.MissingWitnessCount))
 }
 
 func (r *Report) assessRaftGroup() {

@@ -91,6 +91,9 @@ func (c *controller) checkIdentity(queryLeader func(rpc.Peer) error, peer rpc.Pe
 	if rpc.GetCode(err) == rpc.CodeUnavailable {
 		redirect := rpc.ToError(c.makeRedirect())
 		redirect.Message = fmt.Sprintf("credentials are issued only while a majority of the controllers confirms that %v is not revoked", peer)
+		if l := c.leader.Load(); l != nil && l.isUnconfirmed() {
+			redirect.Message = rpc.ToError(controlapi.ErrUnconfirmed).Message
+		}
 		return redirect
 	}
 	return err
@@ -98,7 +101,7 @@ func (c *controller) checkIdentity(queryLeader func(rpc.Peer) error, peer rpc.Pe
 
 func (l *leader) answerIdentityQuery(_ rpc.Peer, query *controlapi.IdentityQuery) (*rpc.Empty, error) {
 	peer, err := rpc.ParsePeer(query.Identity)
-	if err := cmp.Or(err, l.confirmations.Run(), l.checkTrusted()); err != nil {
+	if err := cmp.Or(err, l.confirmations.Run(), l.waitUntilConfirmed(queryConfirmationTimeout)); err != nil {
 		return nil, err
 	}
 	return &rpc.Empty{}, cmp.Or(l.checkNoRestoreIsDue(), state.CheckNotRevoked(l.machine.getMap(), peer))

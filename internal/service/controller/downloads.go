@@ -84,6 +84,9 @@ func (l *leader) fetchSnapshot(caller rpc.Peer, request *controlapi.SnapshotRequ
 	if err := l.checkTrusted(); err != nil {
 		return nil, err
 	}
+	if caller.Role != rpc.RoleAdmin && l.isUnconfirmed() {
+		return nil, controlapi.ErrUnconfirmed
+	}
 	kind, current := completeCatalog, l.machine.getMap()
 	encode := func() []byte { return current.Snapshot().Append(nil) }
 	if !controlapi.MayReadAccessKeys(caller.Role) {

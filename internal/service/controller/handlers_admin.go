@@ -74,8 +74,8 @@ func (l *leader) waitForNodes(result state.Result) (*controlapi.ChangeReply, err
 	l.waitUntil(propagationTimeout, func() bool {
 		return accessState(l, func(s *state.State) bool { return l.monitor.HasReachedUpNodes(s.Map(), result.Revision) })
 	})
-	isPending := result.IsRestricting && !l.waitUntil(monitor.EnforcementTimeout, func() bool {
-		return l.isInForce(result.Revision, committedAt)
+	isPending := !l.waitUntil(monitor.EnforcementTimeout, func() bool {
+		return l.isWitnessed(result.Revision) && (!result.IsRestricting || l.isInForce(result.Revision, committedAt))
 	})
 	if isPending && l.lifetime.Err() != nil {
 		return nil, l.makeRedirect()
@@ -99,8 +99,13 @@ func (l *leader) isInForce(revision catalog.Revision, committedAt time.Time) boo
 }
 
 func (l *leader) getStatus(rpc.Peer, *rpc.Empty) (*controlapi.Status, error) {
+	plannedRevision := min(1, l.machine.getMap().Revision)
+	// A leader that is not confirmed reports that in its status.
+	if l.waitUntilConfirmed(queryConfirmationTimeout) != nil {
+		plannedRevision = 0
+	}
 	// Without a plan, a rebalance that this term inherited would appear to be finished.
-	if err := cmp.Or(l.confirmations.Run(), l.waitForPlan(min(1, l.machine.getMap().Revision))); err != nil {
+	if err := cmp.Or(l.confirmations.Run(), l.waitForPlan(plannedRevision)); err != nil {
 		return nil, err
 	}
 	status := l.describeCluster()
@@ -110,6 +115,7 @@ func (l *leader) getStatus(rpc.Peer, *rpc.Empty) (*controlapi.Status, error) {
 
 func (l *leader) describeCluster() *controlapi.Status {
 	status := accessState(l, func(s *state.State) *controlapi.Status { return l.monitor.Describe(s, time.Now()) })
+	l.updateMonitor(func(s *state.State) { l.describeWitnesses(status, s) })
 	status.LeaderID, status.ReferenceTime, status.Controllers = l.id, l.getReferenceTime(), l.describeControllers()
 	status.IsStateDisputed, status.OutdatedProcesses = l.isStateDisputed(), l.listOutdatedProcesses()
 	if err := l.restoration.checkNoOffers(); err != nil && status.Revision == 0 {
@@ -121,6 +127,9 @@ func (l *leader) describeCluster() *controlapi.Status {
 }
 
 func (l *leader) previewMembership(_ rpc.Peer, change *controlapi.MembershipChange) (*controlapi.Preview, error) {
+	if err := l.waitUntilConfirmed(changeConfirmationTimeout); err != nil {
+		return nil, err
+	}
 	var edited *catalog.Map
 	var partitionCount int
 	err := accessState(l, func(s *state.State) (err error) {

@@ -62,6 +62,9 @@ func (l *leader) recordReport(caller rpc.Peer, report *controlapi.Report) (*cont
 }
 
 func (l *leader) acquireLease(caller rpc.Peer, request *controlapi.LeaseRequest) (*controlapi.Lease, error) {
+	if err := l.waitUntilConfirmed(queryConfirmationTimeout); err != nil {
+		return nil, err
+	}
 	node := ring.NodeID(caller.ID)
 	result, err := l.propose(state.Command{ID: request.ID, Node: node, AcquireLease: request})
 	return &controlapi.Lease{Node: node, Name: request.Name, Token: result.LeaseToken}, err
@@ -72,20 +75,39 @@ func (l *leader) renewLease(caller rpc.Peer, lease *controlapi.Lease) (*rpc.Empt
 	if lease.Node != ring.NodeID(caller.ID) {
 		return nil, rpc.Errorf(rpc.CodeForbidden, "%v cannot renew a lease of node_id=%d", caller, lease.Node)
 	}
+	if l.isUnconfirmed() {
+		return nil, controlapi.ErrUnconfirmed
+	}
 	return &rpc.Empty{}, accessState(l, func(s *state.State) error { return l.monitor.RenewLease(s, *lease, time.Now()) })
 }
 
 // grantPermit gives its command no ID, so that a repeated request is judged by the current state.
 func (l *leader) grantPermit(caller rpc.Peer, request *controlapi.PermitRequest) (*rpc.Empty, error) {
+	if err := l.waitUntilConfirmed(queryConfirmationTimeout); err != nil {
+		return nil, err
+	}
 	if err := accessState(l, func(*state.State) error { return l.monitor.Permits.Reserve(request.ID, time.Now()) }); err != nil {
 		return nil, err
 	}
-	_, err := l.propose(state.Command{Node: ring.NodeID(caller.ID), Permit: request})
+	err := l.proposePermit(state.Command{Node: ring.NodeID(caller.ID), Permit: request})
 	if err != nil {
 		l.updateMonitor(func(*state.State) { l.monitor.Permits.Cancel(request.ID) })
 		l.logger.Info("refused a removal permit", "node_id", caller.ID, "lease_token", request.Lease.Token, "reason", err)
 	}
 	return &rpc.Empty{}, err
+}
+
+// proposePermit returns once the revision that bounds the breakers' counts is witnessed. The first wait keeps the
+// permits that the second would refuse from being charged.
+func (l *leader) proposePermit(command state.Command) error {
+	if err := l.waitForWitnesses(l.machine.getMap().Revision, permitWitnessTimeout); err != nil {
+		return err
+	}
+	result, err := l.propose(command)
+	if err != nil {
+		return err
+	}
+	return l.waitForWitnesses(result.Revision, permitWitnessTimeout)
 }
 
 func (l *leader) returnPermit(_ rpc.Peer, request *controlapi.PermitReturn) (*rpc.Empty, error) {

@@ -6,13 +6,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
-	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
-	"ringstore/internal/cluster/ring"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
@@ -93,59 +90,6 @@ func TestFlippedBitInLogIsNeverServed(t *testing.T) {
 	c.startControllers(1)
 	c.makeLeader(1)
 	c.requireRule()
-}
-
-func TestRolledBackControllersRefuseChangesUntilRestored(t *testing.T) {
-	t.Parallel()
-	for _, forkedChangeCount := range []int{0, 20} {
-		t.Run(fmt.Sprintf("forked_change_count=%d", forkedChangeCount), func(t *testing.T) {
-			t.Parallel()
-			c := startCluster(t, 3, useShortTimeouts)
-			c.initialize(5, 16, "node-down-after=1h")
-			nodes := c.startNodes(5)
-			c.stopControllers(c.listByRole()...)
-			revert := c.copyDisks(1, 2, 3)
-			c.startControllers(1, 2, 3)
-			footage := c.createBucket("footage")
-			for _, node := range nodes[1:] {
-				c.syncFollower(node.Follower)
-				node.Close()
-			}
-			revert()
-			c.startControllers(1, 2, 3)
-			// The controllers pass the nodes' revision before any node returns.
-			for range forkedChangeCount {
-				c.administer(controlapi.AdminChange{PauseRemovals: true})
-			}
-			lease := testutil.MustSucceed(c.newClient(rpc.Peer{Role: rpc.RoleDaemon, ID: 1}).AcquireLease("purger"))
-			followers := make([]*controlapi.Follower, 5)
-			for index := range followers {
-				followers[index] = c.startWaitingFollower(rpc.NodePeer(ring.NodeID(index + 1)))
-			}
-			testutil.WaitUntil(t, testTimeout, "a change was refused", func() bool {
-				_, err := c.admin.Administer(controlapi.AdminChange{RevokeAccessKey: "unknown"})
-				return rpc.GetCode(err) == rpc.CodeUnavailable
-			})
-			c.stopControllers(c.listByRole()[0])
-			_, err := c.admin.ChangeBucket(makeBucketCreation("scratch"))
-			requireCode(t, err, rpc.CodeUnavailable)
-			_, err = c.newClient(rpc.NodePeer(1)).RequestPermit(controlapi.PermitRequest{Epoch: 1, Lease: lease})
-			requireCode(t, err, rpc.CodeUnavailable)
-			if evidence := c.getStatus().ForkEvidence; !strings.Contains(evidence, "node-") {
-				t.Errorf("fork_evidence=%q, expected the name of a node", evidence)
-			}
-
-			backup := testutil.MustSucceed(c.admin.Backup())
-			c.eraseControllers(1, 2, 3)
-			c.startControllers(1, 2, 3)
-			restored := testutil.MustSucceed(c.admin.Restore(backup, false))
-			isRestored := func(m *catalog.Map) bool { return m.Revision >= restored.Revision }
-			bucket := testutil.MustSucceed(followers[0].WaitUntil(t.Context(), isRestored)).FindBucket(footage.Bucket)
-			if bucket == nil || bucket.Name != "footage" || c.createBucket("scratch").Bucket <= footage.Bucket {
-				t.Errorf("bucket_id=%d is %+v after the restore, expected footage", footage.Bucket, bucket)
-			}
-		})
-	}
 }
 
 // startWaitingFollower returns at once a follower that polls for as long as the controllers refuse it.

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -11,6 +10,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/service/controller/monitor"
@@ -22,8 +22,6 @@ const (
 	enqueueTimeout     = 5 * time.Second
 	minConfirmInterval = 2 * time.Millisecond
 	maxWaitInterval    = 10 * time.Millisecond
-	// followerTimeoutFactor, times the election timeout, is the time in which every running node polls a new leader.
-	followerTimeoutFactor = 3
 )
 
 // leader is the work of a controller during one Raft term.
@@ -31,8 +29,10 @@ type leader struct {
 	*controller
 	term     uint64
 	lifetime context.Context
-	// monitor is guarded by stateMachine.mutex.
-	monitor *monitor.Monitor
+	// monitor, heldRevisions and witnessedRevision are guarded by stateMachine.mutex.
+	monitor           *monitor.Monitor
+	heldRevisions     state.HeldRevisions
+	witnessedRevision catalog.Revision
 	// confirmations proves to concurrent callers that the state is current.
 	confirmations *controlapi.Coalescer
 	progress      atomic.Pointer[rebalanceProgress]
@@ -87,7 +87,7 @@ func (c *controller) watchLeadership(ctx context.Context) {
 }
 
 func (c *controller) runLeader(ctx context.Context) {
-	l := &leader{controller: c, lifetime: ctx, barrier: c.newBarrier()}
+	l := &leader{controller: c, lifetime: ctx, barrier: c.newBarrier(), heldRevisions: state.HeldRevisions{}}
 	first, err := l.appendEntry(nil)
 	for ; err != nil; first, err = l.appendEntry(nil) {
 		if !sched.SleepContext(ctx, replicationRetryDelay) {
@@ -104,12 +104,15 @@ func (c *controller) runLeader(ctx context.Context) {
 		_, err := l.appendEntry(nil)
 		return err
 	})
-	if !c.isAdmitted.Load() && c.machine.getMap().Revision > 0 {
-		l.followersDueAt = time.Now().Add(cmp.Or(c.options.followerTimeout, followerTimeoutFactor*c.options.ElectionTimeout))
+	l.scheduleFollowerWait()
+	// An initialization or a restore checks the nodes' catalogs itself.
+	if c.machine.getMap().Revision == 0 {
+		c.transport.terms.confirm(l.term)
 	}
 	c.leader.Store(l)
 	c.logger.Info("leading the controllers", "term", l.term, "revision", c.machine.getMap().Revision)
 	// These may outlive the term while they plan a ring. Command.Term voids what they then propose.
+	go l.runHistoryConfirmation()
 	go l.runRebalancer()
 	go l.runTicks()
 	go l.runComparisons()
@@ -161,19 +164,20 @@ func (l *leader) appendCommand(command state.Command) (*outcome, error) {
 	return response, err
 }
 
-// waitForFollowers gives the running nodes the time to show that the controllers have lost state.
-func (l *leader) waitForFollowers() {
-	if timeout := time.Until(l.followersDueAt); timeout > 0 {
-		l.waitUntil(timeout, func() bool { return l.followers.isMajority(l.machine.getMap()) || l.checkTrusted() != nil })
+// propose commits command, unless the leader's state may be an old one.
+func (l *leader) propose(command state.Command) (state.Result, error) {
+	if err := l.checkVersion3History(&command); err != nil {
+		return state.Result{}, err
 	}
+	if err := l.waitUntilConfirmed(changeConfirmationTimeout); err != nil {
+		return state.Result{}, err
+	}
+	return l.commitCommand(command)
 }
 
-func (l *leader) propose(command state.Command) (state.Result, error) {
-	if command.Fork == nil && command.SeenClusterTime == 0 {
-		l.waitForFollowers()
-	}
-	historyErr := l.checkHistoryConfirmed(&command)
-	if err := cmp.Or(l.checkTrusted(), historyErr); err != nil {
+// commitCommand is propose for the commands that record what the witnesses have shown.
+func (l *leader) commitCommand(command state.Command) (state.Result, error) {
+	if err := l.checkTrusted(); err != nil {
 		return state.Result{}, err
 	}
 	response, err := l.appendCommand(command)
@@ -214,8 +218,12 @@ func (l *leader) waitUntil(timeout time.Duration, isDone func() bool) bool {
 
 func (l *leader) runTicks() {
 	for sched.SleepContext(l.lifetime, monitor.PlanInterval) {
+		if l.isUnconfirmed() {
+			continue
+		}
 		timeLimit, leaseLimit := l.getMedianTime(), l.options.readBootClock().Add(controlapi.CatalogLeaseDuration)
 		if tick := accessState(l, func(s *state.State) *state.Tick { return l.monitor.PlanTick(s, time.Now(), timeLimit) }); tick != nil {
+			l.updateMonitor(func(s *state.State) { s.AddWitnessProgress(tick, l.heldRevisions) })
 			// A tick fails only at the end of the term.
 			if _, err := l.propose(state.Command{Tick: tick}); err == nil {
 				l.updateMonitor(func(*state.State) {

@@ -6,6 +6,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/controller/monitor"
 	"ringstore/internal/service/controller/scheduler"
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/transport/rpc"
@@ -41,6 +42,15 @@ func (l *leader) proposeMembership(command state.Command) (state.Result, error) 
 }
 
 func (l *leader) proposeAdmission(admission controlapi.NodeAdmission) (state.Result, error) {
+	result, err := l.commitAdmission(admission)
+	// New credentials for an existing node change nothing, and are how a lost witness returns.
+	if err != nil || admission.IsExisting {
+		return result, err
+	}
+	return result, l.waitForWitnesses(result.Revision, monitor.EnforcementTimeout)
+}
+
+func (l *leader) commitAdmission(admission controlapi.NodeAdmission) (state.Result, error) {
 	l.membershipMutex.Lock()
 	defer l.membershipMutex.Unlock()
 	admission.Node.ID, admission.Node.Nonce, admission.Node.AwaitsApproval = 0, 0, false

@@ -96,20 +96,29 @@ func (c *controller) describeControllers() (controllers []controlapi.ControllerS
 	return controllers
 }
 
+// parseStatistic returns a value of raft.Raft.Stats that Raft formats as an unsigned integer.
+func parseStatistic(statistics map[string]string, name string) uint64 {
+	value, _ := strconv.ParseUint(statistics[name], 10, 64)
+	return value
+}
+
+func parseLogEnd(statistics map[string]string) logPosition {
+	if index := parseStatistic(statistics, "last_snapshot_index"); index > parseStatistic(statistics, "last_log_index") {
+		return logPosition{parseStatistic(statistics, "last_snapshot_term"), index}
+	}
+	return logPosition{parseStatistic(statistics, "last_log_term"), parseStatistic(statistics, "last_log_index")}
+}
+
 func (c *controller) answerProbe(caller rpc.Peer, _ *rpc.Empty) (*probeReply, error) {
 	statistics := c.raft.Stats()
-	getStatistic := func(name string) uint64 {
-		// Raft formats each of these values as an unsigned integer.
-		value, _ := strconv.ParseUint(statistics[name], 10, 64)
-		return value
-	}
-	log := logPosition{getStatistic("last_log_term"), getStatistic("last_log_index")}
-	if index := getStatistic("last_snapshot_index"); index > log.Index {
-		log = logPosition{getStatistic("last_snapshot_term"), index}
-	}
 	l := c.leader.Load()
+	var confirmedLeaderTerm uint64
+	if l != nil && c.transport.terms.isConfirmed(l.term) {
+		confirmedLeaderTerm = l.term
+	}
 	return &probeReply{
-		WallClock: c.readWallClock().UnixMilli(), Term: getStatistic("term"), Log: log, AppliedIndex: getStatistic("applied_index"),
+		WallClock: c.readWallClock().UnixMilli(), Term: parseStatistic(statistics, "term"), Log: parseLogEnd(statistics),
+		AppliedIndex: parseStatistic(statistics, "applied_index"), ConfirmedLeaderTerm: confirmedLeaderTerm,
 		CallerAppliedIndex: c.store.PeerAppliedIndex(caller.ID), IsLeader: l != nil,
 		IsAdmitted:  c.isAdmitted.Load() && !c.isDiskStalled(),
 		HasLostData: c.store.HasLostData(), GroupID: c.store.GroupID(),
@@ -177,16 +186,16 @@ func (c *controller) watchPeers(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		isFollowed := func(probe *probeReply) bool { return probe.IsFollowed }
-		if own.IsFollowed || slices.ContainsFunc(slices.Collect(maps.Values(members)), isFollowed) {
-			c.isHistoryConfirmed.Store(true)
-		}
+		c.recordFollowedLeader(own, members)
 		interval = c.options.ElectionTimeout
 		if !c.isAdmitted.Load() {
 			interval /= 5
 			if err := admission.advance(own, members); err != nil {
 				return fmt.Errorf("access data_directory=%q: %w", c.options.DataDirectory, err)
 			}
+		}
+		if c.isAdmitted.Load() {
+			c.transport.terms.followLeader(own, members)
 		}
 	}
 	return nil

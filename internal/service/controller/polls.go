@@ -8,7 +8,6 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/service/controller/monitor"
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/transport/rpc"
 )
@@ -55,12 +54,15 @@ func (l *leader) startPoll(caller rpc.Peer, request *controlapi.PollRequest, res
 			go l.answerLaterClusterTime(node, request.GetLatestClusterTime(), poll)
 			return
 		}
-		l.updateMonitor(func(*state.State) { l.monitor.RecordRevision(node, request.Revision) })
+		l.updateMonitor(func(*state.State) {
+			l.monitor.RecordRevision(node, request.Revision)
+			l.heldRevisions[node] = max(l.heldRevisions[node], request.Revision)
+		})
 		if request.Revision == current.Revision {
 			l.followers.add(node)
 		}
 	}
-	if request.IsLinearizable {
+	if request.IsLinearizable || l.isUnconfirmed() {
 		go l.answerAfterConfirmation(poll)
 	} else if !l.holdPoll(poll) {
 		l.answerPolls(poll)
@@ -68,6 +70,8 @@ func (l *leader) startPoll(caller rpc.Peer, request *controlapi.PollRequest, res
 }
 
 func (l *leader) answerAfterConfirmation(poll heldPoll) {
+	// answerPolls decides what an unconfirmed leader may tell the caller.
+	_ = l.waitUntilConfirmed(queryConfirmationTimeout)
 	if err := l.confirmations.Run(); err != nil {
 		poll.respond(nil, err)
 		return
@@ -83,7 +87,7 @@ func (l *leader) answerUnknownRevision(caller rpc.Peer, held state.HeldCatalog, 
 		err = rpc.Errorf(rpc.CodeConflict, "%v holds a catalog revision=%d that is not in the history of controller_revision=%d",
 			caller, held.Revision, current.Revision)
 		if caller.Role == rpc.RoleNode {
-			_, err = l.propose(state.Command{Node: ring.NodeID(caller.ID), Fork: &held})
+			_, err = l.commitCommand(state.Command{Node: ring.NodeID(caller.ID), Fork: &held})
 			if err == nil {
 				l.logger.Error("refusing all changes and permits", "reason", l.checkTrusted())
 			}
@@ -98,7 +102,7 @@ func (l *leader) answerUnknownRevision(caller rpc.Peer, held state.HeldCatalog, 
 
 // answerLaterClusterTime leaves the comparison to the state machine, because a later leader may have issued seenTime.
 func (l *leader) answerLaterClusterTime(node ring.NodeID, seenTime int64, poll heldPoll) {
-	if _, err := l.propose(state.Command{Node: node, SeenClusterTime: seenTime}); err != nil {
+	if _, err := l.commitCommand(state.Command{Node: node, SeenClusterTime: seenTime}); err != nil {
 		poll.respond(nil, err)
 		return
 	}
@@ -158,6 +162,8 @@ func (l *leader) servePolls() {
 }
 
 func (l *leader) answerPolls(polls ...heldPoll) {
+	// This precedes the read of cluster time, which the confirmation advances.
+	awaitsWitnesses := l.isUnconfirmed()
 	common := accessState(l, func(s *state.State) controlapi.PollReply {
 		return controlapi.PollReply{Revision: s.Map().Revision, ClusterTime: s.ClusterTime()}
 	})
@@ -166,10 +172,15 @@ func (l *leader) answerPolls(polls ...heldPoll) {
 	if l.lifetime.Err() != nil {
 		refusal = l.makeRedirect()
 	}
-	isUnconfirmed := sync.OnceValue(func() bool { return !l.hasConfirmedHistory(new(monitor.QuorumFinder)) })
+	isUnconfirmed := sync.OnceValue(func() bool { return awaitsWitnesses || l.lacksVersion3Followers() })
 	for _, poll := range polls {
 		if refusal != nil {
 			poll.respond(nil, refusal)
+			continue
+		}
+		// An administrator needs a catalog for `status` and for a backup.
+		if awaitsWitnesses && poll.role != rpc.RoleAdmin {
+			poll.respond(nil, controlapi.ErrUnconfirmed)
 			continue
 		}
 		reply := common

@@ -34,6 +34,8 @@ type probeReply struct {
 	GroupID     uint64
 	// IsFollowed means that the controller leads, and that most nodes hold its catalog.
 	IsFollowed bool
+	// ConfirmedLeaderTerm is 0 unless the controller leads that term, and is known to have every acknowledged change.
+	ConfirmedLeaderTerm uint64 `msg:",omitempty"`
 	// HasFastDisk and HasVeryFastDisk describe all recent writes to the Raft log. An earlier release omits them.
 	HasFastDisk, HasVeryFastDisk bool
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -181,6 +182,12 @@ func (r *restoration) isUploadExpected() bool {
 	return r.checkUploadedLocked() != nil && time.Since(r.uploadDeadline) < offerTimeout
 }
 
+func (r *restoration) listParticipants() []ring.NodeID {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Sorted(maps.Keys(r.offers))
+}
+
 func (r *restoration) getBackupCount() int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -214,7 +221,8 @@ func (r *restoration) listRequiredNodesLocked(m *catalog.Map) []ring.NodeID {
 			silentDevices = append(silentDevices, device.ID)
 		}
 	}
-	areAllRequired := !m.HasRing(ring.Hot) || new(monitor.QuorumFinder).ContainsQuorum(m, silentDevices)
+	areAllRequired := !m.HasRing(ring.Hot) || state.IsWitnessMajority(m, isSilent) ||
+		new(monitor.QuorumFinder).ContainsQuorum(m, silentDevices)
 	var required []ring.NodeID
 	for node := range m.AllNodes() {
 		if isSilent(node) && (areAllRequired || !node.IsDown) {
@@ -309,7 +317,9 @@ func (l *leader) restoreBackup(caller rpc.Peer, request *controlapi.RestoreReque
 	} else if err != nil {
 		return nil, err
 	}
-	result, err := l.propose(state.Command{ID: request.ID, Restore: encoded, ActivateVersion: uint8(version)})
+	result, err := l.propose(state.Command{
+		ID: request.ID, Restore: encoded, ActivateVersion: uint8(version), Participants: l.restoration.listParticipants(),
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/controlapi"
-	"ringstore/internal/cluster/ring"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
@@ -32,9 +31,7 @@ func TestRollbackWithinOneRevisionRenewsNoAllowance(t *testing.T) {
 		})
 		return err
 	}
-	c.stopControllers(1)
 	revert := c.copyDisks(1)
-	c.startControllers(1)
 	testutil.RequireNoError(t, expireAllowance())
 	spentAt := time.UnixMilli(c.getStatus().ClusterTime)
 	testutil.WaitUntil(t, testTimeout, "cluster time advanced", func() bool { return nodes[1].ClusterTime().Sub(spentAt) > 3*time.Second })
@@ -52,7 +49,7 @@ func TestRollbackWithinOneRevisionRenewsNoAllowance(t *testing.T) {
 // From cluster version 3, spending an allowance takes a revision, so the same rollback needs a restore.
 func TestRollbackAcrossARevisionRenewsNoAllowance(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, useShortTimeouts)
+	c := startCluster(t, 1, keepWholeLog)
 	c.initialize(5, 16, "node-down-after=1h")
 	nodes, bucket := c.startNodes(5), c.createBucket("footage")
 	removal := controlapi.BucketRemoval{Bucket: bucket.Bucket, Revision: bucket.Revision, Class: controlapi.RemovalExpiry, ObjectCount: 20_000}
@@ -64,9 +61,7 @@ func TestRollbackAcrossARevisionRenewsNoAllowance(t *testing.T) {
 		}
 	}
 	request := makeRequest()
-	c.stopControllers(1)
 	revert := c.copyDisks(1)
-	c.startControllers(1)
 	testutil.MustSucceed(c.newClient(rpc.NodePeer(1)).RequestPermit(request))
 	spentAt := time.UnixMilli(c.getStatus().ClusterTime)
 	testutil.WaitUntil(t, testTimeout, "cluster time advanced", func() bool { return nodes[1].ClusterTime().Sub(spentAt) > 3*time.Second })
@@ -94,81 +89,14 @@ func TestRollbackAcrossARevisionRenewsNoAllowance(t *testing.T) {
 	}
 }
 
-func TestRestartedControllersAcceptNoChangeBeforeTheNodesPoll(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1, useShortTimeouts)
-	c.initialize(5, 16, "node-down-after=1h")
-	nodes := c.startNodes(5)
-	c.stopControllers(1)
-	revert := c.copyDisks(1)
-	c.startControllers(1)
-	c.createBucket("footage")
-	for _, node := range nodes[1:] {
-		c.syncFollower(node.Follower)
-		node.Close()
-	}
-	revert()
-	c.configure = func(options *Options) {
-		useShortTimeouts(options)
-		options.followerTimeout = testTimeout
-	}
-	c.startControllers(1)
-	revision := c.getStatus().Revision
-	_, err := c.admin.WithTimeout(time.Second).ChangeBucket(makeBucketCreation("scratch"))
-	requireCode(t, err, rpc.CodeUnavailable)
-	c.startWaitingFollower(rpc.NodePeer(ring.NodeID(1)))
-	testutil.WaitUntil(t, testTimeout, "the fork was found", func() bool { return c.getStatus().ForkEvidence != "" })
-	if actual := c.getStatus().Revision; actual != revision {
-		t.Errorf("revision=%d, expected %d", actual, revision)
-	}
-}
-
-func TestRestartedControllersAcknowledgeNoChangeWithoutNodes(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1, useShortTimeouts)
-	c.initialize(5, 16)
-	for _, node := range c.startNodes(5)[1:] {
-		node.Close()
-	}
-	c.stopControllers(1)
-	c.startControllers(1)
-	_, err := c.admin.CreateTenant("studio")
-	requireCode(t, err, rpc.CodeUnavailable)
-	_, err = c.admin.ChangeBucket(makeBucketCreation("footage"))
-	requireCode(t, err, rpc.CodeUnavailable)
-	for node := range ring.NodeID(3) {
-		c.syncFollower(c.startFollower(rpc.NodePeer(node + 1)))
-	}
-	testutil.MustSucceed(c.admin.CreateTenant("studio"))
-	testutil.MustSucceed(c.admin.ChangeBucket(makeBucketCreation("footage")))
-}
-
-func TestRolledBackAndLaggingControllersElectNoLeader(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, keepWholeLog)
-	c.initialize(5, 16)
-	c.waitForReplication()
-	c.stopControllers(3, 2)
-	revert := c.copyDisks(2)
-	c.startControllers(2)
-	c.createBucket("footage")
-	c.stopControllers(1)
-	revert()
-	c.startControllers(2, 3)
-	m := c.startFollower(rpc.Peer{Role: rpc.RoleAdmin}).Current()
-	testutil.ExpectFailure(t, "two old logs elect a leader that lacks an acknowledged bucket", m.FindBucketByName("footage") == nil)
-}
-
 func TestRollbackOfSpentAllowanceIsFoundByRestartedNode(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, useShortTimeouts)
+	c := startCluster(t, 1, keepWholeLog)
 	c.initialize(5, 16, "node-down-after=1h")
 	bucket := c.createBucket("footage")
 	c.administer(controlapi.AdminChange{ResetBreaker: &controlapi.BreakerReset{Tenant: 1, Allowance: 1}})
 	lease := testutil.MustSucceed(c.newClient(rpc.Peer{Role: rpc.RoleDaemon, ID: 1}).AcquireLease("expirer"))
-	c.stopControllers(1)
 	revert := c.copyDisks(1)
-	c.startControllers(1)
 	removal := controlapi.BucketRemoval{Bucket: bucket.Bucket, Revision: bucket.Revision, Class: controlapi.RemovalExpiry, ObjectCount: 1}
 	request := controlapi.PermitRequest{
 		Epoch: 1, Lease: lease, ClusterTime: c.getStatus().ClusterTime, Removals: []controlapi.BucketRemoval{removal},

@@ -159,7 +159,7 @@ func (c *controller) startRaft(ctx context.Context, address net.Addr) (err error
 	config.TrailingLogs = config.SnapshotThreshold / 2
 	config.BatchApplyCh = true
 	c.transport = newGatedTransport(ctx, c.endpoint, address, c.store.GroupID, config.Logger)
-	c.transport.isDiskStalled = c.isDiskStalled
+	c.transport.isDiskStalled, c.transport.terms.controllerCount = c.isDiskStalled, c.controllerCount()
 	c.raft, err = raft.NewRaft(config, c.machine, c.store, c.store, c.store.Snapshots(), c.transport)
 	c.transport.owner.Store(c.raft)
 	return err

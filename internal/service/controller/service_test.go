@@ -166,6 +166,9 @@ func TestEpochWaitsForPermit(t *testing.T) {
 			if issuer == "previous leader" {
 				c.stopControllers(1)
 				c.startControllers(1)
+				// A restart of all controllers ends the leases.
+				lease = testutil.MustSucceed(daemon.AcquireLease("replicator"))
+				request.Lease = lease
 			}
 			c.administer(controlapi.AdminChange{
 				ChangeMembership: &controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{{Node: "node-6"}}},

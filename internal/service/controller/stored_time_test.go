@@ -41,9 +41,7 @@ func (c *testCluster) rollBackClusterTime() int64 {
 	const maxAttemptCount = 5
 	for range maxAttemptCount {
 		revision := c.getStatus().Revision
-		c.stopControllers(1)
 		revert := c.copyDisks(1)
-		c.startControllers(1)
 		if storedTime := c.stopNodeAfterStoredTime(); c.getStatus().Revision == revision {
 			revert()
 			c.startControllers(1)
@@ -57,14 +55,14 @@ func (c *testCluster) rollBackClusterTime() int64 {
 
 func TestRestartedNodeShowsARollbackOfClusterTime(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, useShortTimeouts)
+	c := startCluster(t, 1, keepWholeLog)
 	c.initialize(5, 16, "node-down-after=1h")
 	c.requireStoredTimeIsShown(c.rollBackClusterTime())
 }
 
 func TestRestoreKeepsTheStoredClusterTime(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, useShortTimeouts)
+	c := startCluster(t, 1, keepWholeLog)
 	c.initialize(5, 16, "node-down-after=1h")
 	backup := testutil.MustSucceed(c.admin.Backup())
 	expected := c.stopNodeAfterStoredTime()

@@ -62,6 +62,7 @@ type gatedTransport struct {
 	isDiskStalled func() bool
 	// deposedTerm is a term that Raft is certain to end, because a peer has answered its replication with a later one.
 	deposedTerm atomic.Uint64
+	terms       confirmedTerms
 }
 
 func newGatedTransport(ctx context.Context, endpoint *rpc.Endpoint, address net.Addr, getGroupID func() uint64,
@@ -83,7 +84,7 @@ func (t *gatedTransport) forwardCalls() {
 			if t.admitCall(call) {
 				t.clearStaleLeader(call)
 				t.matchSnapshot(call)
-				t.deliverCall(call)
+				t.deliverCall(t.markCompleteVote(call))
 			}
 		case call := <-t.heartbeats:
 			t.deliverCall(call)
@@ -196,7 +197,11 @@ func (t *gatedTransport) RequestVote(
 	if !t.gate.Load().permitsVote(request) {
 		return errNotVoter
 	}
-	return t.NetworkTransport.RequestVote(id, target, request, response)
+	err := t.NetworkTransport.RequestVote(id, target, request, response)
+	if err == nil {
+		t.terms.countVote(request, response)
+	}
+	return err
 }
 
 // AppendEntries implements raft.Transport. It retries while the sender leads, because Raft's own

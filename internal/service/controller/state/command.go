@@ -54,10 +54,14 @@ type Command struct {
 	ActivateVersion uint8 `msg:",omitempty"`
 	// BarrierRevision is a catalog.Revision through which the leader has settled every partition.
 	BarrierRevision uint64 `msg:",omitempty"`
+	// ResumeHistory records that the witnesses have confirmed the catalog of controllers that may have been rolled back.
+	ResumeHistory bool `msg:",omitempty"`
 	// ComputeDigest makes each controller hash its state. It is not for State.Apply.
 	ComputeDigest bool `msg:",omitempty"`
 	// Restore holds an encoded State, which replaces one that is not initialized.
 	Restore []byte `msg:",omitempty"`
+	// Participants holds the nodes that have offered their catalog to the Restore.
+	Participants []ring.NodeID `msg:",omitempty"`
 }
 
 // HeldCatalog identifies the catalog that a process holds.
@@ -120,6 +124,9 @@ type Tick struct {
 	// OverdueDevices have been down for node-out-after by the leader's monotonic clock, which also runs
 	// while wrong wall clocks stop cluster time.
 	OverdueDevices []ring.DeviceID `msg:",omitempty"`
+	// WitnessedRevision and ReturnedNodes shorten Witnesses.Former and Witnesses.Absent.
+	WitnessedRevision catalog.Revision `msg:",omitempty"`
+	ReturnedNodes     []ring.NodeID    `msg:",omitempty"`
 }
 
 // EpochChange is one batch of ring changes.

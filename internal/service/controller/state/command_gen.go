@@ -14,8 +14,8 @@ import (
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(25)
-	var zb0001Mask uint32 /* 25 bits */
+	zb0001Len := uint32(27)
+	var zb0001Mask uint32 /* 27 bits */
 	_ = zb0001Mask
 	if z.Administrator == "" {
 		zb0001Len--
@@ -93,13 +93,21 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.ComputeDigest == false {
+	if z.ResumeHistory == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Restore == nil {
+	if z.ComputeDigest == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
+	}
+	if z.Restore == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
+	}
+	if z.Participants == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -331,14 +339,31 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.BarrierRevision)
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "ResumeHistory"
+			o = append(o, 0xad, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x48, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79)
+			o = msgp.AppendBool(o, z.ResumeHistory)
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "ComputeDigest"
 			o = append(o, 0xad, 0x43, 0x6f, 0x6d, 0x70, 0x75, 0x74, 0x65, 0x44, 0x69, 0x67, 0x65, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.ComputeDigest)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Restore"
 			o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
 			o = msgp.AppendBytes(o, z.Restore)
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "Participants"
+			o = append(o, 0xac, 0x50, 0x61, 0x72, 0x74, 0x69, 0x63, 0x69, 0x70, 0x61, 0x6e, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Participants)))
+			for za0002 := range z.Participants {
+				o, err = z.Participants[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Participants", za0002)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -674,6 +699,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "BarrierRevision")
 				return
 			}
+		case "ResumeHistory":
+			z.ResumeHistory, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ResumeHistory")
+				return
+			}
 		case "ComputeDigest":
 			z.ComputeDigest, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -685,6 +716,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "Restore")
 				return
+			}
+		case "Participants":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Participants")
+				return
+			}
+			if cap(z.Participants) >= int(zb0004) {
+				z.Participants = (z.Participants)[:zb0004]
+			} else {
+				z.Participants = make([]ring.NodeID, zb0004)
+			}
+			for za0002 := range z.Participants {
+				bts, err = z.Participants[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Participants", za0002)
+					return
+				}
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -776,7 +826,10 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + 9 + z.Fork.Revision.Msgsize() + 5 + msgp.Uint64Size
 	}
-	s += 16 + msgp.Int64Size + 16 + msgp.Uint8Size + 16 + msgp.Uint64Size + 14 + msgp.BoolSize + 8 + msgp.BytesPrefixSize + len(z.Restore)
+	s += 16 + msgp.Int64Size + 16 + msgp.Uint8Size + 16 + msgp.Uint64Size + 14 + msgp.BoolSize + 14 + msgp.BoolSize + 8 + msgp.BytesPrefixSize + len(z.Restore) + 13 + msgp.ArrayHeaderSize
+	for za0002 := range z.Participants {
+		s += z.Participants[za0002].Msgsize()
+	}
 	return
 }
 
@@ -1669,8 +1722,8 @@ func (z *TenantObjectCount) Msgsize() (s int) {
 func (z *Tick) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Positions == nil {
 		zb0001Len--
@@ -1703,6 +1756,10 @@ func (z *Tick) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.OverdueDevices == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.ReturnedNodes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1807,6 +1864,25 @@ func (z *Tick) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.OverdueDevices[za0008].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "OverdueDevices", za0008)
+					return
+				}
+			}
+		}
+		// string "WitnessedRevision"
+		o = append(o, 0xb1, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x65, 0x64, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+		o, err = z.WitnessedRevision.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "WitnessedRevision")
+			return
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "ReturnedNodes"
+			o = append(o, 0xad, 0x52, 0x65, 0x74, 0x75, 0x72, 0x6e, 0x65, 0x64, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ReturnedNodes)))
+			for za0009 := range z.ReturnedNodes {
+				o, err = z.ReturnedNodes[za0009].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ReturnedNodes", za0009)
 					return
 				}
 			}
@@ -1997,6 +2073,31 @@ func (z *Tick) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "WitnessedRevision":
+			bts, err = z.WitnessedRevision.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WitnessedRevision")
+				return
+			}
+		case "ReturnedNodes":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReturnedNodes")
+				return
+			}
+			if cap(z.ReturnedNodes) >= int(zb0010) {
+				z.ReturnedNodes = (z.ReturnedNodes)[:zb0010]
+			} else {
+				z.ReturnedNodes = make([]ring.NodeID, zb0010)
+			}
+			for za0009 := range z.ReturnedNodes {
+				bts, err = z.ReturnedNodes[za0009].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ReturnedNodes", za0009)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2042,6 +2143,10 @@ func (z *Tick) Msgsize() (s int) {
 	s += 15 + msgp.ArrayHeaderSize
 	for za0008 := range z.OverdueDevices {
 		s += z.OverdueDevices[za0008].Msgsize()
+	}
+	s += 18 + z.WitnessedRevision.Msgsize() + 14 + msgp.ArrayHeaderSize
+	for za0009 := range z.ReturnedNodes {
+		s += z.ReturnedNodes[za0009].Msgsize()
 	}
 	return
 }

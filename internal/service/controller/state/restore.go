@@ -67,12 +67,16 @@ func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map
 // discardOutdatedGrants ends the leases, allowances and evidence of an old state, which lost commands may have
 // superseded, spent or refuted. revision is above all that the lost controllers have issued.
 func (l *persistentState) discardOutdatedGrants(revision catalog.Revision) {
-	l.LastLeaseToken = max(l.LastLeaseToken, uint64(revision)<<leaseTokenShift)
+	l.endLeases(revision)
 	l.Surveys = SurveyTable{}
 	l.ReplacedDisks = nil
-	clear(l.Leases)
 	clear(l.Purges)
 	l.revokeAllowances()
+}
+
+func (l *persistentState) endLeases(revision catalog.Revision) {
+	l.LastLeaseToken = max(l.LastLeaseToken, uint64(revision)<<leaseTokenShift)
+	clear(l.Leases)
 }
 
 func (t *transaction) restore(encoded []byte) error {
@@ -90,5 +94,6 @@ func (t *transaction) restore(encoded []byte) error {
 		t.migrateFormat1()
 	}
 	t.activateVersion(t.command.ActivateVersion)
+	t.resetWitnesses(t.command.Participants)
 	return nil
 }

@@ -88,6 +88,7 @@ type persistentState struct {
 	RevokedKeys map[string]bool
 	// ForkEvidence is empty until a node has shown a catalog that this state never had.
 	ForkEvidence string
+	Witnesses    Witnesses
 
 	// CachedResults is ordered by age.
 	CachedResults []cachedResult
@@ -222,6 +223,8 @@ func (t *transaction) execute() error {
 	case c.Fork != nil:
 		t.recordFork(c.Fork)
 		return nil
+	case c.ResumeHistory:
+		return t.resumeHistory()
 	case c.SeenClusterTime != 0:
 		t.recoverClusterTime(c.SeenClusterTime)
 		return nil
@@ -234,6 +237,10 @@ func (t *transaction) execute() error {
 	case c.Administer != nil:
 		if err := t.checkAdministrator(); err != nil {
 			return err
+		}
+		// The witnesses hold only revisions, so a change outside the catalog takes one too.
+		if t.current.ClusterVersion.Permits(rpc.GateCatalogWitnesses) {
+			t.editCatalog()
 		}
 		return t.administer(c.Administer)
 	case c.ChangeBucket != nil:
@@ -268,6 +275,7 @@ func (s *State) commit(delta *catalog.Delta) error {
 	s.dropFinishedVolumes(delta.Buckets)
 	s.countCatalogUsage(previous, delta.Buckets)
 	s.updateEvidence(previous, delta)
+	s.updateWitnesses()
 	if delta.Epoch != 0 {
 		s.countPlacements(previous)
 	}

@@ -17,6 +17,7 @@ func (t *transaction) applyTick(tick *Tick) {
 		return
 	}
 	t.advanceClusterTime(tick)
+	t.recordWitnessProgress(tick)
 	t.recordPositions(tick.Positions)
 	for _, lease := range tick.ExpiredLeases {
 		t.persistent.Leases[lease.Node] = slices.DeleteFunc(t.persistent.Leases[lease.Node],

@@ -1,0 +1,30 @@
+package controller
+
+import (
+	"testing"
+
+	"github.com/hashicorp/raft"
+)
+
+func TestOnlyAMajorityOfCompleteLogsConfirmsATerm(t *testing.T) {
+	const confirmedTerm, electionTerm = 4, 7
+	complete, other := raft.RequestVoteResponse{Granted: true, Peers: completeLogMark}, raft.RequestVoteResponse{Granted: true}
+	for name, testCase := range map[string]struct {
+		lastLogTerm, firstVoteTerm uint64
+		secondVote                 raft.RequestVoteResponse
+		expectedIsConfirmed        bool
+	}{
+		"three complete logs":          {confirmedTerm, electionTerm, complete, true},
+		"restarted voter":              {confirmedTerm, electionTerm, other, false},
+		"refused vote":                 {confirmedTerm, electionTerm, raft.RequestVoteResponse{Peers: completeLogMark}, false},
+		"vote of an earlier election":  {confirmedTerm, electionTerm - 1, complete, false},
+		"log of an unconfirmed leader": {confirmedTerm + 1, electionTerm, complete, false},
+	} {
+		terms := confirmedTerms{controllerCount: 5, confirmedTerm: confirmedTerm}
+		terms.countVote(&raft.RequestVoteRequest{Term: testCase.firstVoteTerm, LastLogTerm: testCase.lastLogTerm}, &complete)
+		terms.countVote(&raft.RequestVoteRequest{Term: electionTerm, LastLogTerm: testCase.lastLogTerm}, &testCase.secondVote)
+		if actual := terms.isConfirmed(electionTerm); actual != testCase.expectedIsConfirmed {
+			t.Errorf("%s: is_confirmed=%t", name, actual)
+		}
+	}
+}
