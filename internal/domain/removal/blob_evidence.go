@@ -57,7 +57,7 @@ func (c *candidate) isTrashed() bool { return c.headers[0].TrashedAt != 0 }
 func (c *candidate) sumExtentSizes() (size int64) {
 	size = c.earlierPartsSize
 	for index := range c.headers {
-		size += int64(c.headers[index].ExtentSize)
+		size += c.headers[index].ContentSize()
 	}
 	return size
 }

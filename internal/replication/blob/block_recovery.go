@@ -12,7 +12,7 @@ func (r *extentReader) fetchSingleBlocks(deadline time.Time) error {
 	for remaining := missing; remaining != 0; remaining &= remaining - 1 {
 		combined.allocateFragment(remaining.findLowest(), r.getStoredSize())
 	}
-	for index := range divideRoundingUp(r.getStoredSize(), storedBlockSize) {
+	for index := range divideRoundingUp(r.getStoredSize(), r.ref.Format.storedBlockSize()) {
 		reader := &extentReader{
 			client: r.client, partition: r.partition, owner: r.owner, ref: r.ref, locations: r.locations,
 			span: span{extent: r.extent, fragments: missing, firstBlock: r.firstBlock + index, blockCount: 1},
@@ -20,7 +20,7 @@ func (r *extentReader) fetchSingleBlocks(deadline time.Time) error {
 		err := reader.fetchBlocks(deadline)
 		for remaining := missing; remaining != 0 && err == nil; remaining &= remaining - 1 {
 			fragment := remaining.findLowest()
-			copy(combined[fragment].Data[index*storedBlockSize:], reader.blocks[fragment].Data)
+			copy(combined[fragment].Data[index*r.ref.Format.storedBlockSize():], reader.blocks[fragment].Data)
 		}
 		reader.blocks.release()
 		if err != nil {
@@ -61,7 +61,7 @@ func (c *Client) canReadExtent(status *Status, extent int, header *Header) bool 
 		return false
 	}
 	for fragment := range fragmentCount {
-		if computeCopyDigest(copies[fragment].Data) != header.Digests[fragment] {
+		if header.Format.computeCopyDigest(copies[fragment].Data) != header.Digests[fragment] {
 			return false
 		}
 	}

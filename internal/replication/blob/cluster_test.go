@@ -32,6 +32,8 @@ type testCluster struct {
 	policy    ring.Policy
 	owner     catalog.Key
 	placement ring.Placement
+	// format is that of the uploads.
+	format Format
 }
 
 func newTestCluster(t testing.TB, seed uint64, policy ring.Policy, nodeCount int) *testCluster {
@@ -95,7 +97,11 @@ func (c *testCluster) generateContents(size int) (ID, []byte) {
 func (c *testCluster) tryUpload(size int) (upload *Upload, contents []byte, err error) {
 	id, contents := c.generateContents(size)
 	err = c.runTask(func() (err error) {
-		upload, err = c.client.UploadBytes(c.owner, id, Origin{}, contents)
+		if c.format == FormatEncrypted {
+			upload, err = c.client.UploadCiphertext(c.owner, id, Origin{}, bytes.NewReader(contents), uint64(size), nil)
+		} else {
+			upload, err = c.client.UploadBytes(c.owner, id, Origin{}, contents)
+		}
 		return err
 	})
 	return upload, contents, err
@@ -137,7 +143,7 @@ func (c *testCluster) checkReceipts(receipts []Receipts) {
 // checkWriteRuleOnDisks does not rely on receipts.
 func (c *testCluster) checkWriteRuleOnDisks(ref Ref) {
 	c.t.Helper()
-	for extent := range countExtents(c.policy, ref.Size) {
+	for extent := range ref.CountExtents(c.policy) {
 		var receipts Receipts
 		for id, device := range c.devices {
 			for fragment := range uint8(countFragments(c.policy)) {

@@ -65,7 +65,7 @@ func NewDevice(id ring.DeviceID, incarnation catalog.Incarnation, store storage.
 // AddCopy verifies an inline copy and adds it to batch, which then aliases inline.Data. The caller
 // has checked its placement epoch. AddCopy performs no I/O.
 func (d *Device) AddCopy(batch *storage.Batch, partition ring.PartitionID, owner catalog.Key, inline *Copy) error {
-	if partition.Policy() != ring.Hot || inline.Header.Extent != 0 || inline.Header.ExtentSize > MaxInlineSize {
+	if partition.Policy() != ring.Hot || inline.Header.Extent != 0 || inline.Header.ContentSize() > MaxInlineSize {
 		return rpc.Errorf(rpc.CodeInvalid, "blob=%x cannot be inline: partition=%v extent=%d extent_size=%d",
 			inline.Header.ID, partition, inline.Header.Extent, inline.Header.ExtentSize)
 	}
@@ -181,7 +181,7 @@ func (d *Device) readOneBlockCopy(policy ring.Policy, key []byte) (*Copy, error)
 	found := &Copy{}
 	var err error
 	found.Header, err = d.readBlocks(d.Store, policy, key, 0, func(size int) []byte {
-		if size <= storedBlockSize {
+		if size <= maxStoredBlockSize {
 			found.Buffer = buffer.Get(size)
 			found.Data = found.Buffer.Data
 		}
@@ -190,7 +190,7 @@ func (d *Device) readOneBlockCopy(policy ring.Policy, key []byte) (*Copy, error)
 	if code := rpc.GetCode(err); code == rpc.CodeNotFound || code == rpc.CodeCorrupt {
 		return nil, nil
 	}
-	if err != nil || found.Data == nil {
+	if err != nil || found.Data == nil || found.Header.makeLayout(policy).blockCount() > 1 {
 		return nil, err
 	}
 	return found, nil
@@ -209,14 +209,13 @@ func (d *Device) findFragment(key []byte, candidates fragmentSet) (found bool, e
 	return found && err == nil, err
 }
 
-// readBlocks reads and verifies whole blocks from firstBlock, through a view of d.Store. allocate receives the number of
-// stored bytes from there to the end of the copy.
+// readBlocks reads and verifies whole blocks from the stored offset, through a view of d.Store. allocate receives the
+// number of stored bytes from there to the end of the copy.
 func (d *Device) readBlocks(
-	view storage.Store, policy ring.Policy, key []byte, firstBlock int, allocate func(remainingSize int) []byte,
+	view storage.Store, policy ring.Policy, key []byte, offset int, allocate func(remainingSize int) []byte,
 ) (Header, error) {
 	var header Header
 	var data []byte
-	offset := firstBlock * storedBlockSize
 	encoded, size, err := view.ReadBlob(key, offset, func(size int) []byte {
 		data = allocate(max(size-offset, 0))
 		return data
@@ -224,16 +223,26 @@ func (d *Device) readBlocks(
 	if err == nil {
 		header, err = decodeHeader(key, encoded)
 	}
-	if expectedSize := (layout{policy, int(header.ExtentSize)}).storedSize(); err == nil && size != expectedSize {
+	if expectedSize := header.makeLayout(policy).storedSize(); err == nil && size != expectedSize {
 		err = rpc.Errorf(rpc.CodeCorrupt, "%v: size=%d expected_size=%d", parseStorageKey(key), size, expectedSize)
 	}
 	if err == nil {
-		err = header.CopyID().verifyBlocks(data, firstBlock, len(data))
+		err = header.verifyRange(data, offset, size)
 	}
 	if rpc.GetCode(err) == rpc.CodeCorrupt {
 		d.reportCorruption(key, err)
 	}
 	return header, err
+}
+
+// verifyRange checks data, the bytes from offset of a copy of storedSize bytes. A range that splits a block comes from a
+// request with another Format, and must not quarantine the copy.
+func (h *Header) verifyRange(data []byte, offset, storedSize int) error {
+	alignment, end := h.Format.storedBlockSize(), offset+len(data)
+	if offset%alignment != 0 || end%alignment != 0 && end != storedSize {
+		return rpc.Errorf(rpc.CodeInvalid, "blob=%x: offset=%d size=%d splits a block of format=%d", h.ID, offset, len(data), h.Format)
+	}
+	return h.Format.verifyBlocks(h.CopyID(), data, offset/alignment, len(data))
 }
 
 // ReadHeader returns the header of a local copy, or an error with rpc.CodeNotFound.

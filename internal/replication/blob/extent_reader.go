@@ -35,7 +35,7 @@ type extentReader struct {
 	client    *Client
 	partition ring.PartitionID
 	owner     catalog.Key
-	// ref.Size is 0 for an inline blob whose size is unknown. header is then read with the copy.
+	// ref.Size is 0 for an inline blob whose size and format are unknown. header is then read with the copy.
 	ref Ref
 	span
 	// locations holds the copies that a survey has found, if there was one.
@@ -62,14 +62,14 @@ func (r *extentReader) makeCopyID(fragment uint8) CopyID {
 }
 
 func (r *extentReader) getStoredSize() int {
-	return makeLayout(r.partition.Policy(), r.ref.Size, r.extent).getRangeSize(r.firstBlock, r.blockCount)
+	return r.ref.makeLayout(r.partition.Policy(), r.extent).getRangeSize(r.firstBlock, r.blockCount)
 }
 
 // fetchBlocks fills r.blocks, which the caller releases, also after an error.
 func (r *extentReader) fetchBlocks(deadline time.Time) error {
 	environment := r.client.environment
 	for retryCount := 0; !r.hasEnoughFragments(); retryCount++ {
-		if r.hasCorruptReply && !r.isRouteStale && r.getStoredSize() > storedBlockSize {
+		if r.hasCorruptReply && !r.isRouteStale && r.getStoredSize() > r.ref.Format.storedBlockSize() {
 			return r.fetchSingleBlocks(deadline)
 		}
 		if retryCount > 0 && (!r.mayRetry || !r.client.waitBeforeRetry(retryCount-1, deadline)) {
@@ -94,7 +94,7 @@ func (r *extentReader) fetchBlocks(deadline time.Time) error {
 		r.reads.RecordSuccess()
 	}
 	if missing := r.fragments &^ r.blocks.collectFragments(); missing != 0 {
-		return r.blocks.rebuildFragments(r.makeCopyID(0), missing, r.firstBlock)
+		return r.blocks.rebuildFragments(r.ref.Format, r.makeCopyID(0), missing, r.firstBlock)
 	}
 	return nil
 }
@@ -163,7 +163,7 @@ func (r *extentReader) sendRequests() bool {
 		request := &readRequest{
 			Route: r.clusterMap.MakeRoute(r.placement, target.device), Owner: r.owner, Blob: r.ref.ID, Extent: uint32(r.extent),
 			Fragment: target.expectedFragment, Alternatives: uint16(acceptable), FirstBlock: uint8(r.firstBlock), BlockCount: uint8(r.blockCount),
-			WithHeader: r.ref.Size == 0, IsUnlisted: !isListed(r.placement, target.device),
+			WithHeader: r.ref.Size == 0, IsUnlisted: !isListed(r.placement, target.device), Format: r.ref.Format,
 		}
 		if !acceptable.contains(int(request.Fragment)) {
 			request.Fragment = uint8(acceptable.findLowest())
@@ -273,6 +273,6 @@ func (r *extentReader) verifyReply(reply *readReply) error {
 	case r.ref.Size == 0:
 		return verifyCopy(r.partition.Policy(), reply.Header, reply.Data)
 	default:
-		return id.verifyBlocks(reply.Data, r.firstBlock, r.getStoredSize())
+		return r.ref.Format.verifyBlocks(id, reply.Data, r.firstBlock, r.getStoredSize())
 	}
 }

@@ -19,7 +19,7 @@ const (
 	maxBlockCount   = hotExtentSize / blockSize
 	maxCopyCount    = ring.DataFragmentCount + ring.ParityFragmentCount
 
-	// MaxInlineSize is the size limit of a hot blob that travels in an Accept.
+	// MaxInlineSize is the limit of the content size of a hot blob that travels in an Accept.
 	MaxInlineSize = blockSize
 )
 
@@ -28,6 +28,7 @@ const (
 type layout struct {
 	policy     ring.Policy
 	extentSize int
+	format     Format
 }
 
 func getMaxExtentSize(policy ring.Policy) int {
@@ -37,13 +38,18 @@ func getMaxExtentSize(policy ring.Policy) int {
 	return hotExtentSize
 }
 
-func countExtents(policy ring.Policy, blobSize uint64) int {
-	return divideRoundingUp(int(blobSize), getMaxExtentSize(policy))
+// CountExtents returns the number of extents of r under policy.
+func (r *Ref) CountExtents(policy ring.Policy) int {
+	return divideRoundingUp(int(r.Size), r.Format.scaleSize(getMaxExtentSize(policy)))
 }
 
-func makeLayout(policy ring.Policy, blobSize uint64, extent int) layout {
-	maxSize := getMaxExtentSize(policy)
-	return layout{policy, min(int(blobSize)-extent*maxSize, maxSize)}
+func (r *Ref) makeLayout(policy ring.Policy, extent int) layout {
+	maxSize := r.Format.scaleSize(getMaxExtentSize(policy))
+	return layout{policy, min(int(r.Size)-extent*maxSize, maxSize), r.Format}
+}
+
+func (h *Header) makeLayout(policy ring.Policy) layout {
+	return layout{policy, int(h.ExtentSize), h.Format}
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
@@ -74,31 +80,33 @@ func (l layout) payloadSize() int {
 	return divideRoundingUp(l.extentSize, CountDataFragments(l.policy))
 }
 
-func (l layout) blockCount() int { return divideRoundingUp(l.payloadSize(), blockSize) }
+func (l layout) blockCount() int { return divideRoundingUp(l.payloadSize(), l.format.blockSize()) }
 
 // storedSize returns the size of one copy with its checksums.
 func (l layout) storedSize() int { return l.payloadSize() + l.blockCount()*checksumSize }
 
 // getRangeSize returns the stored size of blockCount blocks from firstBlock.
 func (l layout) getRangeSize(firstBlock, blockCount int) int {
-	return min(blockCount*storedBlockSize, l.storedSize()-firstBlock*storedBlockSize)
+	return min(blockCount*l.format.storedBlockSize(), l.storedSize()-firstBlock*l.format.storedBlockSize())
 }
 
-func countBlocks(stored []byte) int { return divideRoundingUp(len(stored), storedBlockSize) }
+func (f Format) countBlocks(stored []byte) int {
+	return divideRoundingUp(len(stored), f.storedBlockSize())
+}
 
 // splitBlock returns the payload and the checksum of block index of stored.
-func splitBlock(stored []byte, index int) (payload, checksum []byte) {
-	start := index * storedBlockSize
-	end := min(start+storedBlockSize, len(stored))
+func (f Format) splitBlock(stored []byte, index int) (payload, checksum []byte) {
+	start := index * f.storedBlockSize()
+	end := min(start+f.storedBlockSize(), len(stored))
 	return stored[start : end-checksumSize : end-checksumSize], stored[end-checksumSize : end]
 }
 
 // removeChecksums joins the payloads of the blocks in place. It does not write to the first block.
-func removeChecksums(stored []byte) []byte {
-	blockCount := countBlocks(stored)
+func (f Format) removeChecksums(stored []byte) []byte {
+	blockCount := f.countBlocks(stored)
 	for index := 1; index < blockCount; index++ {
-		payload, _ := splitBlock(stored, index)
-		copy(stored[index*blockSize:], payload)
+		payload, _ := f.splitBlock(stored, index)
+		copy(stored[index*f.blockSize():], payload)
 	}
 	return stored[:len(stored)-blockCount*checksumSize]
 }
@@ -123,19 +131,19 @@ func (c CopyID) computeChecksum(block int, payload []byte) uint64 {
 }
 
 // writeChecksum completes block index of stored, a range of blocks that starts at firstBlock.
-func (c CopyID) writeChecksum(stored []byte, firstBlock, index int) {
-	payload, checksum := splitBlock(stored, index)
+func (f Format) writeChecksum(c CopyID, stored []byte, firstBlock, index int) {
+	payload, checksum := f.splitBlock(stored, index)
 	binary.LittleEndian.PutUint64(checksum, c.computeChecksum(firstBlock+index, payload))
 }
 
 // verifyBlocks checks that stored holds the blocks of the copy from firstBlock, in expectedSize bytes.
-func (c CopyID) verifyBlocks(stored []byte, firstBlock, expectedSize int) error {
+func (f Format) verifyBlocks(c CopyID, stored []byte, firstBlock, expectedSize int) error {
 	if len(stored) != expectedSize {
 		return rpc.Errorf(rpc.CodeCorrupt, "blob=%x extent=%d fragment=%d: size=%d expected_size=%d", c.Blob, c.Extent,
 			c.Fragment, len(stored), expectedSize)
 	}
-	for index := range countBlocks(stored) {
-		payload, checksum := splitBlock(stored, index)
+	for index := range f.countBlocks(stored) {
+		payload, checksum := f.splitBlock(stored, index)
 		if binary.LittleEndian.Uint64(checksum) != c.computeChecksum(firstBlock+index, payload) {
 			return rpc.Errorf(rpc.CodeCorrupt, "blob=%x extent=%d fragment=%d block=%d: checksum mismatch", c.Blob, c.Extent,
 				c.Fragment, firstBlock+index)
@@ -145,11 +153,11 @@ func (c CopyID) verifyBlocks(stored []byte, firstBlock, expectedSize int) error 
 }
 
 // computeCopyDigest hashes the block checksums of a whole copy.
-func computeCopyDigest(stored []byte) uint64 {
+func (f Format) computeCopyDigest(stored []byte) uint64 {
 	var checksums [maxBlockCount * checksumSize]byte
-	blockCount := countBlocks(stored)
+	blockCount := f.countBlocks(stored)
 	for index := range blockCount {
-		_, checksum := splitBlock(stored, index)
+		_, checksum := f.splitBlock(stored, index)
 		copy(checksums[index*checksumSize:], checksum)
 	}
 	return xxh3.Hash(checksums[:blockCount*checksumSize])
@@ -167,10 +175,10 @@ func extendBlobDigest(blobDigest uint64, digests []uint64) uint64 {
 
 // validate checks that the fields of h are possible under policy.
 func (h *Header) validate(policy ring.Policy) error {
-	if h.ExtentSize == 0 || int(h.ExtentSize) > getMaxExtentSize(policy) || len(h.Digests) != countFragments(policy) ||
-		int(h.Fragment) >= len(h.Digests) || h.Origin.Class >= ClassCount {
-		return rpc.Errorf(rpc.CodeInvalid, "blob=%x: header is invalid for policy=%v: extent_size=%d fragment=%d digest_count=%d class=%d",
-			h.ID, policy, h.ExtentSize, h.Fragment, len(h.Digests), h.Origin.Class)
+	if h.ExtentSize == 0 || int(h.ExtentSize) > h.Format.scaleSize(getMaxExtentSize(policy)) || len(h.Digests) != countFragments(policy) ||
+		int(h.Fragment) >= len(h.Digests) || h.Origin.Class >= ClassCount || h.Format >= formatCount {
+		return rpc.Errorf(rpc.CodeInvalid, "blob=%x: header is invalid for policy=%v: extent_size=%d fragment=%d digest_count=%d class=%d format=%d",
+			h.ID, policy, h.ExtentSize, h.Fragment, len(h.Digests), h.Origin.Class, h.Format)
 	}
 	return nil
 }
@@ -180,10 +188,10 @@ func verifyCopy(policy ring.Policy, header *Header, stored []byte) error {
 	if err := header.validate(policy); err != nil {
 		return err
 	}
-	if err := header.CopyID().verifyBlocks(stored, 0, layout{policy, int(header.ExtentSize)}.storedSize()); err != nil {
+	if err := header.Format.verifyBlocks(header.CopyID(), stored, 0, header.makeLayout(policy).storedSize()); err != nil {
 		return err
 	}
-	if digest := computeCopyDigest(stored); digest != header.Digests[header.Fragment] {
+	if digest := header.Format.computeCopyDigest(stored); digest != header.Digests[header.Fragment] {
 		return rpc.Errorf(rpc.CodeCorrupt, "blob=%x extent=%d fragment=%d: digest=%016x upload_digest=%016x",
 			header.ID, header.Extent, header.Fragment, digest, header.Digests[header.Fragment])
 	}

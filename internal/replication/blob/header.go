@@ -23,15 +23,17 @@ import (
 //	trashed_at digests(8 each) [upload(16)] checksum(8)
 //
 // Epoch, counter, device and sequence are the upload start version. In format version 1, which is still read, the
-// seven varints are big-endian integers of fixedFieldSizes.
+// seven varints are big-endian integers of fixedFieldSizes. Format version 3 has the fields of version 2, and marks a copy of
+// FormatEncrypted.
 const (
 	partitionPrefixSize = 4
 	copyIDSize          = len(ID{}) + 5
 
-	fixedHeaderFormatVersion = 1
-	headerFormatVersion      = 2
-	headerPrefixSize         = 4
-	headerFieldCount         = 7
+	fixedHeaderFormatVersion     = 1
+	headerFormatVersion          = 2
+	encryptedHeaderFormatVersion = 3
+	headerPrefixSize             = 4
+	headerFieldCount             = 7
 	// expectedHeaderFieldsSize is a capacity hint for the varints.
 	expectedHeaderFieldsSize = 28
 )
@@ -93,6 +95,9 @@ func (h *Header) estimateStoredSize() int {
 func encodeHeaderInto(encoded, storageKey []byte, header *Header) []byte {
 	origin, ballot := &header.Origin, header.Origin.UploadStartVersion.Ballot
 	encoded = append(encoded, headerFormatVersion, byte(origin.Class), byte(len(header.Digests)), 0)
+	if header.Format == FormatEncrypted {
+		encoded[0] = encryptedHeaderFormatVersion
+	}
 	for _, field := range [headerFieldCount]uint64{
 		uint64(header.ExtentSize), uint64(ballot.Epoch), uint64(ballot.Counter), uint64(ballot.Device), origin.UploadStartVersion.Sequence,
 		uint64(origin.CreatedAt), uint64(header.TrashedAt),
@@ -142,7 +147,7 @@ func decodeHeader(storageKey, encoded []byte) (Header, error) {
 	if bodySize < 1 || order.Uint64(encoded[bodySize:]) != xxh3.HashSeed(encoded[:bodySize], xxh3.Hash(storageKey)) {
 		return header, rpc.Errorf(rpc.CodeCorrupt, "%v: header checksum mismatch", parseStorageKey(storageKey))
 	}
-	if encoded[0] != headerFormatVersion && encoded[0] != fixedHeaderFormatVersion {
+	if encoded[0] < fixedHeaderFormatVersion || encoded[0] > encryptedHeaderFormatVersion {
 		return header, rpc.Errorf(rpc.CodeInternal, "%v: unknown header format_version=%d", parseStorageKey(storageKey), encoded[0])
 	}
 	fields, rest, isValid := cutHeaderFields(encoded[:bodySize])
@@ -157,6 +162,9 @@ func decodeHeader(storageKey, encoded []byte) (Header, error) {
 	header.Digests = make([]uint64, encoded[2])
 	for index := range header.Digests {
 		header.Digests[index] = order.Uint64(rest[8*index:])
+	}
+	if encoded[0] == encryptedHeaderFormatVersion {
+		header.Format = FormatEncrypted
 	}
 	if encoded[3] != 0 {
 		header.Origin.Upload = new(catalog.UploadID(rest[8*len(header.Digests):]))

@@ -55,7 +55,7 @@ func TestEveryHeaderFormatIsRead(t *testing.T) {
 			t.Errorf("encoded=%x, expected the body %x", EncodeHeader(testHeaderKey, &testHeader), body)
 		}
 	}
-	_, err := decodeHeader(testHeaderKey, appendHeaderChecksum([]byte{headerFormatVersion + 1}))
+	_, err := decodeHeader(testHeaderKey, appendHeaderChecksum([]byte{encryptedHeaderFormatVersion + 1}))
 	if rpc.GetCode(err) != rpc.CodeInternal {
 		t.Errorf("a later format version gave error=%v", err)
 	}

@@ -8,6 +8,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
 //msgp:vartuple putRequest putReply readRequest readReply Name Query inventoryRequest InventoryPage CopyInfo CorruptOwner corruptionReply
+//msgp:replace Format with:uint8
 //msgp:limit arrays:4096 maps:16
 
 const (
@@ -38,7 +39,7 @@ type putRequest struct {
 
 // IsBulk implements rpc.BulkCarrier.
 func (r *putRequest) IsBulk() bool {
-	return len(r.Data) > storedBlockSize && r.Header.ExtentSize > maxPlainCopySize
+	return len(r.Data) > r.Header.Format.storedBlockSize() && r.Header.ContentSize() > maxPlainCopySize
 }
 
 type putReply struct {
@@ -57,6 +58,8 @@ type readRequest struct {
 	WithHeader             bool
 	// IsUnlisted states that the caller knows that Route.Device is on neither list.
 	IsUnlisted bool
+	// Format is that of the blob. With WithHeader, the caller does not know it.
+	Format Format
 }
 
 // IsBulk implements rpc.BulkCarrier.

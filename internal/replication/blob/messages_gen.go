@@ -918,8 +918,8 @@ func (z *readReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *readRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -942,6 +942,7 @@ func (z *readRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, z.BlockCount)
 	o = msgp.AppendBool(o, z.WithHeader)
 	o = msgp.AppendBool(o, z.IsUnlisted)
+	o = msgp.AppendUint8(o, uint8(z.Format))
 	return
 }
 
@@ -1034,6 +1035,18 @@ func (z *readRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Format")
+				return
+			}
+			z.Format = Format(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1048,6 +1061,6 @@ func (z *readRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *readRequest) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Owner.Msgsize() + z.Blob.Msgsize() + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint16Size + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Route.Msgsize() + z.Owner.Msgsize() + z.Blob.Msgsize() + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint16Size + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	return
 }

@@ -40,10 +40,10 @@ var offerMethod = rpc.NewMethod[putRequest, rpc.Empty](rpc.BlobMethods+32, "blob
 
 // getPlainCopySize returns 0 if the blob of header cannot have a plain copy.
 func getPlainCopySize(policy ring.Policy, header *Header) int {
-	if policy != ring.Cold || header.Extent != 0 || header.ExtentSize > maxPlainCopySize {
+	if policy != ring.Cold || header.Extent != 0 || header.ContentSize() > maxPlainCopySize {
 		return 0
 	}
-	return layout{policy: policy, extentSize: int(header.ExtentSize)}.payloadSize() * ring.DataFragmentCount
+	return header.makeLayout(policy).payloadSize() * ring.DataFragmentCount
 }
 
 // verifyPlainCopy checks contents against the digests of the data fragments in header.
@@ -138,7 +138,7 @@ func (s *Server) handleOffer(caller rpc.Peer, request *putRequest, respond func(
 // splitPlainCopy returns the stored copy in the payload of r, and the plain copy that follows it, if any.
 func (r *putRequest) splitPlainCopy() (stored, plain []byte) {
 	policy := r.Route.Partition.Policy()
-	storedSize := layout{policy: policy, extentSize: int(r.Header.ExtentSize)}.storedSize()
+	storedSize := r.Header.makeLayout(policy).storedSize()
 	if len(r.Data) != storedSize+getPlainCopySize(policy, &r.Header) {
 		return r.Data, nil
 	}

@@ -115,13 +115,14 @@ func (c *Client) FetchInline(owner catalog.Key, id ID, deadline time.Time) (*Cop
 
 // isWholeCopyOf reports whether c is an intact copy, one block long, of the only extent of ref.
 func (c *Copy) isWholeCopyOf(policy ring.Policy, ref Ref) bool {
-	return !c.IsPlain && len(c.Data) <= storedBlockSize && c.Header.describesBlob(policy, ref) && verifyCopy(policy, &c.Header, c.Data) == nil
+	return !c.IsPlain && len(c.Data) <= ref.Format.storedBlockSize() && c.Header.describesBlob(policy, ref) &&
+		verifyCopy(policy, &c.Header, c.Data) == nil
 }
 
 // describesBlob reports whether h belongs to the only extent of ref, and holds the digests from its upload.
 func (h *Header) describesBlob(policy ring.Policy, ref Ref) bool {
 	return h.ID == ref.ID && h.Extent == 0 && uint64(h.ExtentSize) == ref.Size && len(h.Digests) == countFragments(policy) &&
-		extendBlobDigest(0, h.Digests) == ref.Digest
+		extendBlobDigest(0, h.Digests) == ref.Digest && h.Format == ref.Format
 }
 
 // rangeReader reads the bytes [start, end) of one extent, which lie in one span.
@@ -136,18 +137,19 @@ type rangeReader struct {
 // selectSpan selects the longest prefix of the blob's bytes [start, end) that needs the same blocks of
 // each of its fragments, and returns its length.
 func (r *rangeReader) selectSpan(start, end int) int {
-	policy := r.partition.Policy()
-	r.extent, r.start = start/getMaxExtentSize(policy), start%getMaxExtentSize(policy)
-	geometry := makeLayout(policy, r.ref.Size, r.extent)
+	policy, format := r.partition.Policy(), r.ref.Format
+	maxExtentSize, maxSpanSize := format.scaleSize(getMaxExtentSize(policy)), format.scaleSize(maxHotSpanSize)
+	r.extent, r.start = start/maxExtentSize, start%maxExtentSize
+	geometry := r.ref.makeLayout(policy, r.extent)
 	limit, fragmentSize := min(r.start+end-start, geometry.extentSize), geometry.payloadSize()
 	if policy == ring.Hot {
-		limit = min(limit, (r.start/maxHotSpanSize+1)*maxHotSpanSize)
+		limit = min(limit, (r.start/maxSpanSize+1)*maxSpanSize)
 	}
 	for r.end = r.start; r.end < limit; {
 		fragment, offset := r.end/fragmentSize, r.end%fragmentSize
 		size := min(fragmentSize-offset, limit-r.end)
-		firstBlock := offset / blockSize
-		blockCount := divideRoundingUp(offset+size, blockSize) - firstBlock
+		firstBlock := offset / format.blockSize()
+		blockCount := divideRoundingUp(offset+size, format.blockSize()) - firstBlock
 		if r.fragments != 0 && (firstBlock != r.firstBlock || blockCount != r.blockCount) {
 			break
 		}
@@ -175,11 +177,11 @@ func (r *rangeReader) fetchRange() *rangeReader {
 	r.err = r.fetchBlocks(r.client.makeExtentDeadline())
 	for fetched := r.fragments; fetched != 0 && r.err == nil; fetched &= fetched - 1 {
 		fragment := fetched.findLowest()
-		contents := rpc.Payload{Data: removeChecksums(r.blocks[fragment].Data), Owner: r.blocks[fragment].Owner}
+		contents := rpc.Payload{Data: r.ref.Format.removeChecksums(r.blocks[fragment].Data), Owner: r.blocks[fragment].Owner}
 		if admitted.contains(fragment) {
 			r.client.cache.addChunk(r.makeChunkID(fragment), contents)
 		}
-		contents.Data = contents.Data[(requested.firstBlock-r.firstBlock)*blockSize:]
+		contents.Data = contents.Data[(requested.firstBlock-r.firstBlock)*r.ref.Format.blockSize():]
 		r.contents[fragment], r.blocks[fragment] = contents, rpc.Payload{}
 	}
 	r.blocks.release()
@@ -201,7 +203,7 @@ func (r *rangeReader) takeCachedChunks() (admitted fragmentSet) {
 		fragment := remaining.findLowest()
 		switch contents, isAdmitted := r.client.cache.findChunk(r.makeChunkID(fragment)); {
 		case contents.Data != nil:
-			contents.Data = contents.Data[r.firstBlock%chunkBlockCount*blockSize:]
+			contents.Data = contents.Data[r.firstBlock%chunkBlockCount*r.ref.Format.blockSize():]
 			r.contents[fragment] = contents
 			r.fragments &^= 1 << fragment
 		case isAdmitted:
@@ -216,7 +218,7 @@ func (r *rangeReader) writeRange(writer io.Writer) error {
 	if r.err != nil {
 		return r.err
 	}
-	if r.fragments.count() > 1 && r.end-r.start <= 2*blockSize {
+	if r.fragments.count() > 1 && r.end-r.start <= 2*r.ref.Format.blockSize() {
 		// One copy costs less than a system call for each short fragment.
 		joined := buffer.Get(r.end - r.start)
 		defer joined.Release()
@@ -237,8 +239,8 @@ func (r *rangeReader) writeRange(writer io.Writer) error {
 
 // sliceFragment returns the bytes of the extent from offset to the end of their fragment or of the range.
 func (r *rangeReader) sliceFragment(offset int) []byte {
-	fragmentSize := makeLayout(r.partition.Policy(), r.ref.Size, r.extent).payloadSize()
-	contents := r.contents[offset/fragmentSize].Data[offset%fragmentSize-r.firstBlock*blockSize:]
+	fragmentSize := r.ref.makeLayout(r.partition.Policy(), r.extent).payloadSize()
+	contents := r.contents[offset/fragmentSize].Data[offset%fragmentSize-r.firstBlock*r.ref.Format.blockSize():]
 	return contents[:min(len(contents), r.end-offset)]
 }
 

@@ -68,7 +68,7 @@ func (c *Client) CacheStatistics() CacheStatistics {
 
 // acceptsBlob excludes small blobs, which travel with the probes of their records and have another cache.
 func (c *readCache) acceptsBlob(ref Ref) bool {
-	return c.capacity > 0 && ref.Size > quorum.MinLargeSize
+	return c.capacity > 0 && ref.ContentSize() > quorum.MinLargeSize
 }
 
 func (c *readCache) selectCounterLocked(id chunkID) *uint16 {

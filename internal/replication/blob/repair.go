@@ -81,7 +81,7 @@ type extentRepair struct {
 }
 
 func (r *extentRepair) getStoredSize() int {
-	return makeLayout(r.status.getPolicy(), r.status.Ref.Size, r.extent).storedSize()
+	return r.status.Ref.makeLayout(r.status.getPolicy(), r.extent).storedSize()
 }
 
 func (r *extentRepair) stop(err error) { r.firstErr, r.isStopped = cmp.Or(r.firstErr, err), true }
@@ -176,7 +176,8 @@ func (c *Client) obtainCopies(repairs []*extentRepair) {
 func (c *Client) completeCopies(r *extentRepair) {
 	err := c.fetchCopies(r.status, r.extent, r.fragments, &r.copies, c.makeExtentDeadline())
 	for _, put := range r.puts {
-		if err == nil && computeCopyDigest(r.copies[put.Fragment].Data) != r.status.Extents[r.extent].header.Digests[put.Fragment] {
+		if err == nil &&
+			r.status.Ref.Format.computeCopyDigest(r.copies[put.Fragment].Data) != r.status.Extents[r.extent].header.Digests[put.Fragment] {
 			err = rpc.Errorf(rpc.CodeCorrupt, "blob=%x extent=%d fragment=%d: digest differs from that of the upload",
 				r.status.Ref.ID, r.extent, put.Fragment)
 		}
@@ -228,7 +229,7 @@ func (s *Status) makeUnreadableError(extent int) error {
 func (c *Client) fetchCopies(status *Status, extent int, fragments fragmentSet, copies *stripe, deadline time.Time) error {
 	reader := &extentReader{
 		client: c, partition: status.Placement.Partition, owner: status.Owner, ref: status.Ref, locations: status.Extents[extent].Locations,
-		span:   span{extent: extent, fragments: fragments, blockCount: makeLayout(status.getPolicy(), status.Ref.Size, extent).blockCount()},
+		span:   span{extent: extent, fragments: fragments, blockCount: status.Ref.makeLayout(status.getPolicy(), extent).blockCount()},
 		blocks: *copies,
 	}
 	err := reader.fetchBlocks(deadline)

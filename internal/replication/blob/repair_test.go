@@ -185,7 +185,7 @@ func TestServerRefusesInvalidPuts(t *testing.T) {
 		"flipped bit": {func(request *putRequest) { request.Data[0] ^= 1 }, rpc.CodeCorrupt},
 		"valid checksum with another digest": {func(request *putRequest) {
 			request.Data[0] ^= 1
-			request.Header.CopyID().writeChecksum(request.Data, 0, 0)
+			FormatPlain.writeChecksum(request.Header.CopyID(), request.Data, 0, 0)
 		}, rpc.CodeCorrupt},
 		"truncated":        {func(request *putRequest) { request.Data = request.Data[:3] }, rpc.CodeCorrupt},
 		"another blob ID":  {func(request *putRequest) { request.Header.ID[0]++ }, rpc.CodeCorrupt},

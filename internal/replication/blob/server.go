@@ -146,9 +146,13 @@ func (s *Server) handleRead(caller rpc.Peer, request *readRequest) (*readReply, 
 
 func readCopy(device *Device, key []byte, request *readRequest) (*readReply, error) {
 	reply := &readReply{Fragment: parseCopyID(key).Fragment}
-	header, err := device.readBlocks(device.Store, request.Route.Partition.Policy(), key, int(request.FirstBlock),
+	bytesPerBlock := request.Format.storedBlockSize()
+	if request.WithHeader {
+		bytesPerBlock = maxStoredBlockSize
+	}
+	header, err := device.readBlocks(device.Store, request.Route.Partition.Policy(), key, int(request.FirstBlock)*bytesPerBlock,
 		func(remainingSize int) []byte {
-			reply.Owner = buffer.Get(min(remainingSize, int(request.BlockCount)*storedBlockSize))
+			reply.Owner = buffer.Get(min(remainingSize, int(request.BlockCount)*bytesPerBlock))
 			reply.Data = reply.Owner.Data
 			return reply.Data
 		})

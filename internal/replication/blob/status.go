@@ -44,7 +44,7 @@ func (s *Status) addCopy(receipt Receipt, info *CopyInfo) {
 	}
 	extent := &s.Extents[header.Extent]
 	isInvalid := header.validate(s.getPolicy()) != nil ||
-		int(header.ExtentSize) != makeLayout(s.getPolicy(), s.Ref.Size, int(header.Extent)).extentSize ||
+		int(header.ExtentSize) != s.Ref.makeLayout(s.getPolicy(), int(header.Extent)).extentSize ||
 		len(s.Extents) == 1 && extendBlobDigest(0, header.Digests) != s.Ref.Digest ||
 		extent.header != nil && !slices.Equal(extent.header.Digests, header.Digests)
 	isCorrupt := info.IsCorrupt || isInvalid

@@ -58,12 +58,12 @@ func (s *stripe) listShards() [][]byte {
 	return shards
 }
 
-func (s *stripe) writeChecksums(id CopyID, fragments fragmentSet, firstBlock int) {
+func (s *stripe) writeChecksums(format Format, id CopyID, fragments fragmentSet, firstBlock int) {
 	for ; fragments != 0; fragments &= fragments - 1 {
 		id.Fragment = uint8(fragments.findLowest())
 		stored := s[id.Fragment].Data
-		for index := range countBlocks(stored) {
-			id.writeChecksum(stored, firstBlock, index)
+		for index := range format.countBlocks(stored) {
+			format.writeChecksum(id, stored, firstBlock, index)
 		}
 	}
 }
@@ -73,7 +73,7 @@ func (s *stripe) readData(id CopyID, geometry layout, reader io.Reader) error {
 	for fragment := range CountDataFragments(geometry.policy) {
 		id.Fragment = uint8(fragment)
 		stored := s.allocateFragment(fragment, geometry.storedSize())
-		if err := fillCopy(id, stored, reader, max(geometry.extentSize-fragment*geometry.payloadSize(), 0)); err != nil {
+		if err := geometry.format.fillCopy(id, stored, reader, max(geometry.extentSize-fragment*geometry.payloadSize(), 0)); err != nil {
 			return err
 		}
 	}
@@ -81,16 +81,16 @@ func (s *stripe) readData(id CopyID, geometry layout, reader io.Reader) error {
 }
 
 // fillCopy fills the blocks of stored with at most availableSize bytes of reader, then with zeros.
-func fillCopy(id CopyID, stored []byte, reader io.Reader, availableSize int) error {
-	for index := range countBlocks(stored) {
-		payload, _ := splitBlock(stored, index)
+func (f Format) fillCopy(id CopyID, stored []byte, reader io.Reader, availableSize int) error {
+	for index := range f.countBlocks(stored) {
+		payload, _ := f.splitBlock(stored, index)
 		size := min(len(payload), availableSize)
 		if err := readExactly(reader, payload[:size]); err != nil {
 			return fmt.Errorf("read the contents of blob=%x: %w", id.Blob, err)
 		}
 		clear(payload[size:])
 		availableSize -= size
-		id.writeChecksum(stored, 0, index)
+		f.writeChecksum(id, stored, 0, index)
 	}
 	return nil
 }
@@ -112,19 +112,19 @@ func readExactly(reader io.Reader, destination []byte) error {
 }
 
 // encodeParity adds the parity fragments to the data fragments of a whole extent.
-func (s *stripe) encodeParity(id CopyID) error {
+func (s *stripe) encodeParity(format Format, id CopyID) error {
 	for fragment := ring.DataFragmentCount; fragment < maxCopyCount; fragment++ {
 		s.allocateFragment(fragment, len(s[0].Data))
 	}
 	if err := getCodec().Encode(s.listShards()); err != nil {
 		return fmt.Errorf("encode blob=%x extent=%d: %w", id.Blob, id.Extent, err)
 	}
-	s.writeChecksums(id, allFragments&^dataFragments, 0)
+	s.writeChecksums(format, id, allFragments&^dataFragments, 0)
 	return nil
 }
 
 // rebuildFragments adds the missing fragments to a stripe that holds at least 8 others.
-func (s *stripe) rebuildFragments(id CopyID, missing fragmentSet, firstBlock int) error {
+func (s *stripe) rebuildFragments(format Format, id CopyID, missing fragmentSet, firstBlock int) error {
 	present := s.collectFragments()
 	if missing&^dataFragments != 0 {
 		// The codec computes parity from all data fragments.
@@ -141,14 +141,14 @@ func (s *stripe) rebuildFragments(id CopyID, missing fragmentSet, firstBlock int
 	if err := getCodec().ReconstructSome(shards, isRequired); err != nil {
 		return fmt.Errorf("rebuild blob=%x extent=%d: %w", id.Blob, id.Extent, err)
 	}
-	s.writeChecksums(id, missing, firstBlock)
+	s.writeChecksums(format, id, missing, firstBlock)
 	return nil
 }
 
-func (s *stripe) computeDigests(policy ring.Policy) []uint64 {
+func (s *stripe) computeDigests(format Format, policy ring.Policy) []uint64 {
 	digests := make([]uint64, countFragments(policy))
 	for fragment := range digests {
-		digests[fragment] = computeCopyDigest(s[fragment].Data)
+		digests[fragment] = format.computeCopyDigest(s[fragment].Data)
 	}
 	return digests
 }

@@ -9,10 +9,10 @@ import (
 )
 
 func encodeStripe(t testing.TB, contents []byte) (encoded stripe) {
-	if err := encoded.readData(CopyID{}, layout{ring.Cold, len(contents)}, bytes.NewReader(contents)); err != nil {
+	if err := encoded.readData(CopyID{}, layout{ring.Cold, len(contents), FormatPlain}, bytes.NewReader(contents)); err != nil {
 		t.Fatal(err)
 	}
-	if err := encoded.encodeParity(CopyID{}); err != nil {
+	if err := encoded.encodeParity(FormatPlain, CopyID{}); err != nil {
 		t.Fatal(err)
 	}
 	return encoded
@@ -32,7 +32,7 @@ func TestEveryEightFragmentsRebuildTheOthers(t *testing.T) {
 				}
 			}
 			fragment := missing.findLowest()
-			if err := partial.rebuildFragments(CopyID{}, 1<<fragment, 0); err != nil ||
+			if err := partial.rebuildFragments(FormatPlain, CopyID{}, 1<<fragment, 0); err != nil ||
 				!bytes.Equal(partial[fragment].Data, complete[fragment].Data) {
 				t.Fatalf("present=%012b: fragment=%d is wrong, error=%v", present, fragment, err)
 			}
@@ -45,7 +45,7 @@ func TestEveryEightFragmentsRebuildTheOthers(t *testing.T) {
 func TestStoredFormatIsStable(t *testing.T) {
 	const expectedDigest = 0x274a2ded97be4d5c
 	encoded := encodeStripe(t, bytes.Repeat([]byte("ringstore"), 100_001))
-	if digest := extendBlobDigest(0, encoded.computeDigests(ring.Cold)); digest != expectedDigest {
+	if digest := extendBlobDigest(0, encoded.computeDigests(FormatPlain, ring.Cold)); digest != expectedDigest {
 		t.Errorf("digest=%#x, expected %#x", digest, uint64(expectedDigest))
 	}
 }
@@ -58,7 +58,7 @@ func BenchmarkEncodeColdExtent(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				encoded := encodeStripe(b, contents)
-				encoded.computeDigests(ring.Cold)
+				encoded.computeDigests(FormatPlain, ring.Cold)
 				encoded.release()
 			}
 		})

@@ -81,7 +81,7 @@ func makeStatuses(placement ring.Placement, references []Reference) (statuses []
 	for index, reference := range references {
 		name := Name{Owner: reference.Owner, ID: reference.Ref.ID}
 		if byName[name] == nil {
-			extents := make([]ExtentStatus, countExtents(placement.Partition.Policy(), reference.Ref.Size))
+			extents := make([]ExtentStatus, reference.Ref.CountExtents(placement.Partition.Policy()))
 			byName[name] = &Status{Reference: reference, Placement: placement, Extents: extents}
 			if reference.Ref.Size > 0 {
 				names = append(names, name)

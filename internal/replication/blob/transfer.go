@@ -113,7 +113,7 @@ func (c *Client) readPrefix(placement ring.Placement, planned *deviceTransfers) 
 			continue
 		}
 		size := min(t.getStoredSize(), len(remaining))
-		if request.Copies[index].getCopyID().verifyBlocks(remaining[:size], 0, t.getStoredSize()) == nil {
+		if t.status.Ref.Format.verifyBlocks(request.Copies[index].getCopyID(), remaining[:size], 0, t.getStoredSize()) == nil {
 			reply.Owner.Retain()
 			t.copies[t.fragment] = rpc.Payload{Data: remaining[:size:size], Owner: reply.Owner}
 		}

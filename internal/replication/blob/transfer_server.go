@@ -77,7 +77,7 @@ func (s *Server) handlePutCopies(caller rpc.Peer, request *putCopiesRequest) (*p
 		if err := checkOwner(m, request.Route, owned.Owner); err != nil {
 			return nil, err
 		}
-		size := min(layout{policy: partition.Policy(), extentSize: int(owned.Header.ExtentSize)}.storedSize(), len(remaining))
+		size := min(owned.Header.makeLayout(partition.Policy()).storedSize(), len(remaining))
 		if err := batch.prepareCopy(partition, owned.Owner, &owned.Header, remaining[:size:size]); err != nil {
 			return nil, err
 		}

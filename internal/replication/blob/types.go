@@ -17,6 +17,7 @@ import (
 //go:generate go tool msgp -file types.go -io=false -tests=false
 //msgp:vartuple Ref Origin Header Copy Receipt
 //msgp:ignore Upload
+//msgp:replace Format with:uint8
 //msgp:limit arrays:1024 maps:16
 
 // ID is the random ID of a blob. It equals the ID of the write that introduces the blob.
@@ -24,12 +25,14 @@ type ID [16]byte
 
 // Ref is what a record stores about a blob. A Ref of size 0 has no copies.
 type Ref struct {
-	ID   ID
+	ID ID
+	// Size includes the authentication tags.
 	Size uint64
 	// Digest covers the digests of all copies of all extents, as computed at upload.
 	Digest uint64
 	// Devices holds the devices that the upload wrote to. It is empty for an inline blob.
 	Devices []ring.DeviceID
+	Format  Format
 }
 
 // Class selects which blob fence of a record applies to a blob.
@@ -61,19 +64,20 @@ type Header struct {
 	Extent uint32
 	// Fragment is 0 for a replica.
 	Fragment uint8
-	// ExtentSize is the number of object bytes in the extent.
+	// ExtentSize is the number of the blob's bytes in the extent.
 	ExtentSize uint32
 	Origin     Origin
 	// Digests holds the digest from the upload of each fragment of the extent, or of its replica.
 	Digests []uint64
 	// TrashedAt is the cluster time, in Unix milliseconds, of the move to the trash, or 0.
 	TrashedAt int64
+	Format    Format
 }
 
 // Copy is a whole copy of one block in its stored form: the payload, then its checksum.
 type Copy struct {
 	Header Header
-	Data   []byte `msg:",zerocopy,limit=65544"`
+	Data   []byte `msg:",zerocopy,limit=65560"`
 	// IsPlain means that Data is instead the plain copy of a cold blob.
 	IsPlain bool
 	// RequestsPlainCopy asks the reader of a fragment to send the plain copy to its device.

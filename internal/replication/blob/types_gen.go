@@ -82,7 +82,7 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Data")
 			return
 		}
-		if zb0002 > 65544 {
+		if zb0002 > 65560 {
 			err = msgp.ErrLimitExceeded
 			return
 		}
@@ -132,8 +132,8 @@ func (z *Copy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint32(o, z.Extent)
 	o = msgp.AppendUint8(o, z.Fragment)
@@ -148,6 +148,7 @@ func (z *Header) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Digests[za0002])
 	}
 	o = msgp.AppendInt64(o, z.TrashedAt)
+	o = msgp.AppendUint8(o, uint8(z.Format))
 	return
 }
 
@@ -233,6 +234,18 @@ func (z *Header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Format")
+				return
+			}
+			z.Format = Format(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -247,7 +260,7 @@ func (z *Header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Header) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint32Size + z.Origin.Msgsize() + msgp.ArrayHeaderSize + (len(z.Digests) * (msgp.Uint64Size)) + msgp.Int64Size
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint32Size + z.Origin.Msgsize() + msgp.ArrayHeaderSize + (len(z.Digests) * (msgp.Uint64Size)) + msgp.Int64Size + msgp.Uint8Size
 	return
 }
 
@@ -544,8 +557,8 @@ func (z Receipts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ref) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendUint64(o, z.Digest)
@@ -557,6 +570,7 @@ func (z *Ref) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint8(o, uint8(z.Format))
 	return
 }
 
@@ -618,6 +632,18 @@ func (z *Ref) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Format")
+				return
+			}
+			z.Format = Format(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -636,5 +662,6 @@ func (z *Ref) Msgsize() (s int) {
 	for za0002 := range z.Devices {
 		s += z.Devices[za0002].Msgsize()
 	}
+	s += msgp.Uint8Size
 	return
 }

@@ -19,6 +19,7 @@ type uploadOptions struct {
 	mayTravelWithRecord bool
 	// throttle may be nil.
 	throttle Throttle
+	format   Format
 }
 
 // UploadBytes stores data as blob id of the object key owner. It does not retain data.
@@ -30,9 +31,17 @@ func (c *Client) UploadBytes(owner catalog.Key, id ID, origin Origin, data []byt
 // wrapped. size may be UnknownSize. On success every extent meets the write rule, or the result is
 // inline. If too few devices store their copies, the error has rpc.CodeUnavailable. throttle may be nil.
 func (c *Client) UploadStream(owner catalog.Key, id ID, origin Origin, reader io.Reader, size uint64, throttle Throttle) (*Upload, error) {
-	// A re-proposal needs the inline blobs of its record, and a part is collected before its record.
-	return c.uploadBlob(owner, id, origin, reader, size, uploadOptions{mayTravelWithRecord: origin.Upload == nil, throttle: throttle})
+	return c.uploadBlob(owner, id, origin, reader, size, uploadOptions{mayTravelWithRecord: origin.mayTravelWithRecord(), throttle: throttle})
 }
+
+// UploadCiphertext is UploadStream for a blob of FormatEncrypted. size includes the authentication tags.
+func (c *Client) UploadCiphertext(owner catalog.Key, id ID, origin Origin, reader io.Reader, size uint64, throttle Throttle) (*Upload, error) {
+	options := uploadOptions{mayTravelWithRecord: origin.mayTravelWithRecord(), throttle: throttle, format: FormatEncrypted}
+	return c.uploadBlob(owner, id, origin, reader, size, options)
+}
+
+// mayTravelWithRecord excludes parts: a re-proposal needs the inline blobs of its record, and a part is collected before its record.
+func (o *Origin) mayTravelWithRecord() bool { return o.Upload == nil }
 
 // StoreBytes is UploadBytes whose result is never inline, for a write that introduces several blobs.
 func (c *Client) StoreBytes(owner catalog.Key, id ID, origin Origin, data []byte) (*Upload, error) {
@@ -47,16 +56,16 @@ func (c *Client) uploadBlob(
 		return nil, err
 	}
 	policy := placement.Partition.Policy()
-	input := extentSplitter{reader: reader, remainingSize: size, maxExtentSize: getMaxExtentSize(policy)}
+	input := extentSplitter{reader: reader, remainingSize: size, maxExtentSize: options.format.scaleSize(getMaxExtentSize(policy))}
 	defer input.release()
 	if err := input.advanceExtent(); err != nil {
 		return nil, err
 	}
-	upload := &Upload{Ref: Ref{ID: id}, Origin: origin}
+	upload := &Upload{Ref: Ref{ID: id, Format: options.format}, Origin: origin}
 	switch {
 	case input.extentSize == 0:
 		err = input.checkEndOfStream()
-	case policy == ring.Hot && input.extentSize <= MaxInlineSize && options.mayTravelWithRecord:
+	case policy == ring.Hot && input.extentSize <= options.format.scaleSize(MaxInlineSize) && options.mayTravelWithRecord:
 		err = upload.readInline(&input)
 	default:
 		err = c.uploadExtents(upload, placement.Partition, owner, &input, options)
@@ -71,11 +80,11 @@ func (u *Upload) readInline(input *extentSplitter) error {
 	u.Ref.Size = uint64(input.extentSize)
 	pooled := buffer.Get(input.extentSize + checksumSize)
 	stored := pooled.Data
-	if err := fillCopy(CopyID{Blob: u.Ref.ID}, stored, input.contents, input.extentSize); err != nil {
+	if err := u.Ref.Format.fillCopy(CopyID{Blob: u.Ref.ID}, stored, input.contents, input.extentSize); err != nil {
 		return err
 	}
-	digests := []uint64{computeCopyDigest(stored)}
-	header := Header{ID: u.Ref.ID, ExtentSize: uint32(u.Ref.Size), Origin: u.Origin, Digests: digests}
+	digests := []uint64{u.Ref.Format.computeCopyDigest(stored)}
+	header := Header{ID: u.Ref.ID, ExtentSize: uint32(u.Ref.Size), Origin: u.Origin, Digests: digests, Format: u.Ref.Format}
 	u.Inline = &Copy{Header: header, Data: stored, Buffer: pooled}
 	u.Ref.Digest = extendBlobDigest(0, digests)
 	return input.checkEndOfStream()
@@ -108,11 +117,13 @@ func (c *Client) uploadExtents(
 		}
 	}()
 	for extent := 0; ; extent++ {
-		geometry := layout{partition.Policy(), input.extentSize}
+		geometry := layout{partition.Policy(), input.extentSize, options.format}
 		upload.Ref.Size += uint64(input.extentSize)
 		writer := &extentWriter{
 			client: c, partition: partition, owner: owner,
-			header: Header{ID: upload.Ref.ID, Extent: uint32(extent), ExtentSize: uint32(geometry.extentSize), Origin: upload.Origin},
+			header: Header{
+				ID: upload.Ref.ID, Extent: uint32(extent), ExtentSize: uint32(geometry.extentSize), Origin: upload.Origin, Format: options.format,
+			},
 		}
 		writer.followingBytes = input.estimateRemainingSize(upload.Ref.Size) / uint64(CountDataFragments(partition.Policy()))
 		writer.sendsPlainCopy = options.mayTravelWithRecord && getPlainCopySize(partition.Policy(), &writer.header) > 0
@@ -159,11 +170,11 @@ func (s *extentSplitter) estimateRemainingSize(readSize uint64) uint64 {
 func (w *extentWriter) encodeAndStore() storedExtent {
 	defer w.copies.release()
 	if w.partition.Policy() == ring.Cold {
-		if err := w.copies.encodeParity(w.header.CopyID()); err != nil {
+		if err := w.copies.encodeParity(w.header.Format, w.header.CopyID()); err != nil {
 			return storedExtent{err: err}
 		}
 	}
-	w.header.Digests = w.copies.computeDigests(w.partition.Policy())
+	w.header.Digests = w.copies.computeDigests(w.header.Format, w.partition.Policy())
 	receipts, err := w.storeCopies(w.client.makeExtentDeadline())
 	return storedExtent{w.header.Digests, receipts, err}
 }

@@ -56,7 +56,7 @@ func (d *Device) verifyStoredCopy(view storage.Store, address Address) error {
 		data = buffer.Get(size)
 		return data.Data
 	})
-	if err == nil && computeCopyDigest(data.Data) != header.Digests[header.Fragment] {
+	if err == nil && header.Format.computeCopyDigest(data.Data) != header.Digests[header.Fragment] {
 		err = rpc.Errorf(rpc.CodeCorrupt, "%v: digest differs from that of the upload", address)
 		d.reportCorruption(key, err)
 	}

@@ -7,11 +7,13 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
+	"ringstore/internal/base/encryption"
 	"ringstore/internal/domain/object/lifecycle"
 )
 
 //go:generate go tool msgp -file attributes.go -io=false -tests=false
 //msgp:vartuple Attributes Header Lock Retention
+//msgp:replace encryption.Envelope with:[]byte
 //msgp:ignore Tag
 //msgp:limit arrays:4096 maps:16
 
@@ -37,6 +39,8 @@ type Attributes struct {
 	Lock    Lock
 	// ACL is the encoded access control list, or empty for a private object. This package does not interpret it.
 	ACL []byte
+	// Envelope holds the data key, or is empty for plaintext. Package object sets it.
+	Envelope encryption.Envelope
 }
 
 // Header is a stored HTTP header.

@@ -3,6 +3,7 @@
 package machine
 
 import (
+	"ringstore/internal/base/encryption"
 	"ringstore/internal/domain/object/lifecycle"
 
 	"github.com/tinylib/msgp/msgp"
@@ -17,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Attributes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Headers)))
 	for za0001 := range z.Headers {
 		// array header, size 2
@@ -40,6 +41,7 @@ func (z *Attributes) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBytes(o, z.ACL)
+	o = msgp.AppendBytes(o, []byte(z.Envelope))
 	return
 }
 
@@ -160,6 +162,35 @@ func (z *Attributes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 []byte
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadBytesHeader(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Envelope")
+				return
+			}
+			if zb0007 > z370cc551limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			zb0006 = []byte(z.Envelope)
+			if zb0006 == nil || uint32(cap(zb0006)) < zb0007 {
+				zb0006 = make([]byte, zb0007)
+			} else {
+				zb0006 = zb0006[:zb0007]
+			}
+			if uint32(len(bts)) < zb0007 {
+				err = msgp.ErrShortBytes
+				return
+			}
+			copy(zb0006, bts[:zb0007])
+			bts = bts[zb0007:]
+			z.Envelope = encryption.Envelope(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -182,7 +213,7 @@ func (z *Attributes) Msgsize() (s int) {
 	for za0002 := range z.Tags {
 		s += z.Tags[za0002].Msgsize()
 	}
-	s += z.Lock.Msgsize() + msgp.BytesPrefixSize + len(z.ACL)
+	s += z.Lock.Msgsize() + msgp.BytesPrefixSize + len(z.ACL) + msgp.BytesPrefixSize + len([]byte(z.Envelope))
 	return
 }
 

@@ -113,7 +113,7 @@ func (u *OpenUpload) MakeInfo() UploadInfo {
 }
 
 func (p *Part) MakeInfo() PartInfo {
-	return PartInfo{p.Number, int64(p.Blob.Size), hex.EncodeToString(p.MD5[:]), ConvertTimestamp(p.Timestamp), p.Checksum}
+	return PartInfo{p.Number, p.Blob.ContentSize(), hex.EncodeToString(p.MD5[:]), ConvertTimestamp(p.Timestamp), p.Checksum}
 }
 
 // FormatUploadID returns the text that clients see.

@@ -38,6 +38,7 @@ const (
 	CodeNoSuchObjectLockConfiguration Code = "NoSuchObjectLockConfiguration"
 	CodeNoSuchUpload                  Code = "NoSuchUpload"
 	CodeNoSuchVersion                 Code = "NoSuchVersion"
+	CodeNotImplemented                Code = "NotImplemented"
 	CodePreconditionFailed            Code = "PreconditionFailed"
 	// CodeSlowDown is a transient failure of a request that never takes effect.
 	CodeSlowDown Code = "SlowDown"
@@ -62,6 +63,8 @@ func (c Code) HTTPStatus() int {
 		return 416
 	case CodeInternalError:
 		return 500
+	case CodeNotImplemented:
+		return 501
 	case CodeSlowDown, CodeServiceUnavailable:
 		return 503
 	default:

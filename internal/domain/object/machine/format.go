@@ -59,7 +59,8 @@ type Descriptor struct {
 	// NoncurrentSince is the Timestamp of the version that superseded this one, or 0.
 	NoncurrentSince int64
 	Size            int64
-	// MD5 is that of the bytes or, if PartCount is positive, of the parts' MD5 digests.
+	// MD5 is that of the bytes or, if PartCount is positive, of the parts' MD5 digests. Under a customer's key, the digests
+	// of the bytes and of each part are masked with the data key.
 	MD5      [16]byte
 	Checksum checksum.Value
 	// Blob holds the bytes or, if PartCount is positive, the manifest.
@@ -155,6 +156,8 @@ type Part struct {
 	// CRCs holds a checksum for each of crcAlgorithms if the upload declared no algorithm, because CompleteUpload may
 	// state any of them. It is empty in a manifest and in format version 1.
 	CRCs []checksum.Value
+	// Salt derives the key of Blob from the data key of the upload. It is empty for plaintext.
+	Salt []byte
 }
 
 // Manifest is an immutable blob with the parts of a completed upload, in order.

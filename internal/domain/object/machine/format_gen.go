@@ -634,8 +634,8 @@ func (z *PageRef) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Part) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt(o, z.Number)
 	o = msgp.AppendInt64(o, z.Timestamp)
 	o = msgp.AppendBytes(o, (z.MD5)[:])
@@ -657,6 +657,7 @@ func (z *Part) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBytes(o, z.Salt)
 	return
 }
 
@@ -734,6 +735,30 @@ func (z *Part) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Salt")
+			return
+		}
+		if zb0003 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Salt == nil || uint32(cap(z.Salt)) < zb0003 {
+			z.Salt = make([]byte, zb0003)
+		} else {
+			z.Salt = z.Salt[:zb0003]
+		}
+		if uint32(len(bts)) < zb0003 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Salt, bts[:zb0003])
+		bts = bts[zb0003:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -752,6 +777,7 @@ func (z *Part) Msgsize() (s int) {
 	for za0002 := range z.CRCs {
 		s += z.CRCs[za0002].Msgsize()
 	}
+	s += msgp.BytesPrefixSize + len(z.Salt)
 	return
 }
 

@@ -1,28 +1,67 @@
 package machine
 
-import "github.com/tinylib/msgp/msgp"
+import (
+	"github.com/tinylib/msgp/msgp"
 
-// These are the indexes of Versions and Trash in the tuple of an objectValue.
-const (
-	versionsFieldIndex = 1
-	trashFieldIndex    = 4
+	"ringstore/internal/replication/blob"
 )
 
-// encodeForDigest is encode, but omits each descriptor's last fields, ClusterTimeAge and MarkerOrigin, if both are 0. So it equals
-// the encoding of a process of cluster version 2, which may compute the digest that this one compares.
+// These are indexes in the tuples of a Value, a Descriptor and a PageRef.
+const (
+	versionsFieldIndex   = 1
+	pagesFieldIndex      = 2
+	trashFieldIndex      = 4
+	trashPagesFieldIndex = 5
+
+	versionBlobFieldIndex = 8
+	attributesFieldIndex  = 11
+
+	pageBlobFieldIndex = 0
+)
+
+// encodeForDigest is Encode, but omits the last fields of each Descriptor, Attributes and blob.Ref if they are zero. So it equals
+// the encoding of an earlier release, which may compute the digest that this one compares.
 func (v *Value) encodeForDigest() []byte {
 	fields := splitArray(Encode(v)[1:])
-	for fieldIndex, versions := range map[int][]Descriptor{versionsFieldIndex: v.Versions, trashFieldIndex: v.Trash} {
-		encoded := splitArray(fields[fieldIndex])
-		for index := range versions {
-			if versions[index].ClusterTimeAge == 0 && versions[index].MarkerOrigin == MarkerOriginUnknown {
-				tuple := splitArray(encoded[index])
-				encoded[index] = appendArray(nil, tuple[:len(tuple)-2])
-			}
-		}
-		fields[fieldIndex] = appendArray(nil, encoded)
-	}
+	fields[versionsFieldIndex] = trimElements(fields[versionsFieldIndex], v.Versions, trimDescriptor)
+	fields[trashFieldIndex] = trimElements(fields[trashFieldIndex], v.Trash, trimDescriptor)
+	fields[pagesFieldIndex] = trimElements(fields[pagesFieldIndex], v.Pages, trimPageRef)
+	fields[trashPagesFieldIndex] = trimElements(fields[trashPagesFieldIndex], v.TrashPages, trimPageRef)
 	return appendArray([]byte{formatVersion}, fields)
+}
+
+// trimElements applies trim to each tuple of the array encoded, which is the encoding of elements.
+func trimElements[T any](encoded []byte, elements []T, trim func(*T, []msgp.Raw) []msgp.Raw) []byte {
+	tuples := splitArray(encoded)
+	for index := range elements {
+		tuples[index] = appendArray(nil, trim(&elements[index], splitArray(tuples[index])))
+	}
+	return appendArray(nil, tuples)
+}
+
+func trimDescriptor(version *Descriptor, tuple []msgp.Raw) []msgp.Raw {
+	if version.Blob.Format == blob.FormatPlain {
+		removeLastField(&tuple[versionBlobFieldIndex])
+	}
+	if len(version.Attributes.Envelope) == 0 {
+		removeLastField(&tuple[attributesFieldIndex])
+	}
+	if version.ClusterTimeAge == 0 && version.MarkerOrigin == MarkerOriginUnknown {
+		return tuple[:len(tuple)-2]
+	}
+	return tuple
+}
+
+func trimPageRef(ref *PageRef, tuple []msgp.Raw) []msgp.Raw {
+	if ref.Blob.Format == blob.FormatPlain {
+		removeLastField(&tuple[pageBlobFieldIndex])
+	}
+	return tuple
+}
+
+func removeLastField(encoded *msgp.Raw) {
+	tuple := splitArray(*encoded)
+	*encoded = appendArray(nil, tuple[:len(tuple)-1])
 }
 
 // splitArray returns the elements of a MessagePack array that this process has encoded.
