@@ -9,7 +9,6 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/register"
-	"ringstore/internal/transport/rpc"
 )
 
 // observeEvaluation records the clock of a coordinator that evaluates a command of o. Earlier readings take precedence.
@@ -67,8 +66,7 @@ func (h *history) recordCopySource(o *operation, source catalog.Key) {
 		}
 	}
 	h.operations[source] = append(h.operations[source], read)
-	// Before version 3, the read and the write of a copy within one key are not atomic.
-	if source == o.key && h.getMap().ClusterVersion >= rpc.ClusterVersion3 {
+	if source == o.key {
 		o.sourceETags = read.sourceETags
 	}
 }
