@@ -79,4 +79,18 @@ var writeGroups = []mutationGroup{
 		{"cpp-copy-response-starts-early", "service/s3", "runWithKeepAlive", "min(interval, cppMaxSilence)", "interval"},
 		{"cpp-copy-response-repeats-spaces", "service/s3", "runWithKeepAlive", "min(interval, cppKeepAliveInterval)", "maxSilence"},
 	}},
+	{[]string{"internal/replication/register"}, []mutation{
+		{"merge-copies-unaccepted", "replication/register", "mergeChanges", "!accepted.containsVersion(v)", "false"},
+		{"merge-scans-unfed", "replication/register", "mergeChanges", " && fed.containsVersion(v)", ""},
+		{"catch-up-feeds-missed", "replication/register", "copyMissed", "c.publishUnfed(page, fedThrough)", ""},
+		{"catch-up-reads-objects-remotely", "replication/register", "isKeyMergedLocked", " && key.Kind() == catalog.KindIndex", ""},
+		{"catch-up-reads-merged-quorum", "replication/register", "loadRemoteViews", "c.getCatchUp().members", "nil"},
+		{"catch-up-resolves-other-records", "replication/register", "readMissed", "views[index] = view{}", ""},
+		{"confirm-awaits-index-records", "replication/register", "Confirm", "stageIndexCopied", "stageCompared"},
+		{"missed-record-is-not-obsolete", "replication/register", "iterateChangeBounds", "span.After.Next(), span.Through", "span.After"},
+		{"recovery-refills-lost-disk", "replication/register", "selectSynchronized", "!slices.ContainsFunc(targets, c.mayHaveLostData)", "true"},
+		{"synchronization-needs-acceptors", "replication/register", "selectSynchronized", "!isMissed ||", "!isMissed || true ||"},
+		{"loss-voids-accepted-spans", "replication/register", "loadProgress", "d.storedLossIncarnation <= stored.Incarnation", "true"},
+		{"failed-election-ends-deferral", "replication/register", "isReportDue", " && r.highest.Ballot == ballot", ""},
+	}},
 }

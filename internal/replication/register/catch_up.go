@@ -138,3 +138,29 @@ func (c *coordinator) copyMissedPage(page []heldChange, permits *sched.Semaphore
 	c.mutex.Unlock()
 	return c.resolveUncertainExcept(stageCompared, c.mayAwaitSilentVoter, c.server.environment.Runtime.Now().Add(callTimeout))
 }
+
+// readMissed returns the results of resolve for the keys whose latest records are in catchUp.missed, and the zero view for the others.
+// So a scan of the partition during a catch-up does not have each record proposed and fed again.
+func (c *coordinator) readMissed(changes []change) ([]view, error) {
+	state := c.getCatchUp()
+	if state.members == nil {
+		return make([]view, len(changes)), nil
+	}
+	var views []view
+	for batch := range slices.Chunk(changes, recordBatchSize) {
+		read, err := c.readQuorum(listKeys(batch), state.members)
+		if err != nil {
+			return nil, err
+		}
+		views = append(views, read...)
+	}
+	for index, v := range views {
+		held := v.record.GetVersion()
+		_, uncertain := c.findUncertain(changes[index].Key)
+		views[index].isChosen = true
+		if !state.missed.containsVersion(held) || held.Less(changes[index].Version) || !uncertain.IsZero() || v.record.isIntent() {
+			views[index] = view{}
+		}
+	}
+	return views, nil
+}

@@ -52,3 +52,17 @@ func (s *Server) PrepareUnusedBallot(device ring.DeviceID, partition ring.Partit
 	})
 	return err
 }
+
+// SettleLocally settles the partition that device coordinates.
+func (s *Server) SettleLocally(device ring.DeviceID, partition ring.PartitionID) error {
+	_, err := s.devices.FindValue(device).getReplica(partition).coordinator.Load().shareSettlement(s.environment.Maps.Current().Revision)
+	return err
+}
+
+// TakeOver makes device the coordinator of partition.
+func (s *Server) TakeOver(device ring.DeviceID, partition ring.PartitionID) error {
+	m := s.environment.Maps.Current()
+	placement, _ := m.FindPlacement(partition)
+	_, _, err := s.takeOver(destination{replica: s.devices.FindValue(device).getReplica(partition), m: m, placement: placement}, nil)
+	return err
+}

@@ -140,6 +140,47 @@ func TestRequestsDoNotWaitForCopyOfMissedObjects(t *testing.T) {
 	}
 }
 
+func TestSettlementDuringCatchUpDeclaresNoMissedRecordObsolete(t *testing.T) {
+	c := newOutageCluster(t, 1)
+	coordinator := c.startCatchUp()
+	c.requireNoError(c.runTask(&c.Node(1).Client, func() error { return c.Node(1).Server.SettleLocally(1, hotPartition) }))
+	c.requireNoError(c.runTask(c.daemon, func() error {
+		for index := 0; index < outageKeyCount; index += 100 {
+			result, err := c.daemon.Records.Read(makeOutageKey(index), register.ReadOptions{})
+			if err != nil {
+				return err
+			}
+			if c.Node(1).Server.IsStoredAsObsolete(1, hotPartition, result.Record.Version) {
+				t.Errorf("the chosen version=%v is obsolete", result.Record.Version)
+			}
+		}
+		return nil
+	}))
+	localCount, reproposalCount := c.countLocalRecords(coordinator, catalog.KindObject), c.Node(1).Server.Statistics().ReproposalCount
+	if localCount > maxWorkCount || reproposalCount > 1 {
+		t.Errorf("object_record_count=%d reproposal_count=%d, expected at most %d and 1", localCount, reproposalCount, maxWorkCount)
+	}
+}
+
+func TestCatchUpCompletesNoProposalThatItsMergeHasNotSeen(t *testing.T) {
+	c := newOutageCluster(t, 1)
+	c.Restart(1)
+	c.requireActive()
+	c.writeValue(firstKey, 7)
+	c.dropRequests("register.accept", 1, 3, 4, 5)
+	writer := c.NewClient(rpc.RoleGateway)
+	writer.Process.Run(100*time.Millisecond, func() { _, _ = executeOperation(writer, firstKey, operation{isWrite: true, value: 8}) })
+	writer.Process.Kill()
+	c.isCopyDelayed = true
+	c.Network.Intercept = func(from, to rpc.Peer, method *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
+		delay, _ := c.interceptRequest(from, to, method, request)
+		return delay, method.Name == "register.accept" && from == rpc.NodePeer(2) || method.Name == "register.prepare" && to.ID == 2
+	}
+	c.requireNoError(c.runTask(&c.Node(1).Client, func() error { return c.Node(1).Server.TakeOver(1, hotPartition) }))
+	c.World.RunFor(6 * time.Second)
+	c.requireCoordinatorValue(firstKey, 7)
+}
+
 func TestCatchUpStartsAnotherBallotWhenItsQuorumFails(t *testing.T) {
 	c := newOutageCluster(t, 1)
 	coordinator := c.startCatchUp()
@@ -205,4 +246,34 @@ func TestChosenWriteIsFedAfterFailedElection(t *testing.T) {
 	if !c.World.RunUntil(time.Minute, func() bool { return c.index[firstKey] }) {
 		t.Error("the write was not fed within a minute")
 	}
+}
+
+func TestTakeoverFeedsChosenChangesThatWereDropped(t *testing.T) {
+	for _, hasMissedThem := range []bool{false, true} {
+		const keyCount = 10
+		c := newFedCluster(t, 0)
+		if hasMissedThem {
+			c.dropRequests("register.accept", 2)
+		}
+		c.writeKeys(0, keyCount)
+		c.Kill(1)
+		c.dropRequests("")
+		c.capacity = 2 * keyCount
+		c.settleChanges()
+		c.feeds[2].WaitUntilFed(hotPartition, time.Time{})
+		if len(c.index) != keyCount {
+			t.Errorf("has_missed_them=%v: the index has key_count=%d, expected %d", hasMissedThem, len(c.index), keyCount)
+		}
+	}
+}
+
+func TestRecoveryRefillsEmptiedHandoffDuringOutage(t *testing.T) {
+	c := newOutageCluster(t, 3)
+	c.RestartWithLoss(4, nil)
+	c.requireActive()
+	c.Restart(3)
+	c.requireActive()
+	c.Kill(1)
+	c.Kill(2)
+	c.requireValue(makeOutageKey(outageKeyCount/2), 1)
 }

@@ -228,10 +228,16 @@ func (c *coordinator) findChosen(changed change) *Record {
 // resolve returns, for each distinct key, a chosen record at or above the version of its change and
 // at or above every record that was chosen under this or a lower ballot before the call.
 func (c *coordinator) resolve(changes []change) ([]view, error) {
-	views := make([]view, len(changes))
+	views, err := c.readMissed(changes)
+	if err != nil {
+		return nil, err
+	}
 	var indexes []int
 	var remaining []change
 	for index, changed := range changes {
+		if views[index].isChosen {
+			continue
+		}
 		if record := c.findChosen(changed); record != nil {
 			views[index] = view{record: record, isChosen: true}
 		} else {
