@@ -84,7 +84,7 @@ var writeGroups = []mutationGroup{
 		{"merge-scans-unfed", "replication/register", "mergeChanges", " && fed.containsVersion(v)", ""},
 		{"catch-up-feeds-missed", "replication/register", "copyMissed", "c.publishUnfed(page, fedThrough)", ""},
 		{"catch-up-reads-objects-remotely", "replication/register", "isKeyMergedLocked", " && key.Kind() == catalog.KindIndex", ""},
-		{"catch-up-reads-merged-quorum", "replication/register", "loadRemoteViews", "c.getCatchUp().members", "nil"},
+		{"catch-up-reads-merged-quorum", "replication/register", "readComparedQuorum", "keys, state.members", "keys, nil"},
 		{"catch-up-resolves-other-records", "replication/register", "readMissed", "views[index] = view{}", ""},
 		{"confirm-awaits-index-records", "replication/register", "Confirm", "stageIndexCopied", "stageCompared"},
 		{"missed-record-is-not-obsolete", "replication/register", "iterateChangeBounds", "span.After.Next(), span.Through", "span.After"},

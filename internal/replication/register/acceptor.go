@@ -220,7 +220,7 @@ func (s *Server) handleChanges(caller rpc.Peer, request *changesRequest) (*chang
 	if err != nil {
 		return nil, err
 	}
-	return d.listChanges(request.After, request.Through, maxChangeCount)
+	return d.listRequestedChanges(request, maxChangeCount)
 }
 
 func (s *Server) checkEntries(caller rpc.Peer, route catalog.Route, entries []Entry) (destination, error) {

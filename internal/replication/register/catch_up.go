@@ -31,8 +31,7 @@ const maxCatchUpFailureCount = 8
 
 // catchUp is set from stageCompared until stageMerged. Its elements never change.
 type catchUp struct {
-	// members is the quorum that the merge has compared. Any other voter may hold a proposal that a settlement of
-	// this ballot has made obsolete, so the coordinator reads from no other quorum.
+	// members is the quorum that the merge has compared.
 	members ring.List
 	// missed holds chosen proposals that the local replica is not known to have accepted.
 	missed spanSet
@@ -74,45 +73,38 @@ func (c *coordinator) waitForMerge(stage mergeStage, deadline time.Time) bool {
 	return c.mergeStage >= stage
 }
 
-// copyMissed leads from stageCompared to stageMerged. Its first scan feeds the changes above fedThrough and copies the
-// records of the listing index. The second copies those of objects, and visits only the pages that have lacked one.
+// copyMissed leads from stageCompared to stageMerged. It first feeds the changes above fedThrough.
 func (c *coordinator) copyMissed(surveyed survey, missed spanSet, fedThrough version.Version) error {
-	var incomplete spanSet
-	err := c.scanMissed(surveyed, missed, func(page []heldChange, span versionSpan) error {
+	err := c.scanMissed(surveyed, missed, fedThrough, func(page []heldChange) error {
 		c.publishUnfed(page, fedThrough)
-		page = slices.DeleteFunc(page, func(changed heldChange) bool {
-			isObject := changed.Key.Kind() != catalog.KindIndex
-			if isObject && !changed.isHeldBy(c.ballot.Device) {
-				incomplete.addSpan(span)
-			}
-			return isObject
-		})
-		return c.copyMissedPage(page, c.replica.device.mergePermits)
+		return nil
 	})
 	if err != nil {
 		return err
 	}
-	c.enterMergeStage(stageIndexCopied)
-	err = c.scanMissed(surveyed, incomplete, func(page []heldChange, _ versionSpan) error {
-		return c.copyMissedPage(page, c.replica.device.copyPermits)
-	})
-	if err == nil {
-		c.enterMergeStage(stageMerged)
+	// Listings must not wait behind the objects of other partitions.
+	for index, permits := range []*sched.Semaphore{c.replica.device.mergePermits, c.replica.device.copyPermits} {
+		stage := stageIndexCopied + mergeStage(index)
+		surveyed.omitsObjects = stage == stageIndexCopied
+		err := c.scanMissed(surveyed, missed, version.Version{}, func(page []heldChange) error { return c.copyMissedPage(page, permits) })
+		if err != nil {
+			return err
+		}
+		c.enterMergeStage(stage)
 	}
-	return err
+	return nil
 }
 
-// scanMissed is scanSpans, but repeats a page that has failed.
-func (c *coordinator) scanMissed(surveyed survey, spans spanSet, visit func([]heldChange, versionSpan) error) error {
+// scanMissed is scanSpans for the versions above cursor. It repeats a page that has failed.
+func (c *coordinator) scanMissed(surveyed survey, spans spanSet, cursor version.Version, visit func([]heldChange) error) error {
 	environment := c.server.environment
-	var cursor version.Version
 	for failureCount := 0; ; failureCount++ {
 		remaining := selectSpans(versionSpan{cursor, version.Highest}, []spanSet{spans}, spans.containsVersion)
 		err := c.scanSpans(surveyed, remaining, func(page []heldChange, span versionSpan) error {
 			if !c.IsCurrent() {
 				return c.makeEndedError()
 			}
-			if err := visit(page, span); err != nil {
+			if err := visit(page); err != nil {
 				return err
 			}
 			cursor, failureCount = span.Through, 0
@@ -139,6 +131,24 @@ func (c *coordinator) copyMissedPage(page []heldChange, permits *sched.Semaphore
 	return c.resolveUncertainExcept(stageCompared, c.mayAwaitSilentVoter, c.server.environment.Runtime.Now().Add(callTimeout))
 }
 
+// readComparedQuorum is readQuorum. During a catch-up, only catchUp.members may supply a proposal of an earlier ballot that is not known
+// to be chosen. Any other voter may hold one that a settlement of this ballot has made obsolete.
+func (c *coordinator) readComparedQuorum(keys []catalog.Key) ([]view, error) {
+	views, err := c.readQuorum(keys, nil)
+	state := c.getCatchUp()
+	if err != nil || state.members == nil {
+		return views, err
+	}
+	known := c.replica.learnProgress(nil)
+	if slices.ContainsFunc(views, func(v view) bool {
+		held := v.record.GetVersion()
+		return !v.isChosen && held.Ballot.Less(c.ballot) && !known.isChosen(held)
+	}) {
+		return c.readQuorum(keys, state.members)
+	}
+	return views, nil
+}
+
 // readMissed returns the results of resolve for the keys whose latest records are in catchUp.missed, and the zero view for the others.
 // So a scan of the partition during a catch-up does not have each record proposed and fed again.
 func (c *coordinator) readMissed(changes []change) ([]view, error) {
@@ -148,7 +158,7 @@ func (c *coordinator) readMissed(changes []change) ([]view, error) {
 	}
 	var views []view
 	for batch := range slices.Chunk(changes, recordBatchSize) {
-		read, err := c.readQuorum(listKeys(batch), state.members)
+		read, err := c.readQuorum(listKeys(batch), nil)
 		if err != nil {
 			return nil, err
 		}

@@ -37,6 +37,8 @@ type survey struct {
 	skippedKeys map[catalog.Key]version.Version
 	// omitted holds chosen proposals that scanChanges does not visit.
 	omitted spanSet
+	// omitsObjects becomes changesRequest.OmitsObjects.
+	omitsObjects bool
 }
 
 // makeSurvey also applies read rule 1. The survey is filled in even if that fails.
@@ -131,7 +133,7 @@ func (c *coordinator) scanSpans(surveyed survey, spans spanSet, visit func([]hel
 // fetchChangePage returns the changes of all members in (span.After, end].
 func (c *coordinator) fetchChangePage(surveyed survey, span versionSpan) (_ []heldChange, end version.Version, _ error) {
 	replies, err := callDevices(c, changesMethod, surveyed.members, func(h header) *changesRequest {
-		return &changesRequest{surveyed.addIncarnation(h), span.After, span.Through}
+		return &changesRequest{surveyed.addIncarnation(h), span.After, span.Through, surveyed.omitsObjects}
 	})
 	if err != nil {
 		return nil, end, err

@@ -234,6 +234,8 @@ func (r *scanRequest) IsBulk() bool { return r.Limit >= bulkEntryCount }
 type changesRequest struct {
 	Header         header
 	After, Through version.Version
+	// OmitsObjects, from rpc.GateStoredProgress, asks for the keys of the listing index. A page may end with one other key.
+	OmitsObjects bool
 }
 
 type change struct {

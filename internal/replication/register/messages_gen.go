@@ -1083,8 +1083,8 @@ func (z *changesReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *changesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Header.Route.MarshalMsg(o)
@@ -1112,6 +1112,7 @@ func (z *changesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Through")
 		return
 	}
+	o = msgp.AppendBool(o, z.OmitsObjects)
 	return
 }
 
@@ -1182,6 +1183,14 @@ func (z *changesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OmitsObjects, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OmitsObjects")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1196,7 +1205,7 @@ func (z *changesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *changesRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Header.Route.Msgsize() + z.Header.Ballot.Msgsize() + z.Header.Incarnation.Msgsize() + z.After.Msgsize() + z.Through.Msgsize()
+	s = 1 + 1 + z.Header.Route.Msgsize() + z.Header.Ballot.Msgsize() + z.Header.Incarnation.Msgsize() + z.After.Msgsize() + z.Through.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -14,7 +14,7 @@ func (s *Server) CountListedChanges(request rpc.Message) int {
 		return 0
 	}
 	route := listing.Header.Route
-	reply, _ := s.devices.FindValue(route.Device).getReplica(route.Partition).listChanges(listing.After, listing.Through, maxChangeCount)
+	reply, _ := s.devices.FindValue(route.Device).getReplica(route.Partition).listRequestedChanges(listing, maxChangeCount)
 	return len(reply.Changes)
 }
 

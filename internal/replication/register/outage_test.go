@@ -37,10 +37,13 @@ func newOutageCluster(t *testing.T, absent ring.NodeID) *outageCluster {
 	return c
 }
 
-func (c *outageCluster) interceptRequest(_, to rpc.Peer, _ *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
+func (c *outageCluster) interceptRequest(_, to rpc.Peer, method *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
 	c.listedCount += c.Node(ring.NodeID(to.ID)).Server.CountListedChanges(request)
 	if c.isCopyDelayed && register.CountFetchedKeys(request) > 200 {
 		return 8 * time.Second, false
+	}
+	if c.isCopyDelayed && method.Name == "register.changes" {
+		return 50 * time.Millisecond, false
 	}
 	return 0, false
 }
@@ -122,18 +125,18 @@ func TestRequestsDoNotWaitForCopyOfMissedObjects(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		return coordinator.Modify([]catalog.Key{catalog.MakeIndexKey(catalogtest.HotBucket, 0, "h")}, false, c.World.Now().Add(time.Second),
+		return coordinator.Modify([]catalog.Key{catalog.MakeIndexKey(catalogtest.HotBucket, 0, "h")}, false, time.Time{},
 			func(int, *register.Record) *register.State { return &register.State{Value: []byte{1}} })
 	}))
 	c.writeValue(firstKey, 7)
 	coordinator := c.startCatchUp()
-	c.requireValue(makeOutageKey(outageKeyCount-1), 1)
-	c.requireCoordinatorValue(makeOutageKey(outageKeyCount-2), 1)
-	c.requireNoError(c.runTask(&c.Node(1).Client, func() error { return coordinator.Confirm(c.World.Now().Add(time.Second)) }))
+	c.requireNoError(c.runTask(&c.Node(1).Client, func() error { return coordinator.Confirm(c.Node(1).Process.Now().Add(time.Second)) }))
 	indexCount, objectCount := c.countLocalRecords(coordinator, catalog.KindIndex), c.countLocalRecords(coordinator, catalog.KindObject)
 	if indexCount != 1 || objectCount > maxWorkCount {
 		t.Errorf("index_record_count=%d object_record_count=%d, expected 1 and at most %d", indexCount, objectCount, maxWorkCount)
 	}
+	c.requireValue(makeOutageKey(outageKeyCount-1), 1)
+	c.requireCoordinatorValue(makeOutageKey(outageKeyCount-2), 1)
 	c.settleChanges()
 	if count := c.countLocalRecords(coordinator, catalog.KindObject); count != outageKeyCount+2 {
 		t.Errorf("object_record_count=%d after the catch-up, expected %d", count, outageKeyCount+2)
@@ -181,9 +184,31 @@ func TestCatchUpCompletesNoProposalThatItsMergeHasNotSeen(t *testing.T) {
 	c.requireCoordinatorValue(firstKey, 7)
 }
 
+func TestReadDuringCatchUpCompletesProposalOfMinority(t *testing.T) {
+	c := newOutageCluster(t, 1)
+	c.Restart(1)
+	c.requireActive()
+	c.writeValue(firstKey, 7)
+	c.dropRequests("register.accept", 1, 3, 5)
+	writer := c.NewClient(rpc.RoleGateway)
+	writer.Process.Run(time.Second, func() { _, _ = executeOperation(writer, firstKey, operation{isWrite: true, value: 8}) })
+	writer.Process.Kill()
+	c.Kill(2)
+	c.Kill(3)
+	c.Network.Intercept, c.isCopyDelayed = c.interceptRequest, true
+	c.writeValue(secondKey, 2)
+	c.World.RunFor(time.Second)
+	previousCount := c.Node(1).Server.Statistics().ReproposalCount
+	c.requireNoError(c.runTask(c.daemon, func() error { _, err := c.daemon.Records.Read(firstKey, register.ReadOptions{}); return err }))
+	if count := c.Node(1).Server.Statistics().ReproposalCount - previousCount; count != 1 {
+		t.Errorf("reproposal_count=%d, expected 1", count)
+	}
+}
+
 func TestCatchUpStartsAnotherBallotWhenItsQuorumFails(t *testing.T) {
 	c := newOutageCluster(t, 1)
 	coordinator := c.startCatchUp()
+	c.World.RunFor(time.Second)
 	c.Kill(4)
 	c.World.RunFor(time.Minute)
 	if coordinator.IsCurrent() {
@@ -226,7 +251,7 @@ func TestRefusedProposalLeavesNoGapInAcceptedSpans(t *testing.T) {
 	for _, expected := range []rpc.Code{rpc.CodeNoSpace, 0} {
 		node.Store.SetFull(expected != 0)
 		c.requireCode(c.runTask(&node.Client, func() error {
-			return coordinator.Modify([]catalog.Key{secondKey}, false, c.World.Now().Add(time.Second),
+			return coordinator.Modify([]catalog.Key{secondKey}, false, time.Time{},
 				func(int, *register.Record) *register.State { return &register.State{Value: []byte{1}} })
 		}), expected)
 	}
@@ -238,6 +263,8 @@ func TestRefusedProposalLeavesNoGapInAcceptedSpans(t *testing.T) {
 // Node 2 lacks the write, so it has no change to report. The other voters have promised its ballot, and reach it.
 func TestChosenWriteIsFedAfterFailedElection(t *testing.T) {
 	c := newFedCluster(t, 0)
+	// The start of the nodes is a device event.
+	c.World.RunFor(5 * time.Second)
 	c.dropRequests("register.accept", 2)
 	c.writeValue(firstKey, 1)
 	c.requireNoError(c.runTask(&c.Node(2).Client, func() error { return c.Node(2).Server.PrepareUnusedBallot(2, hotPartition) }))

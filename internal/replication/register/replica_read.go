@@ -15,6 +15,8 @@ const (
 	maxScanBytes     = 4 << 20
 	maxChangeCount   = 4096
 	snapshotAttempts = 4
+	// maxOmittedChangeCount bounds the work of one page with changesRequest.OmitsObjects.
+	maxOmittedChangeCount = 16 * maxChangeCount
 )
 
 // recordKeyPool holds the *[]byte in which lookups build their keys.
@@ -166,13 +168,22 @@ func (r *replica) iterateChanges(after, through version.Version, visit func(entr
 }
 
 func (r *replica) listChanges(after, through version.Version, limit int) (*changesReply, error) {
-	reply := &changesReply{SkippedKeys: r.selectSkippedKeys(func(skipped skippedKey) bool { return after.Less(skipped.Version) })}
+	return r.listRequestedChanges(&changesRequest{After: after, Through: through}, limit)
+}
+
+func (r *replica) listRequestedChanges(request *changesRequest, limit int) (*changesReply, error) {
+	reply := &changesReply{SkippedKeys: r.selectSkippedKeys(func(skipped skippedKey) bool { return request.After.Less(skipped.Version) })}
 	var err error
 	reply.Markers, err = r.readSnapshot(func() error {
 		reply.Changes, reply.HasMore = nil, false
-		return r.iterateChanges(after, through, func(entry change, _ int64) bool {
-			reply.HasMore = len(reply.Changes) == limit
-			if !reply.HasMore {
+		omittedCount := 0
+		return r.iterateChanges(request.After, request.Through, func(entry change, _ int64) bool {
+			reply.HasMore = len(reply.Changes) == limit || omittedCount == maxOmittedChangeCount
+			isOmitted := request.OmitsObjects && entry.Key.Kind() != catalog.KindIndex
+			if isOmitted {
+				omittedCount++
+			}
+			if !reply.HasMore && (!isOmitted || omittedCount == maxOmittedChangeCount) {
 				reply.Changes = append(reply.Changes, entry)
 			}
 			return !reply.HasMore

@@ -96,7 +96,7 @@ func (c *coordinator) loadRemoteViews(changes []change, indexes []int, views []v
 	for position, index := range indexes {
 		keys[position] = changes[index].Key
 	}
-	remoteViews, err := c.readQuorum(keys, c.getCatchUp().members)
+	remoteViews, err := c.readComparedQuorum(keys)
 	if err != nil {
 		return err
 	}

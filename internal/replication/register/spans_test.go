@@ -4,7 +4,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/version"
+	"ringstore/internal/storage"
 )
 
 func makeSpan(after, through uint64) versionSpan {
@@ -44,5 +46,22 @@ func TestAcceptedSpansAreBoundedAndKeepLongest(t *testing.T) {
 	}
 	if len(r.accepted) > maxAcceptedSpanCount || r.accepted[0] != makeSpan(0, 1000) {
 		t.Errorf("span_count=%d first_span=%v, expected at most %d and %v", len(r.accepted), r.accepted[0], maxAcceptedSpanCount, makeSpan(0, 1000))
+	}
+}
+
+func TestPagesWithoutObjectsAreBoundedAndOmitNoIndexRecord(t *testing.T) {
+	r, batch, indexKey := newTestReplica(t), &storage.Batch{}, catalog.MakeIndexKey(1, 0, "h")
+	for sequence := range uint64(maxOmittedChangeCount) {
+		batch.Set(makeChangeKey(r.partition, makeVersion(1, sequence+1)), appendChange(nil, testKey, &Record{}))
+	}
+	batch.Set(makeChangeKey(r.partition, makeVersion(1, maxOmittedChangeCount+1)), appendChange(nil, indexKey, &Record{}))
+	RequireCode(t, storage.CommitAndWait(r.device.runtime, r.device.Store, batch), 0)
+	request := &changesRequest{Through: version.Highest, OmitsObjects: true}
+	for _, expected := range []catalog.Key{testKey, indexKey} {
+		page, err := r.listRequestedChanges(request, maxChangeCount)
+		if err != nil || len(page.Changes) != 1 || page.Changes[0].Key != expected || page.HasMore != (expected == testKey) {
+			t.Fatalf("page=%+v err=%v, expected only key=%v", page, err, expected)
+		}
+		request.After = page.Changes[0].Version
 	}
 }
