@@ -1,4 +1,4 @@
-# A write is refused if one that arrived 900 ms later has overtaken it
+# A write is refused if one that arrived 600 ms later has overtaken it
 
 **Problem.** HAProxy keeps its connection to the gateway open after its client has left. A model tester paused a gateway for 4 s: a PUT and a DELETE
 that had timed out then revived a deleted key and removed an acknowledged one. The gateway looked only for a closed connection or a wait of 25 s.
@@ -23,8 +23,10 @@ afterwards. So the gateway starts from the first receipt, and advances only by i
 
 **Wrong guesses.**
 
-- The rule was expected to replace the check of the connection. That check still covers timeouts below 900 ms and delays in the network, and its 25 s bound the age
+- The rule was expected to replace the check of the connection. That check still covers timeouts below 600 ms and delays in the network, and its 25 s bound the age
   of a write whose key has no record. Nothing was deleted.
+- The first threshold was 900 ms. Behind HAProxy with a timeout of 1 s, 11 of 12 PUTs of 300 KB to 3 MiB still revived their keys, and 0 of 12 up to 60 KB.
+  The kernel's last receipt of the large ones was about 220 ms later, which matches TCP's first window probe.
 - Bucket changes first compared only revisions. A request that had waited for an abandoned DeleteBucket, and canceled it, then refused itself.
 
 **Limits.** A long copy onto a key that others keep overwriting is refused each time, because it cannot be told from an abandoned one.

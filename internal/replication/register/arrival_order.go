@@ -14,8 +14,9 @@ import (
 //
 // All times are converted to the coordinator's monotonic clock. Only an Arrival of an earlier ballot needs reference time.
 
-// MaxReordering is below the shortest timeout, of 1 s, that common S3 clients can be given.
-const MaxReordering = 900 * time.Millisecond
+// MaxReordering is below the shortest timeout, of 1 s, that common S3 clients can be given. The margin covers
+// a body that fills the receive window: its sender fills the rest only after a TCP probe timeout of over 200 ms.
+const MaxReordering = 600 * time.Millisecond
 
 // clockDriftDivisor bounds the drift between two monotonic clocks. NTP slews each by at most 500 ppm.
 const clockDriftDivisor = 1000

@@ -60,14 +60,17 @@ func (r *request) mayRunLong() bool {
 	return r.exchange.Method == "POST" || size < 0 || size > largeBodySize || r.operation != nil && r.operation.action == access.DeleteBucket
 }
 
+// maxChangeDelay is register.MaxReordering for the small documents of bucket changes, which need less margin.
+const maxChangeDelay = 900 * time.Millisecond
+
 // An earlier attempt of the change may have been committed, so the code is not SlowDown.
 var errDelayedChange = newError(object.CodeServiceUnavailable, "The request was delayed, and could undo a later change. Retry it.")
 
-// checkArrivalOrder refuses a change that has waited for over register.MaxReordering, unless its bucket is known to be unchanged since
+// checkArrivalOrder refuses a change that has waited for over maxChangeDelay, unless its bucket is known to be unchanged since
 // then. The controllers compare the revision of the bucket, so the result holds until the commit.
 func (t *target) checkArrivalOrder(change *controlapi.BucketChange) error {
 	_, age := t.request.exchange.MeasureAge()
-	if age <= register.MaxReordering || !t.mayUndoChanges(change) {
+	if age <= maxChangeDelay || !t.mayUndoChanges(change) {
 		return nil
 	}
 	changedAt := t.requester.handler.catalog.Current().Revision
@@ -75,7 +78,7 @@ func (t *target) checkArrivalOrder(change *controlapi.BucketChange) error {
 		changedAt = t.bucket.Revision
 	}
 	// After a wait in the socket, t.initialRevision can already include the later change.
-	hasStartedLate := age-time.Since(t.request.startedAt) > register.MaxReordering
+	hasStartedLate := age-time.Since(t.request.startedAt) > maxChangeDelay
 	if hasStartedLate || changedAt > t.initialRevision {
 		return errDelayedChange
 	}

@@ -20,7 +20,7 @@ func (f *fixture) prepareStoredCompletion(headers ...string) (target, partList s
 		Target: object.Target{Bucket: bucket, Name: "key", Authorizer: tenantAccess(f.key.Tenant)}, Attributes: template.Attributes,
 	})
 	testutil.RequireNoError(f, err)
-	return f.uploadOnlyPart(string(upload.UploadID))
+	return f.uploadOnlyPart(upload.UploadID)
 }
 
 // prepareCompletion creates an upload of /key with headers and one part. It returns the target and the body of its completion.
