@@ -1,5 +1,7 @@
 # A recent disk image voided the writes of two intact replicas
 
+[Trusted quorums](trusted-quorum.md) replace this fix, and close its open parts.
+
 **Found.** The simulation showed stale reads, and a model tester showed that the loss was permanent. Three primaries crash. One starts from an
 image less than a second old, and the other two start 8 s later with intact disks. An overwrite, a delete and a creation stayed undone, under `ok`.
 

@@ -141,7 +141,8 @@ func TestFaultAssignmentsKeepAcknowledgedWrite(t *testing.T) {
 	})
 	t.Run("joint", func(t *testing.T) {
 		next, assignments := ring.List{3, 6, 7, 4, 5}, listFaultAssignments("cpiea", 7, 2, []ring.NodeID{4, 5}, []ring.NodeID{1, 2, 6, 7})
-		sample := slices.Concat(sampleAssignments(assignments, hotVoters, 100), sampleAssignments(assignments, next, 100))
+		sample := slices.Concat(sampleAssignments(assignments, hotVoters, 40), sampleAssignments(assignments, next, 40),
+			sampleAssignments(assignments, slices.Concat(hotVoters, next), 100))
 		runAssignments(t, sample, firstKey, func(t *testing.T) *scriptedCluster {
 			c := newHotCluster(t)
 			c.setPlacement(hotVoters, next)
