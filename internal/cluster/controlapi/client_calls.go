@@ -9,10 +9,11 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// ErrNotInForce means that a change is committed, but too few nodes have confirmed it.
+// ErrNotInForce means that a change is committed, but too few nodes have confirmed it, or its barrier has not passed.
 // The call that returns it also returns its reply.
 var ErrNotInForce error = &rpc.Error{
-	Code: rpc.CodeUnavailable, Message: "the change is committed but not yet in force: too few nodes have stored it",
+	Code:    rpc.CodeUnavailable,
+	Message: "the change is committed but not yet in force: too few nodes have stored it, or an earlier write is undecided",
 }
 
 func checkInForce(reply *ChangeReply, err error) (*ChangeReply, error) {

@@ -155,10 +155,18 @@ func (h *objectRequest) probeValue(withBlob bool) (value machine.Value, copies [
 		value.Versions = h.versionMemory[:0]
 	}
 	if err = value.DecodeRecord(read.Record); err == nil && h.authorizer != nil && len(value.Versions) > 0 {
-		// A write without a reply may be chosen after DeleteBucket has found the bucket empty.
-		err = machine.CheckBucketActive(h.maps.Current().FindBucket(h.bucket.ID))
+		err = checkBucketReadable(h.maps.Current(), h.bucket.ID)
 	}
 	return value, read.Copies, err
+}
+
+// checkBucketReadable accepts a bucket whose DeleteBucket will find every version that a read can return.
+func checkBucketReadable(m *catalog.Map, id catalog.BucketID) error {
+	bucket := m.FindBucket(id)
+	if bucket.State == catalog.BucketDeleting && !m.IsDeletingWithoutBarrier(bucket) {
+		return nil
+	}
+	return machine.CheckBucketActive(bucket)
 }
 
 // scanLiveRecords visits the records of partition in [lower, upper) that are not tombstones, until

@@ -18,7 +18,7 @@ const (
 
 var errBucketNotEmpty = newError("BucketNotEmpty", "The bucket is not empty.")
 
-// deleteBucket blocks writes, checks that the bucket is empty, and then deletes or reactivates it.
+// deleteBucket blocks writes, which also settles those in progress, checks that the bucket is empty, and then deletes or reactivates it.
 // If the gateway fails in between, another request or the controller reactivates the bucket.
 func (h bucketHandler) deleteBucket() error {
 	if err := h.checkMayBeEmpty(); err != nil {

@@ -46,9 +46,7 @@ func testAbandonedBucketDeletion(f *fixture) {
 	other.send("PUT", "", "").expect("200")
 	for _, sendRequest := range []func() *reply{
 		func() *reply { return f.send("PUT", "/key", "content") },
-		func() *reply { return f.send("GET", "/key", "") },
 		func() *reply { return f.send("POST", "?delete", formatDeletion("absent")) },
-		func() *reply { return other.send("PUT", "/copy", "", copySourceHeader+": "+f.bucket+"/key") },
 	} {
 		revision := startDeletion()
 		sendRequest().expect("200")
@@ -59,17 +57,19 @@ func testAbandonedBucketDeletion(f *fixture) {
 	delayed.first.Store(f.dependencies.Catalog.Current())
 	racing.dependencies.Catalog = delayed
 	racing.startServer(ServerOptions{})
-	startDeletion()
+	revision := startDeletion()
 	racing.send("GET", "/key", "").expect("200")
 
-	startDeletion()
-	f.dependencies.Controller = unreachableController{}
-	f.startServer(ServerOptions{})
-	read := f.send("GET", "/key", "")
-	if read.status != 200 {
-		read.expect("503 SlowDown", "is being deleted")
-	}
-	testutil.ExpectFailure(f, "an interrupted DeleteBucket blocks reads while the controllers are down", read.status != 200)
+	disconnected := *f
+	disconnected.dependencies.Controller = unreachableController{}
+	disconnected.startServer(ServerOptions{})
+	disconnected.send("GET", "/key", "").expect("200", "content")
+	disconnected.send("GET", "?versions", "").expect("200", "<Key>key</Key>")
+	other.send("PUT", "/copy", "", copySourceHeader+": "+f.bucket+"/key").expect("200")
+	// No read has canceled the deletion.
+	testutil.MustSucceed(setState(revision, catalog.BucketActive))
+
+	checkReadCancelsDeletionWithoutBarrier(f, other, startDeletion)
 }
 
 // fixedVersionListings answers every ListVersions with page and err.

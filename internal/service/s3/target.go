@@ -40,7 +40,7 @@ func (t *target) authorize() (err error) {
 		t.authorizer.uploadHeaders = pendingUploadHeaders
 	}
 	if err = t.authorizer.start(); errors.Is(err, errBucketDeleting) ||
-		err == nil && (t.request.key != "" || action == "ListBucketVersions") && t.bucket.State == catalog.BucketDeleting {
+		err == nil && (t.request.key != "" || action == "ListBucketVersions") && t.requester.catalog.IsDeletingWithoutBarrier(t.bucket) {
 		wasUnchanged := t.bucket.Revision <= t.initialRevision
 		t.bucket = t.requester.cancelDeletionIfNotEmpty(t.bucket, t.request.key)
 		t.waitForDeletion(time.Now().Add(deletionWaitTimeout))

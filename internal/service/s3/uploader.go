@@ -97,7 +97,9 @@ func (u uploader) admitCopySource(byteRange *object.Range) (source object.CopySo
 	if err := sourceAuthorizer.start(); err != nil {
 		return source, err
 	}
-	sourceAuthorizer.bucket = u.requester.cancelDeletionIfNotEmpty(bucket, key)
+	if u.requester.catalog.IsDeletingWithoutBarrier(bucket) {
+		sourceAuthorizer.bucket = u.requester.cancelDeletionIfNotEmpty(bucket, key)
+	}
 	source = object.CopySource{
 		Target:    sourceAuthorizer.makeTarget(),
 		VersionID: versionID, Conditions: u.request.parseReadConditions(copySourceHeader + "-"),
