@@ -80,6 +80,23 @@ func (c *Client) Close() {
 func (c *Client) Connect(ctx context.Context) (*member.Connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
+	connection, err := c.connectUnconfirmed(ctx)
+	if err != nil {
+		return connection, err
+	}
+	return connection, waitForWitnesses(ctx, connection.Follower)
+}
+
+// waitForWitnesses keeps a command from using the catalog of controllers that may have been rolled back.
+func waitForWitnesses(ctx context.Context, follower *controlapi.Follower) error {
+	if !follower.Current().ClusterVersion.Permits(rpc.GateCatalogWitnesses) {
+		return nil
+	}
+	_, err := follower.WaitUntilConfirmed(ctx)
+	return err
+}
+
+func (c *Client) connectUnconfirmed(ctx context.Context) (*member.Connection, error) {
 	connection, isNew, err := c.openConnection(ctx)
 	if isNew {
 		return connection, err
@@ -96,8 +113,11 @@ func (c *Client) connectForQuery(ctx context.Context) (*member.Connection, error
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	connection, isNew, err := c.openConnection(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if isNew {
-		return connection, err
+		return connection, waitForWitnesses(ctx, connection.Follower)
 	}
 	synced := make(chan error, 1)
 	go func() { synced <- connection.Follower.Sync() }()
@@ -133,7 +153,9 @@ func (c *Client) FetchMap(ctx context.Context) (*catalog.Map, error) {
 
 // FetchUnconfirmedMap is FetchMap for the commands that recover from a loss of most nodes.
 func (c *Client) FetchUnconfirmedMap(ctx context.Context) (*catalog.Map, error) {
-	connection, err := c.Connect(ctx)
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	connection, err := c.connectUnconfirmed(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 func TestHaltedControllersAreCritical(t *testing.T) {
 	for code, status := range map[string]*controlapi.Status{
 		"catalog_forked":       {Revision: 1, ForkEvidence: "evidence"},
+		"catalog_unconfirmed":  {Revision: 1, IsUnconfirmed: true, SilentWitnesses: []string{"a", "b", "c"}, MissingWitnessCount: 1},
 		"controllers_disagree": {Revision: 1, IsStateDisputed: true},
 	} {
 		report, err := new(Client).AssessStatus(t.Context(), status)

@@ -7,6 +7,9 @@ import (
 )
 
 func (l *leader) exchangeSurveys(caller rpc.Peer, exchange *controlapi.SurveyExchange) (*controlapi.SurveyList, error) {
+	if err := l.waitUntilConfirmed(queryConfirmationTimeout); err != nil {
+		return nil, err
+	}
 	if len(exchange.Reports) > 0 {
 		if _, err := l.propose(state.MakeSurveyCommand(caller, exchange.Reports)); err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ const (
 	// planTimeout covers the construction of the largest rings.
 	planTimeout = 5 * time.Minute
 )
+
+var errEpochDeferred = errors.New("the revision before the next ring epoch is not witnessed")
 
 // rebalanceProgress is the scheduler's result for one revision.
 type rebalanceProgress struct {
@@ -45,7 +48,7 @@ func (l *leader) runRebalancer() {
 			continue
 		}
 		switch hasChanged, err := l.advanceRings(&planner, input); {
-		case err != nil && l.checkTrusted() != nil:
+		case errors.Is(err, errEpochDeferred), err != nil && l.checkTrusted() != nil:
 			delay = minEpochInterval
 		case err != nil && l.lifetime.Err() == nil:
 			l.logger.Error("could not change the rings", "revision", input.Map.Revision, "error", err)
@@ -94,6 +97,10 @@ func (l *leader) advanceRings(planner *scheduler.Scheduler, input scheduler.Inpu
 	}
 	if change == nil {
 		return false, nil
+	}
+	// So no move both starts and completes without the witnesses.
+	if len(change.NewRings) == 0 && l.waitForWitnesses(input.Map.Revision, propagationTimeout) != nil {
+		return false, errEpochDeferred
 	}
 	if _, err = l.proposeWithoutPermits(state.Command{Epoch: change}); err == nil {
 		l.progress.Store(progress)

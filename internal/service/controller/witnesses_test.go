@@ -146,6 +146,10 @@ func TestUnconfirmedLeaderRefusesEveryRequest(t *testing.T) {
 	}
 	for name, request := range map[string]func() error{
 		"catalog": func() error { return getError(controlapi.FetchMap(gateway, c.addresses)) },
+		"poll": func() error {
+			return getError(controlapi.PollMethod.Call(sched.System{}, gateway, controlapi.ControllerPeer(1),
+				new(controlapi.PollRequest), time.Now().Add(testTimeout)))
+		},
 		"snapshot": func() error {
 			return getError(controlapi.FetchSnapshotMethod.Call(sched.System{}, gateway, controlapi.ControllerPeer(1),
 				new(controlapi.SnapshotRequest), time.Now().Add(testTimeout)))
@@ -166,6 +170,7 @@ func TestUnconfirmedLeaderRefusesEveryRequest(t *testing.T) {
 		"identity":   func() error { return controller.CheckIdentity(rpc.NodePeer(4)) },
 		"lease":      func() error { return getError(daemon.AcquireLease("expirer")) },
 		"renewal":    func() error { return daemon.RenewLease(controlapi.Lease{Node: 4}) },
+		"surveys":    func() error { return getError(node.ExchangeSurveys(new(controlapi.SurveyExchange))) },
 		"permit":     func() error { return getError(node.RequestPermit(controlapi.PermitRequest{})) },
 		"bucket":     func() error { return getError(c.admin.ChangeBucket(makeBucketCreation("footage"))) },
 		"conflict":   func() error { return getError(c.admin.ChangeBucket(makeBucketCreation("earlier"))) },
@@ -223,6 +228,43 @@ func TestMinorityOfWitnessesAcknowledgesNothing(t *testing.T) {
 	c.startFollower(rpc.NodePeer(3))
 	testutil.MustSucceed(controller.AdmitNode(admission))
 	testutil.MustSucceed(c.admin.CreateTenant("archive"))
+}
+
+func TestMovesWaitForAMajorityOfWitnesses(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, useShortTimeouts)
+	c.initialize(9, 64, "node-down-after=1h")
+	for _, node := range c.startNodes(9)[5:] {
+		node.Close()
+	}
+	epoch := c.getStatus().Epoch
+	requireCode(t, getError(c.admin.Administer(makeNodeRemoval("node-1"))), rpc.CodeUnavailable)
+	time.Sleep(witnessDelay)
+	if actual := c.getStatus().Epoch; actual != epoch {
+		t.Errorf("epoch=%d, expected %d", actual, epoch)
+	}
+	c.startWaitingNodes(5, 6, 7)
+	c.waitForStatus("the moves started", func(status *controlapi.Status) bool { return status.Epoch > epoch })
+}
+
+// The silent nodes are down and hold no partition, but they alone may have witnessed a later revision.
+func TestRestoreWaitsForASilentMajorityOfWitnesses(t *testing.T) {
+	d := statetest.NewDriver(t, 11, 1)
+	r := restoration{offers: map[ring.NodeID]controlapi.PollRequest{}}
+	var silent []ring.NodeID
+	for placement := range d.Map().AllPlacements() {
+		for device := range d.Map().AllDevices() {
+			if slices.Contains(placement.Current, device.ID) {
+				r.offers[device.Node] = controlapi.PollRequest{Fingerprint: d.Map().Fingerprint()}
+			} else {
+				silent = append(silent, device.Node)
+			}
+		}
+	}
+	d.AdvanceTime(time.Second, silent...)
+	if required := r.listRequiredNodesLocked(d.Map()); len(silent) != 6 || !slices.Equal(required, silent) {
+		t.Errorf("required_nodes=%v, expected %v", required, silent)
+	}
 }
 
 func TestDeadControllerAndRestartOfAnotherNeedNoOperator(t *testing.T) {

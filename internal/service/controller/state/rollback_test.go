@@ -62,27 +62,22 @@ func TestRollbackWithinOneRevisionRenewsNoBreakerLimit(t *testing.T) {
 	}
 }
 
-func TestRollbackThatNoCatalogShows(t *testing.T) {
-	t.Run("within one revision", func(t *testing.T) {
-		f := newBreakerFixture(t, 0, 0)
-		held := runAndRollBack(f.Driver, func() {
-			f.AdvanceTime(time.Hour)
-			f.requestPermit(controlapi.RemovalExpiry, 100, 0, 0)
-		})
-		testutil.ExpectFailure(t, "no catalog shows a rollback of cluster time and a few removals", !isForkFound(f.Driver, held))
-	})
-	t.Run("node far behind", func(t *testing.T) {
+// Such a catalog holds no acknowledged change, unless a forced restore has discarded it: controllers that have lost one
+// serve no revisions.
+func TestCatalogBelowTheChainOfHashesCountsAsBehind(t *testing.T) {
+	for name, advance := range map[string]func(*statetest.Driver){
+		"revisions": func(d *statetest.Driver) {
+			for range catalog.ChainLength + 1 {
+				d.Administer(controlapi.AdminChange{PauseRemovals: true}, 0)
+			}
+		},
+		"restore": func(d *statetest.Driver) { restoreAt(d, d.Snapshot().Encode(), time.Hour) },
+	} {
 		d := statetest.NewDriver(t, 5, 4)
-		held := runAndRollBack(d, func() { d.CreateBucket(1, "lost") })
-		for index := range catalog.ChainLength + 1 {
-			d.Administer(controlapi.AdminChange{PauseRemovals: index%2 == 0, ResumeRemovals: index%2 == 1}, 0)
+		held := runAndRollBack(d, func() { d.CreateBucket(1, "unacknowledged") })
+		advance(d)
+		if isForkFound(d, held) || d.Map().CanVerify(held.Revision) {
+			t.Errorf("%s: revision=%d is a fork, or its node would not keep a copy", name, held.Revision)
 		}
-		testutil.ExpectFailure(t, "a fork below the chain of hashes is missed", !isForkFound(d, held))
-	})
-	t.Run("node from before a restore", func(t *testing.T) {
-		d := statetest.NewDriver(t, 5, 4)
-		held := runAndRollBack(d, func() { d.CreateBucket(1, "lost") })
-		restoreAt(d, d.Snapshot().Encode(), time.Hour)
-		testutil.ExpectFailure(t, "a fork from before a restore is missed", !isForkFound(d, held))
-	})
+	}
 }
