@@ -20,8 +20,9 @@ type outputProgress struct {
 	pausedBeforeInput time.Duration
 	// initialSuspendedDuration covers only suspensions that ended before the latest input from the client.
 	initialSuspendedDuration time.Duration
-	// latestSuspendedDuration covers the suspensions before latest.
+	// latestSuspendedDuration covers the suspensions before suspensionSeenAt, the first sample after the last one.
 	latestSuspendedDuration time.Duration
+	suspensionSeenAt        time.Time
 }
 
 // recordInputAge takes the time since the latest input, which bounds the part of pausedDuration that followed that input.
@@ -52,10 +53,12 @@ func (c *connection) sampleOutput() {
 	if now := time.Now(); now.Sub(c.progress.latest.takenAt) >= c.socket.output.attemptInterval {
 		sample := outputSample{now, readDelivery(c.socket.credit.raw).acknowledgedBytes, c.server.measurePauses()}
 		inputAge, suspendedDuration := readPeerState(c.socket.credit.raw).inputIdleDuration, c.server.pauses.measureSuspensions()
-		if now.Add(-inputAge).After(c.progress.latest.takenAt.Add(maxKernelTick)) {
+		if now.Add(-inputAge).After(c.progress.suspensionSeenAt.Add(maxKernelTick)) {
 			c.progress.initialSuspendedDuration = max(c.progress.initialSuspendedDuration, c.progress.latestSuspendedDuration)
 		}
-		c.progress.latestSuspendedDuration = suspendedDuration
+		if suspendedDuration > c.progress.latestSuspendedDuration+maxKernelTick {
+			c.progress.latestSuspendedDuration, c.progress.suspensionSeenAt = suspendedDuration, now
+		}
 		c.progress.addSample(sample, c.server.MaxRequestAge)
 		c.progress.recordInputAge(inputAge+suspendedDuration-c.progress.initialSuspendedDuration, sample.pausedDuration)
 	}
