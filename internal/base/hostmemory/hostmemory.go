@@ -46,7 +46,9 @@ func OpenDirectory(path, ownerPath string) (*Directory, error) {
 	return &Directory{path: path, ownerPath: ownerPath}, nil
 }
 
-func resolvePath(path string) string { return cmp.Or(path, fmt.Sprintf("/dev/shm/ringstore-%d", os.Geteuid())) }
+func resolvePath(path string) string {
+	return cmp.Or(path, fmt.Sprintf("/dev/shm/ringstore-%d", os.Geteuid()))
+}
 
 // checkExclusiveAccess is needed because any user can create a directory in /dev/shm.
 func checkExclusiveAccess(path string) error {
@@ -63,8 +65,8 @@ func checkExclusiveAccess(path string) error {
 // RemoveRecords removes the owner's records that no process has open, as a restart of the host does. It takes
 // the path of OpenDirectory, and an absolute ownerPath.
 func RemoveRecords(path, ownerPath string) error {
-	// OpenDirectory accepts no such directory, so it has no records.
-	if checkExclusiveAccess(resolvePath(path)) != nil {
+	mayHoldRecords := checkExclusiveAccess(resolvePath(path)) == nil
+	if !mayHoldRecords {
 		return nil
 	}
 	return removeRecords(resolvePath(path), func(other string) bool { return other == ownerPath })

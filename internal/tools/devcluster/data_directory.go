@@ -36,4 +36,6 @@ func (p *Process) ReplaceDataDirectory(source string) error {
 }
 
 // EraseHostMemory removes what the stopped process has kept on a tmpfs. After Kill, that completes a power loss.
-func (p *Process) EraseHostMemory() error { return hostmemory.RemoveRecords("", p.GetCredentialsPath()) }
+func (p *Process) EraseHostMemory() error {
+	return hostmemory.RemoveRecords("", p.GetCredentialsPath())
+}
