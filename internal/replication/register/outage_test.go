@@ -263,7 +263,10 @@ func TestRefusedProposalLeavesNoGapInAcceptedSpans(t *testing.T) {
 // Node 2 lacks the write, so it has no change to report. The other voters have promised its ballot, and reach it.
 func TestChosenWriteIsFedAfterFailedElection(t *testing.T) {
 	c := newFedCluster(t, 0)
-	// The start of the nodes is a device event.
+	// A short retention of tombstones, or the recent start of the nodes, would prevent the deferral of reports.
+	settings := c.Map().Settings
+	settings.TombstoneRetention = 7 * 24 * time.Hour
+	c.Publisher.Publish(catalogtest.Apply(c.Map(), catalog.Delta{Settings: &settings}))
 	c.World.RunFor(5 * time.Second)
 	c.dropRequests("register.accept", 2)
 	c.writeValue(firstKey, 1)
