@@ -165,7 +165,7 @@ func (f *Feeder) publishChange(published *change) {
 	defer f.unlockAndNotify()
 	if !f.admitChangeLocked(published) {
 		if done := published.done; done != nil && !f.isClosed {
-			// The index lacks a dropped change until a checkpoint feeds it again.
+			// The index lacks a dropped change until its coordinator feeds it again.
 			f.callbacks = append(f.callbacks, func() { done(true) })
 		}
 		return
