@@ -86,7 +86,7 @@ func (c *coordinator) findOrStartSettlement(revision catalog.Revision) (*settlem
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	state := &c.settlements
-	if state.latest != nil && revision <= state.latest.Revision {
+	if state.latest != nil && revision <= state.latest.Revision && (len(state.latest.UndecidedBuckets) == 0 || state.isCompleting.Load()) {
 		return state.latest, nil
 	}
 	if state.running == nil {

@@ -42,9 +42,6 @@ func (c *coordinator) startCompletion(keys []catalog.Key, ranges obsoleteRanges)
 			// The next settlement repeats what fails.
 			sched.ForEach(runtime, len(keys), backgroundConcurrency, func(index int) { _ = c.supersedeKeys(keys[index : index+1]) })
 			_ = c.joinRanges(ranges)
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.settlements.latest = nil
 			c.settlements.isCompleting.Store(false)
 		})
 	}
