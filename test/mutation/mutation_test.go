@@ -19,8 +19,9 @@ type mutationGroup struct {
 	mutations []mutation
 }
 
-var groups = slices.Concat(proposalGroups, registerGroups, startGroups, removalGroups, requestGroups, accessGroups, controllerGroups,
-	controlPlaneGroups, breakerGroups, verdictGroups, storageGroups, gatewayGroups, healthGroups, hangGroups, writeGroups, restoreGroups)
+var groups = slices.Concat(proposalGroups, barrierGroups, registerGroups, startGroups, removalGroups, requestGroups, accessGroups,
+	controllerGroups, controlPlaneGroups, breakerGroups, verdictGroups, storageGroups, gatewayGroups, healthGroups, hangGroups,
+	writeGroups, restoreGroups)
 
 func runForMutations(t *testing.T, test func(t *testing.T, m mutation, packages []string)) {
 	for _, group := range groups {

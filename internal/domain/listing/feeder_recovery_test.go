@@ -98,6 +98,7 @@ func TestUndecidedKeyDoesNotBlockFeedOfItsPartition(t *testing.T) {
 		c.crashWithoutPredecessor(c.Node(ring.NodeID(primaries[0])), undecided)
 		c.Publisher.Publish(catalogtest.UpdateBucket(c.Map(), testBucket, func(*catalog.Bucket) {}))
 		c.World.RunFor(time.Second)
+		c.RunBarrier(0, time.Minute)
 		c.readSize(c.findNameInRootPartition("listed"))
 		c.putObject(c.findNameInRootPartition("unlisted"))
 		for _, device := range primaries[1:] {

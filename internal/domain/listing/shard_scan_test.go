@@ -132,8 +132,9 @@ func TestShardServesPagesBesideBlockedKey(t *testing.T) {
 	c.putObject(c.findNameInRootPartition("neighbor"))
 	c.World.RunFor(hintLifetime)
 	c.putOnOneVoter(c.Node(ring.NodeID(primaries[0])), blocked)
-	// This read makes the proposal obsolete. Only the two other primaries hold the chosen record.
+	// This barrier makes the proposal obsolete. Only the two other primaries hold the chosen record.
 	c.restrictTenant()
+	c.RunBarrier(0, time.Minute)
 	c.readSize(blocked)
 	for _, device := range primaries[1:] {
 		c.Node(ring.NodeID(device)).Process.Pause()

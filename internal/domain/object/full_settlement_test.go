@@ -8,7 +8,12 @@ import (
 )
 
 func TestReadWithoutAPrimaryAfterDeletesHaveUsedTheReserve(t *testing.T) {
+	runWithBothSettlements(t, checkReadWithoutAPrimaryAfterDeletesHaveUsedTheReserve)
+}
+
+func checkReadWithoutAPrimaryAfterDeletesHaveUsedTheReserve(t *testing.T, selectSettlement func(*fixture)) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		selectSettlement(f)
 		f.putObject(f.makeData(100))
 		expected := testutil.MustSucceed(f.readAsClient())
 		for _, voter := range f.listVoters() {
@@ -17,6 +22,7 @@ func TestReadWithoutAPrimaryAfterDeletesHaveUsedTheReserve(t *testing.T) {
 		f.pauseNodes(f.listVoters()[0])
 		for range 2 {
 			f.restrictTenant()
+			checkEqual(t, "has_returned", f.waitForBarrier(), true)
 			if actual, err := f.readAsClient(); !bytes.Equal(actual, expected) {
 				t.Fatalf("the value has changed, or error=%v", err)
 			}

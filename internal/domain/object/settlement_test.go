@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
@@ -20,6 +21,21 @@ func (f *fixture) restrictTenant() {
 	m := f.cluster.Map()
 	f.cluster.Publisher.Publish(catalogtest.Apply(m, catalog.Delta{Tenants: []*catalog.Tenant{{ID: 7, Name: "writer", Revision: m.Revision + 1}}}))
 	f.runtime.Sleep(10 * f.cluster.Publisher.MaxDelay)
+	f.waitForBarrier()
+}
+
+// waitForBarrier reports whether the latest change has returned.
+func (f *fixture) waitForBarrier() (hasReturned bool) {
+	if f.cluster.Map().NeedsReadSettlement() {
+		return true
+	}
+	var finished sched.Event
+	f.cluster.StartBarrier(0, 10*time.Second, func(isSettled bool) {
+		hasReturned = isSettled
+		finished.Set()
+	})
+	finished.Wait(f.runtime, time.Time{})
+	return hasReturned
 }
 
 func (f *fixture) pauseNodes(ids ...ring.NodeID) {
@@ -62,7 +78,12 @@ func (f *fixture) stopPrimariesAfterOutage(startOutage func(*outage, func(*Servi
 }
 
 func TestObsoleteProposalBlocksOnlyItsKey(t *testing.T) {
+	runWithBothSettlements(t, checkObsoleteProposalBlocksOnlyItsKey)
+}
+
+func checkObsoleteProposalBlocksOnlyItsKey(t *testing.T, selectSettlement func(*fixture)) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		selectSettlement(f)
 		expected, down := f.blockKeyWithObsoleteProposal()
 		_, err := f.gateway.records.Read(f.findNeighborKey(), register.ReadOptions{Authorizer: registertest.Authorizer{}})
 		testutil.RequireNoError(t, err)
@@ -80,7 +101,12 @@ func TestObsoleteProposalBlocksOnlyItsKey(t *testing.T) {
 }
 
 func TestReplacedCoordinatorDoesNotReportSettlement(t *testing.T) {
+	runWithBothSettlements(t, checkReplacedCoordinatorDoesNotReportSettlement)
+}
+
+func checkReplacedCoordinatorDoesNotReportSettlement(t *testing.T, selectSettlement func(*fixture)) {
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		selectSettlement(f)
 		update, voters := f.prepareUpdate("put"), f.listVoters()
 		o := f.prepareOutage(1)
 		// The first primary misses the takeover by the second, which is then cut off during its own proposal.
@@ -102,13 +128,19 @@ func TestReplacedCoordinatorDoesNotReportSettlement(t *testing.T) {
 }
 
 func TestRestartOfAllNodesDoesNotAlterWhatWasRead(t *testing.T) {
+	runWithBothSettlements(t, checkRestartOfAllNodesDoesNotAlterWhatWasRead)
+}
+
+func checkRestartOfAllNodesDoesNotAlterWhatWasRead(t *testing.T, selectSettlement func(*fixture)) {
 	for _, name := range []string{"expire-version", "purge-version", "purge-upload", "empty-trash", "restore", "put"} {
 		t.Run(name, func(t *testing.T) {
 			runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+				selectSettlement(f)
 				update := f.prepareUpdate(name)
 				o := f.prepareOutage(1)
 				o.startDuring(update)
 				f.updateBucket(withdrawRemovals)
+				f.waitForBarrier()
 				expected := testutil.MustSucceed(f.readAsClient())
 				for _, id := range f.listVoters() {
 					f.cluster.Kill(id)
@@ -125,7 +157,12 @@ func TestRestartOfAllNodesDoesNotAlterWhatWasRead(t *testing.T) {
 }
 
 func TestProposalThatOnlyHandoffHolds(t *testing.T) {
+	runWithBothSettlements(t, checkProposalThatOnlyHandoffHolds)
+}
+
+func checkProposalThatOnlyHandoffHolds(t *testing.T, selectSettlement func(*fixture)) {
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		selectSettlement(f)
 		update, voters := f.prepareUpdate("put"), f.listVoters()
 		o := f.prepareOutage(1)
 		o.holders = []ring.NodeID{voters[0], voters[4]}
@@ -153,7 +190,12 @@ func TestProposalThatOnlyHandoffHolds(t *testing.T) {
 }
 
 func TestProposalInQueueOfHungDisk(t *testing.T) {
+	runWithBothSettlements(t, checkProposalInQueueOfHungDisk)
+}
+
+func checkProposalInQueueOfHungDisk(t *testing.T, selectSettlement func(*fixture)) {
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		selectSettlement(f)
 		update, voters := f.prepareUpdate("put"), f.listVoters()
 		o := f.prepareOutage(1)
 		o.process.Store.SetCommitDelay(3 * time.Minute)
@@ -171,7 +213,12 @@ func TestProposalInQueueOfHungDisk(t *testing.T) {
 }
 
 func TestProposalWithUnreadableBlobBlocksOnlyItsKey(t *testing.T) {
+	runWithBothSettlements(t, checkProposalWithUnreadableBlobBlocksOnlyItsKey)
+}
+
+func checkProposalWithUnreadableBlobBlocksOnlyItsKey(t *testing.T, selectSettlement func(*fixture)) {
 	runInCluster(t, catalogtest.ColdBucket, func(f *fixture) {
+		selectSettlement(f)
 		expected := f.makeData(100)
 		f.putObject(expected)
 		o := f.prepareOutage(1)

@@ -182,6 +182,10 @@ type outageFault struct {
 }
 
 func TestProposalFromBeforeChangeDoesNotAlterWhatWasReadAfterIt(t *testing.T) {
+	runWithBothSettlements(t, checkProposalFromBeforeChangeDoesNotAlterWhatWasReadAfterIt)
+}
+
+func checkProposalFromBeforeChangeDoesNotAlterWhatWasReadAfterIt(t *testing.T, selectSettlement func(*fixture)) {
 	for _, name := range []string{"expire-version", "expire-upload", "purge-version", "purge-upload", "empty-trash", "restore", "put"} {
 		for _, fault := range []outageFault{
 			{name: "one disk", holderCount: 1},
@@ -193,7 +197,10 @@ func TestProposalFromBeforeChangeDoesNotAlterWhatWasReadAfterIt(t *testing.T) {
 			{name: "late accepts", holderCount: 1, acceptDelay: 3 * time.Minute},
 		} {
 			t.Run(name+"/"+fault.name, func(t *testing.T) {
-				runWithBothPolicies(t, func(_ *testing.T, f *fixture) { f.checkStaleProposal(name, fault) })
+				runWithBothPolicies(t, func(_ *testing.T, f *fixture) {
+					selectSettlement(f)
+					f.checkStaleProposal(name, fault)
+				})
 			})
 		}
 	}
@@ -210,10 +217,12 @@ func (f *fixture) checkStaleProposal(name string, fault outageFault) {
 		o.publishToMajority(catalogtest.Apply(m, catalog.Delta{Tenants: []*catalog.Tenant{{ID: 7, Name: "writer", Revision: m.Revision + 1}}}))
 		f.gateway.maps.RequestRevision(m.Revision+1, rpc.Peer{})
 		f.runtime.Sleep(time.Second)
+		checkEqual(f.t, "has_returned", f.waitForBarrier(), true)
 	case "empty-trash", "restore":
 		// A pause, a longer retention and the end of a command change neither the bucket nor the tenant.
 	default:
 		o.publishToMajority(catalogtest.UpdateBucket(m, f.target.Bucket, withdrawRemovals))
+		checkEqual(f.t, "has_returned", f.waitForBarrier(), true)
 	}
 	expected := testutil.MustSucceed(f.readAsClient())
 	if fault.isUndecidable {
@@ -312,6 +321,7 @@ func (f *fixture) loseDiskAfterOutage(startOutage func(*outage, func(*Service) e
 	o := f.prepareOutage(2)
 	startOutage(o, update)
 	f.updateBucket(withdrawRemovals)
+	checkEqual(f.t, "has_returned", f.waitForBarrier(), true)
 	expected := testutil.MustSucceed(f.readAsClient())
 	lost := f.listVoters()[2]
 	f.cluster.World.Schedule(0, func() { f.cluster.RestartWithLoss(lost, nil) })

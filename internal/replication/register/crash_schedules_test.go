@@ -92,8 +92,14 @@ func (m *blobMachine) ListBlobs(_ catalog.Key, state register.State) ([]blob.Ref
 
 // startBlobWrite leaves value 1 checkpointed and the blob of value 2 uploaded. images holds the disks of the primaries without that blob.
 func startBlobWrite(t *testing.T) (c *scriptedCluster, write register.Write, images map[ring.NodeID]*memstore.Snapshot) {
+	return startBlobWriteWith(t, newScriptedCluster)
+}
+
+func startBlobWriteWith(
+	t *testing.T, newCluster func(*testing.T, register.Machine) *scriptedCluster,
+) (c *scriptedCluster, write register.Write, images map[ring.NodeID]*memstore.Snapshot) {
 	machine := &blobMachine{}
-	c, images = newReinstatingCluster(t, machine), map[ring.NodeID]*memstore.Snapshot{}
+	c, images = newCluster(t, machine), map[ring.NodeID]*memstore.Snapshot{}
 	c.writeValue(firstKey, 1)
 	c.requireNoError(c.takeCheckpoint())
 	for id := ring.NodeID(1); id <= 3; id++ {

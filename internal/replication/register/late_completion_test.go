@@ -4,17 +4,28 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"ringstore/internal/testing/testutil"
 )
 
 // Only node 1 has the proposal, and nodes 2 and 3 could disprove it.
-func TestSkippedFailedWriteIsNotCompletedOnceItsBlobIsReadable(t *testing.T) {
+func TestRestrictingChangeWaitsForSkippedFailedWrite(t *testing.T) {
 	c, write, _ := startBlobWrite(t)
 	c.crashDuringWrite(1, write, 2)
 	c.settleWithUnreadableBlob()
+	if c.RunBarrier(0, time.Minute) {
+		t.Fatal("the change has returned while the write was undecided")
+	}
 	c.dropRequests("")
-	testutil.ExpectFailure(t, "a skipped failed write takes effect after a restricting change", c.readValue(firstKey) == 2)
+	c.World.RunFor(10 * time.Second)
+	c.completeRestriction()
+	// The write is decided before the change returns, so the quorum that lacked it has the same value as any other.
+	c.omitNodes(1)
+	c.restartNodes(2, 3)
+	c.requireActive()
+	expected := c.readValue(firstKey)
+	c.omitNodes(2, 3)
+	c.restartNodes(1)
+	c.requireActive()
+	c.requireValue(firstKey, expected)
 }
 
 // The failed write is that of secondKey. A skipped proposal of firstKey makes its range unproven only for firstKey.

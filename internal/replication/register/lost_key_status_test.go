@@ -84,6 +84,10 @@ func TestStatusRequestsNoRebuildIfAnotherVoterHoldsTheLostKey(t *testing.T) {
 func (c *scriptedCluster) describeUndecidedKeys() (message string) {
 	status := controlapi.Status{Revision: c.Map().Revision}
 	for _, node := range c.Nodes {
+		// A paused node sends no heartbeat.
+		if node.Process.IsPaused() {
+			continue
+		}
 		statistics := controlapi.Statistics{UndecidedKeyCount: int64(len(node.Server.ListUndecidedKeys()))}
 		status.Nodes = append(status.Nodes, controlapi.NodeStatus{ID: node.ID, Name: fmt.Sprint("n", node.ID), Statistics: statistics})
 	}

@@ -60,7 +60,7 @@ func TestForgottenWriteWithAnEmptiedHandoff(t *testing.T) {
 }
 
 func TestForgottenWriteWhoseBlobWasCollected(t *testing.T) {
-	c, write, images := startBlobWrite(t)
+	c, write, images := startBlobWriteWith(t, newReinstatingCluster)
 	c.requireNoError(c.commitWrite(write, 2, nil))
 	for _, id := range oneImageSchedule.absent {
 		var batch storage.Batch

@@ -13,7 +13,7 @@ import (
 )
 
 func TestReinstatedBlobMeetsTheWriteRule(t *testing.T) {
-	c, write, images := startBlobWrite(t)
+	c, write, images := startBlobWriteWith(t, newReinstatingCluster)
 	c.useClusterVersion3()
 	c.crashDuringWrite(1, write, 2)
 	c.RestartUnclean(2, images[2])
@@ -34,7 +34,7 @@ func TestForgottenWriteOutlastsAFailureOfItsBlobHolders(t *testing.T) {
 	} {
 		for _, droppedPrefix := range []string{"blob.", "blob.put"} {
 			t.Run(fmt.Sprintf("reverted=%v dropped_prefix=%s", s.reverted, droppedPrefix), func(t *testing.T) {
-				c, write, images := startBlobWrite(t)
+				c, write, images := startBlobWriteWith(t, newReinstatingCluster)
 				c.useClusterVersion3()
 				c.dropRequests("register.accept", 4, 5)
 				c.requireNoError(c.commitWrite(write, 2, nil))

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
@@ -43,9 +42,11 @@ func (c *scriptedCluster) resumeNodes(ids ...ring.NodeID) {
 	c.World.RunFor(10 * time.Second)
 }
 
+// restrictBucket makes a restricting change, which may time out.
 func (c *scriptedCluster) restrictBucket() {
-	c.Publisher.Publish(catalogtest.UpdateBucket(c.Map(), catalogtest.HotBucket, func(*catalog.Bucket) {}))
+	c.publishRestriction()
 	c.World.RunFor(time.Second)
+	c.attemptBarrier()
 }
 
 // strandObsoleteProposal leaves value 3 of firstKey on node 1 alone, which is dead, and has the other voters settle the partition.

@@ -62,6 +62,7 @@ func (s *simulation) strandProposals(holders ring.List, lacksPredecessors bool) 
 	s.Network.Intercept = nil
 	s.Publisher.Publish(catalogtest.UpdateBucket(s.Map(), s.keys[0].Bucket(), func(*catalog.Bucket) {}))
 	s.World.RunFor(10 * time.Second)
+	s.RunBarrier(0, time.Minute)
 	reader := s.NewClient(rpc.RoleGateway)
 	reader.Process.Run(time.Minute, func() { _, _ = s.runOperation(reader, operation{}) })
 }

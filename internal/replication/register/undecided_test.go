@@ -9,10 +9,12 @@ import (
 func (c *scriptedCluster) settleWithUnreadableBlob() {
 	c.World.RunFor(10 * time.Second)
 	c.dropBlobRequests()
-	c.restrictBucket()
+	c.publishRestriction()
+	c.World.RunFor(time.Second)
 	c.omitNodes(2, 3)
 	c.restartNodes(1, 4, 5)
 	c.requireActive()
+	c.attemptBarrier()
 	c.requireOnlyFirstKeyUnavailable()
 }
 

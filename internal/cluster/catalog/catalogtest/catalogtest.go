@@ -51,7 +51,7 @@ func NewMap(options Options) *catalog.Map {
 	nodeCount, defaults := cmp.Or(options.NodeCount, ring.Hot.MinListLength()), catalog.DefaultSettings()
 	delta := catalog.Delta{
 		Identity: &catalog.Identity{ClusterID: ClusterID, Region: Region, HashSecret: [2]uint64{1, 2}},
-		Epoch:    1, ClusterVersion: uint8(rpc.SupportedClusterVersion),
+		Epoch:    1, ClusterVersion: uint8(rpc.SupportedClusterVersion), BarrierRevision: 1,
 		Settings: new(mustSucceed(defaults.WithAssignments(options.Settings))),
 	}
 	var members []ring.Member
