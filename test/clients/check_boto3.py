@@ -3,6 +3,9 @@
 Usage: check_boto3.py ENDPOINT CERTIFICATE BUCKET/PREFIX INPUT_DIRECTORY OUTPUT_DIRECTORY
 """
 
+import base64
+import hashlib
+import os
 import sys
 from pathlib import Path
 
@@ -61,13 +64,38 @@ def check_presigned_requests(client: BaseClient, bucket: str, key: str, http: ur
     check_equal("body", http.request("GET", get_url).data, b"form")
 
 
+def check_customer_key(client: BaseClient, bucket: str, key: str, http: urllib3.PoolManager) -> None:
+    """Posts a form with an SSE-C key, changes the key by a copy, and reads a range."""
+    first_key, second_key, content = os.urandom(32), os.urandom(32), os.urandom(3 << 20)
+    fields = {
+        "x-amz-server-side-encryption-customer-algorithm": "AES256",
+        "x-amz-server-side-encryption-customer-key": base64.b64encode(first_key).decode(),
+        "x-amz-server-side-encryption-customer-key-md5": base64.b64encode(hashlib.md5(first_key).digest()).decode(),
+    }
+    form = client.generate_presigned_post(bucket, key, fields, [{name: value} for name, value in fields.items()])
+    response = http.request("POST", form["url"], fields={**form["fields"], "file": ("form.bin", content)})
+    check_equal("post_status", response.status, 204)
+    target = {"Bucket": bucket, "Key": key, "SSECustomerAlgorithm": "AES256", "SSECustomerKey": second_key}
+    client.copy_object(
+        **target,
+        CopySource={"Bucket": bucket, "Key": key},
+        CopySourceSSECustomerAlgorithm="AES256",
+        CopySourceSSECustomerKey=first_key,
+    )
+    check_equal("is_body_equal", client.get_object(**target)["Body"].read() == content, True)
+    check_equal("range", client.get_object(**target, Range="bytes=65530-65540")["Body"].read(), content[65530:65541])
+
+
 def main() -> None:
     endpoint, certificate_path, path, input_directory, output_directory = sys.argv[1:]
     bucket, prefix = path.split("/")
     client = boto3.client("s3", endpoint_url=endpoint, verify=certificate_path)
     transfer_files(client, bucket, prefix, Path(input_directory), Path(output_directory))
     check_opaque_keys(client, bucket, f"{prefix}/opaque/")
-    check_presigned_requests(client, bucket, f"{prefix}/a b+é", urllib3.PoolManager(ca_certs=certificate_path))
+    http = urllib3.PoolManager(ca_certs=certificate_path)
+    check_presigned_requests(client, bucket, f"{prefix}/a b+é", http)
+    if endpoint.startswith("https:"):
+        check_customer_key(client, bucket, f"{prefix}/encrypted", http)
 
 
 if __name__ == "__main__":

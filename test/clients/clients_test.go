@@ -35,8 +35,21 @@ func testAWSCLI(f *fixture) {
 	runAWS("sync", f.formatURL("original"), f.formatURL("copy"))
 	runAWS("sync", f.formatURL("copy"), outputDirectory)
 	f.checkDownload(outputDirectory)
+	if f.scheme == "https" {
+		f.checkCustomerKeys(runAWS)
+	}
 	runAWS("rm", "--recursive", f.formatURL(""))
 	f.checkEmpty("the second removal", runAWS("rm", "--recursive", f.formatURL("")))
+}
+
+// checkCustomerKeys uploads with one key of SSE-C, copies to another, and downloads.
+func (f *fixture) checkCustomerKeys(runAWS func(...string) string) {
+	firstKey, secondKey := strings.Repeat("a", 32), strings.Repeat("b", 32)
+	runAWS("sync", inputDirectory, f.formatURL("first"), "--sse-c=AES256", "--sse-c-key", firstKey)
+	runAWS("cp", "--recursive", f.formatURL("first"), f.formatURL("second"), "--sse-c=AES256", "--sse-c-key", secondKey,
+		"--sse-c-copy-source=AES256", "--sse-c-copy-source-key", firstKey)
+	runAWS("sync", f.formatURL("second"), "decrypted", "--sse-c=AES256", "--sse-c-key", secondKey)
+	f.checkDownload("decrypted")
 }
 
 func (f *fixture) runScript(name string) {

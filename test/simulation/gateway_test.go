@@ -29,6 +29,7 @@ func (c *cluster) startGateway(run func(*gateway)) *gateway {
 	c.gatewayCount++
 	g := &gateway{history: c.history}
 	g.clients = c.newClients(c.startFollower(rpc.Peer{Role: rpc.RoleGateway, ID: c.gatewayCount}, func(*follower) { run(g) }))
+	g.objects.SetKeyring(g.keyring)
 	return g
 }
 
@@ -75,7 +76,9 @@ func (g *gateway) putObject(key catalog.Key, size int, input object.PutInput) *o
 	input.Payload, o.added.etag = g.makePayload(size)
 	input.Target = g.beginOperation(o)
 	output, err := g.objects.Put(input)
-	if err == nil {
+	if err == nil && g.keyring != nil {
+		g.disks.checkNoPlaintext(key, g.contents[o.added.etag])
+	} else if err == nil {
 		g.disks.checkStoredContents(key, g.contents[o.added.etag])
 	}
 	return g.finishWrite(o, output, err)
@@ -84,6 +87,7 @@ func (g *gateway) putObject(key catalog.Key, size int, input object.PutInput) *o
 func (g *gateway) copyObject(source, destination catalog.Key) *operation {
 	o := &operation{kind: kindCopy, key: destination}
 	sourceTarget := object.Target{Bucket: source.Bucket(), Name: source.Name(), Authorizer: &operation{kind: kindGet, key: source}}
+	sourceTarget.Encryption = g.selectEncryption(source)
 	output, err := g.objects.Copy(object.CopyInput{
 		Target: g.beginOperation(o), Source: object.CopySource{Target: sourceTarget}, ReplacesHeaders: true,
 	})
@@ -172,7 +176,7 @@ func (g *gateway) uploadPart(u *upload, partNumber, size int) *operation {
 		Target: g.beginOperation(o), UploadID: u.id, PartNumber: partNumber, Payload: payload,
 	})
 	if err == nil {
-		u.etags[partNumber-1] = etag
+		u.etags[partNumber-1] = o.parts[0].ETag
 	}
 	return g.finishOperation(o, err)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
+	"ringstore/internal/base/encryption"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
@@ -27,6 +28,8 @@ const expiringPrefix = "expiring/"
 // is as constrained as any other.
 type history struct {
 	*cluster
+	// keyring is nil unless the gateways encrypt.
+	keyring    encryption.Keyring
 	clock      int64
 	operations map[catalog.Key][]*operation
 	writes     map[blob.ID]*observedWrite
@@ -97,7 +100,7 @@ func (h *history) beginOperation(o *operation) object.Target {
 	o.enforcedRevision = h.controllers.enforcedRevision
 	o.calledAt, h.operations[o.key] = h.advanceClock(), append(h.operations[o.key], o)
 	h.Tracef("call %d %s key=%v", o.calledAt, o.kind, o.key)
-	target := object.Target{Bucket: o.key.Bucket(), Name: o.key.Name(), Authorizer: o}
+	target := object.Target{Bucket: o.key.Bucket(), Name: o.key.Name(), Authorizer: o, Encryption: h.selectEncryption(o.key)}
 	if h.hasRequestAges {
 		target.Authorizer = timedOperation{operation: o, world: h.world, arrivedAt: h.world.Now()}
 	}
@@ -142,6 +145,9 @@ func (r observedRecords) Commit(write register.Write, change register.Change) ([
 	if !isFromClient {
 		o = &operation{kind: kindInternal, key: write.Key.Owner()}
 		r.history.beginOperation(o)
+	}
+	if isFromClient && r.history.keyring != nil {
+		r.history.observeEncryptedCommand(o, change.Command)
 	}
 	observed := &observedWrite{operation: o, command: string(change.Command)}
 	r.history.writes[write.ID], r.history.commands[observed.command] = observed, o

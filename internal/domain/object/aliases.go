@@ -60,6 +60,7 @@ const (
 	CodeNoSuchObjectLockConfiguration = machine.CodeNoSuchObjectLockConfiguration
 	CodeNoSuchUpload                  = machine.CodeNoSuchUpload
 	CodeNoSuchVersion                 = machine.CodeNoSuchVersion
+	CodeNotImplemented                = machine.CodeNotImplemented
 	CodePreconditionFailed            = machine.CodePreconditionFailed
 	CodeServiceUnavailable            = machine.CodeServiceUnavailable
 	CodeSlowDown                      = machine.CodeSlowDown

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/checksum"
+	"ringstore/internal/base/encryption"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object/lifecycle"
 	"ringstore/internal/replication/blob"
@@ -22,7 +23,8 @@ type Target struct {
 	// Authorizer is nil for internal work.
 	Authorizer register.Authorizer
 	// Throttle, if not nil, paces the bodies and copies above 1 MiB.
-	Throttle blob.Throttle
+	Throttle   blob.Throttle
+	Encryption Encryption
 }
 
 // Payload is the body of a request. Service reads it up to io.EOF before it commits, so an error
@@ -70,7 +72,8 @@ type PutOutput struct {
 	LastModified time.Time
 	Checksum     checksum.Value
 	// Expiration is nil unless a lifecycle rule applies.
-	Expiration *lifecycle.Expiration
+	Expiration     *lifecycle.Expiration
+	EncryptionMode encryption.Mode
 }
 
 // GetInput is the input of Get and Head.
@@ -160,6 +163,12 @@ type CreateUploadInput struct {
 	Attributes        Attributes
 	ChecksumAlgorithm checksum.Algorithm
 	ChecksumType      checksum.Type
+}
+
+// CreateUploadOutput is the output of CreateUpload.
+type CreateUploadOutput struct {
+	UploadInfo
+	EncryptionMode encryption.Mode
 }
 
 // UploadPartInput is the input of UploadPart.

@@ -6,6 +6,7 @@ import (
 
 	"ringstore/internal/base/buffer"
 	"ringstore/internal/base/checksum"
+	"ringstore/internal/base/encryption"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
@@ -21,35 +22,53 @@ type section struct {
 	refs           []blob.Ref
 	offset, length int64
 	throttle       blob.Throttle
+	// Unless dataKey is nil, encrypted describes each of refs, and the range is one of their plaintext.
+	dataKey   *encryption.DataKey
+	encrypted []encryption.Blob
 }
 
-// makeSection reads the manifest, if version has one.
-func (h *objectRequest) makeSection(version *machine.Descriptor, offset, length int64) (section, error) {
+// makeSection reads the manifest, if version has one. dataKey is nil for plaintext.
+func (h *objectRequest) makeSection(version *machine.Descriptor, dataKey *encryption.DataKey, offset, length int64) (section, error) {
 	parts, err := h.readVersionParts(version)
-	return h.selectBytes(parts, offset, length), err
-}
-
-func (h *objectRequest) selectBytes(parts []machine.Part, offset, length int64) section {
-	for len(parts) > 0 && offset >= int64(parts[0].Blob.Size) {
-		parts, offset = parts[1:], offset-int64(parts[0].Blob.Size)
+	for len(parts) > 0 && offset >= parts[0].Blob.ContentSize() {
+		parts, offset = parts[1:], offset-parts[0].Blob.ContentSize()
 	}
-	var refs []blob.Ref
+	selected := section{blobs: h.blobs, owner: h.key, offset: offset, length: length, dataKey: dataKey}
 	for size := int64(0); len(parts) > 0 && size < offset+length; parts = parts[1:] {
-		refs, size = append(refs, parts[0].Blob), size+int64(parts[0].Blob.Size)
+		selected.refs, size = append(selected.refs, parts[0].Blob), size+parts[0].Blob.ContentSize()
+		if dataKey != nil {
+			selected.encrypted = append(selected.encrypted, encryption.Blob{PlaintextSize: parts[0].Blob.ContentSize(), Salt: parts[0].Salt})
+		}
 	}
-	selected := section{blobs: h.blobs, owner: h.key, refs: refs, offset: offset, length: length}
 	if length > maxBufferedSize {
 		selected.throttle = h.throttle
 	}
-	return selected
+	return selected, err
+}
+
+func (s *section) writeStoredBytes(writer io.Writer, offset, length int64) error {
+	return convertReadError(s.blobs.ReadStream(writer, s.owner, s.refs, uint64(offset), uint64(length), s.throttle))
 }
 
 func (s *section) writeBytes(writer io.Writer) error {
-	return convertError(s.blobs.ReadStream(writer, s.owner, s.refs, uint64(s.offset), uint64(s.length), s.throttle), CodeServiceUnavailable)
+	if s.dataKey == nil {
+		return s.writeStoredBytes(writer, s.offset, s.length)
+	}
+	decrypter := s.dataKey.NewDecrypter(s.encrypted, s.offset, s.length, writer)
+	defer decrypter.Release()
+	return s.writeStoredBytes(decrypter, decrypter.CiphertextOffset, decrypter.CiphertextLength)
 }
 
 // readBytes returns all bytes in a buffer that the caller releases.
 func (s *section) readBytes() (*buffer.Buffer, error) {
+	if s.dataKey != nil {
+		decrypter := s.dataKey.NewDecrypter(s.encrypted, s.offset, s.length, nil)
+		defer decrypter.Release()
+		if err := s.writeStoredBytes(decrypter, decrypter.CiphertextOffset, decrypter.CiphertextLength); err != nil {
+			return nil, err
+		}
+		return decrypter.TakePlaintext(), nil
+	}
 	pooled := buffer.Get(int(s.length))
 	if err := s.writeBytes(bytes.NewBuffer(pooled.Data[:0])); err != nil {
 		pooled.Release()
@@ -101,6 +120,10 @@ type Body struct {
 	streamed *section
 	data     []byte
 	pooled   buffer.List
+}
+
+func newPooledBody(pooled *buffer.Buffer) *Body {
+	return &Body{data: pooled.Data, pooled: buffer.List{pooled}}
 }
 
 // WriteTo writes the bytes once. An error after the first byte must abort the response.

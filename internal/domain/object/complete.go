@@ -122,12 +122,18 @@ func (h *objectRequest) completeOpenUpload(upload *machine.OpenUpload, input *Co
 			return PutOutput{}, err
 		}
 	}
+	// A completion reads no contents, so the key is optional.
+	if h.encryption.CustomerKey != nil {
+		if err := h.encryption.CheckCustomerKey(upload.Attributes.Envelope); err != nil {
+			return PutOutput{}, convertUploadKeyError(err)
+		}
+	}
 	parts, err := h.readRequestedParts(upload.ID, input.Parts)
 	if err != nil {
 		return PutOutput{}, err
 	}
 	for index := range len(parts) - 1 {
-		if size := parts[index].Blob.Size; size < h.minPartSize {
+		if size := uint64(parts[index].Blob.ContentSize()); size < h.minPartSize {
 			return PutOutput{}, machine.NewError(CodeEntityTooSmall, "part_number=%d has size=%d, and the minimum is %d bytes",
 				parts[index].Number, size, h.minPartSize)
 		}
@@ -223,8 +229,8 @@ func makeMultipartVersion(id catalog.UploadID, parts []machine.Part, algorithm c
 		if algorithm != checksum.None && digest == nil {
 			return version, machine.NewError(CodeInvalidRequest, "part_number=%d has no %v checksum", stored.Number, algorithm)
 		}
-		version.Size += int64(stored.Blob.Size)
-		partChecksums[index] = checksum.Part{Digest: digest, Size: int64(stored.Blob.Size)}
+		version.Size += stored.Blob.ContentSize()
+		partChecksums[index] = checksum.Part{Digest: digest, Size: stored.Blob.ContentSize()}
 	}
 	if algorithm == checksum.None {
 		return version, nil

@@ -55,8 +55,10 @@ func (s *Service) attemptCopy(input CopyInput) (CopyOutput, error) {
 	defer reader.releaseBuffer()
 	isSameKey := input.Source.Bucket == input.Bucket && input.Source.Name == input.Name
 	isSelfCopy := isSameKey && input.Source.VersionID == ""
-	if isSelfCopy && !input.ReplacesHeaders && !input.SetsStorageClass && input.ChecksumAlgorithm == checksum.None {
-		return CopyOutput{}, machine.NewError(CodeInvalidRequest, "a copy onto its source must replace the metadata, storage class or checksum")
+	setsEncryption := input.Encryption != Encryption{} || input.Source.Encryption != Encryption{}
+	if isSelfCopy && !input.ReplacesHeaders && !input.SetsStorageClass && input.ChecksumAlgorithm == checksum.None && !setsEncryption {
+		return CopyOutput{}, machine.NewError(CodeInvalidRequest,
+			"a copy onto its source must replace the metadata, storage class, encryption or checksum")
 	}
 	attributes := input.Attributes
 	if !input.ReplacesHeaders {
@@ -110,6 +112,10 @@ func (s *Service) openCopySource(source *CopySource, byteRange *Range) (sourceIn
 	if length > MaxPutSize {
 		return sourceInfo{}, nil, machine.NewError(CodeInvalidRequest, "the copy source has size=%d, and the limit is %d bytes", length, int64(MaxPutSize))
 	}
-	selected, err := h.makeSection(version, offset, length)
+	dataKey, err := h.openDataKey(version.Attributes.Envelope)
+	if err != nil {
+		return sourceInfo{}, nil, err
+	}
+	selected, err := h.makeSection(version, dataKey, offset, length)
 	return sourceInfo{info, version}, &sectionReader{section: selected}, err
 }

@@ -3,6 +3,7 @@ package object
 import (
 	"errors"
 
+	"ringstore/internal/base/encryption"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
 )
@@ -16,6 +17,14 @@ func convertCommitError(err error) error {
 		return convertError(err, CodeServiceUnavailable)
 	}
 	return convertError(err, CodeSlowDown)
+}
+
+// convertReadError converts an error of a read of contents.
+func convertReadError(err error) error {
+	if errors.Is(err, encryption.ErrAuthentication) {
+		return &Error{Code: CodeInternalError, Message: err.Error()}
+	}
+	return convertError(err, CodeServiceUnavailable)
 }
 
 // convertError turns a failure of a lower layer into an *Error, which has transientCode unless the

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"ringstore/internal/base/buffer"
+	"ringstore/internal/base/encryption"
 	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 )
@@ -35,6 +35,10 @@ func (s *Service) Get(input GetInput) (GetOutput, error) {
 	if err != nil {
 		return GetOutput{}, err
 	}
+	dataKey, err := h.openDataKey(version.Attributes.Envelope)
+	if err != nil {
+		return GetOutput{}, err
+	}
 	output, err := h.makeGetOutput(version, &input)
 	if err != nil || output.IsNotModified {
 		return output, err
@@ -49,10 +53,14 @@ func (s *Service) Get(input GetInput) (GetOutput, error) {
 		if err != nil {
 			return GetOutput{}, err
 		}
+		if dataKey != nil {
+			output.Body, err = decryptBody(dataKey, data, output.Offset, output.Length)
+			return output, err
+		}
 		output.Body, h.probedBuffers = &Body{data: data[output.Offset:][:output.Length], pooled: h.probedBuffers}, nil
 		return output, nil
 	}
-	output.Body, err = h.openBody(version, output.Offset, output.Length)
+	output.Body, err = h.openBody(version, dataKey, output.Offset, output.Length)
 	return output, err
 }
 
@@ -72,8 +80,8 @@ func (h *objectRequest) readSmallBlob(ref blob.Ref, cached *cachedBlob, copies [
 	return data, nil
 }
 
-func (h *objectRequest) openBody(version *machine.Descriptor, offset, length int64) (*Body, error) {
-	selected, err := h.makeSection(version, offset, length)
+func (h *objectRequest) openBody(version *machine.Descriptor, dataKey *encryption.DataKey, offset, length int64) (*Body, error) {
+	selected, err := h.makeSection(version, dataKey, offset, length)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +92,18 @@ func (h *objectRequest) openBody(version *machine.Descriptor, offset, length int
 	if err != nil {
 		return nil, err
 	}
-	return &Body{data: pooled.Data, pooled: buffer.List{pooled}}, nil
+	return newPooledBody(pooled), nil
+}
+
+// decryptBody returns a range of the plaintext of a version whose only blob is ciphertext.
+func decryptBody(dataKey *encryption.DataKey, ciphertext []byte, offset, length int64) (*Body, error) {
+	blobs := []encryption.Blob{{PlaintextSize: encryption.GetPlaintextSize(int64(len(ciphertext)))}}
+	decrypter := dataKey.NewDecrypter(blobs, offset, length, nil)
+	defer decrypter.Release()
+	if _, err := decrypter.Write(ciphertext[decrypter.CiphertextOffset:][:decrypter.CiphertextLength]); err != nil {
+		return nil, convertReadError(err)
+	}
+	return newPooledBody(decrypter.TakePlaintext()), nil
 }
 
 // Head is Get without a Body. Its Info also answers GetObjectTagging and GetObjectAttributes.
@@ -196,10 +215,10 @@ func (h *objectRequest) selectPart(version *machine.Descriptor, partNumber int, 
 		return machine.NewError(CodeInvalidPartNumber, "part_number=%d is outside [1, %d]", partNumber, len(parts))
 	}
 	for index := range partNumber - 1 {
-		output.Offset += int64(parts[index].Blob.Size)
+		output.Offset += parts[index].Blob.ContentSize()
 	}
 	selected := &parts[partNumber-1]
-	output.Length, output.BodyChecksum = int64(selected.Blob.Size), selected.Checksum
+	output.Length, output.BodyChecksum = selected.Blob.ContentSize(), selected.Checksum
 	// Content-Range cannot express an empty range.
 	output.IsPartial = output.Length > 0
 	return nil

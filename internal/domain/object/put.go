@@ -21,7 +21,13 @@ func (s *Service) Put(input PutInput) (PutOutput, error) {
 }
 
 func (h *objectRequest) putVersion(put *machine.PutCommand, payload *Payload) (PutOutput, error) {
-	applied, err := h.commitPayload(&mutation{key: h.key, command: machine.Command{Put: put}, blobRef: &put.Version.Blob}, payload)
+	dataKey, envelope, err := h.generateDataKey(h.bucket.Tenant, h.encryption)
+	if err != nil {
+		return PutOutput{}, err
+	}
+	put.Version.Attributes.Envelope = envelope
+	m := &mutation{key: h.key, command: machine.Command{Put: put}, blobRef: &put.Version.Blob, dataKey: dataKey}
+	applied, err := h.commitPayload(m, payload)
 	if err != nil {
 		return PutOutput{}, err
 	}
@@ -30,7 +36,10 @@ func (h *objectRequest) putVersion(put *machine.PutCommand, payload *Payload) (P
 }
 
 func (h *objectRequest) makePutOutput(version *machine.Descriptor, id VersionID) PutOutput {
-	return PutOutput{id, version.Size, version.FormatETag(), machine.ConvertTimestamp(version.Timestamp), version.Checksum, h.findExpiration(version)}
+	return PutOutput{
+		VersionID: id, Size: version.Size, ETag: version.FormatETag(), LastModified: machine.ConvertTimestamp(version.Timestamp),
+		Checksum: version.Checksum, Expiration: h.findExpiration(version), EncryptionMode: version.Attributes.Envelope.Mode(),
+	}
 }
 
 // findExpiration returns nil for a noncurrent version, as S3 does.
@@ -74,7 +83,7 @@ func (h *objectRequest) commitPayload(m *mutation, payload *Payload) (machine.Re
 	if err := payload.verifyDigests(&computed); err != nil {
 		return machine.Result{}, err
 	}
-	m.command.SetDigests(&computed)
+	h.setDigests(m, &computed)
 	m.data = data
 	return h.commitWithPaging(m)
 }
@@ -88,13 +97,9 @@ func (h *objectRequest) commitStreamed(m *mutation, payload *Payload, prefix []b
 	if err != nil {
 		return machine.Result{}, err
 	}
-	size := uint64(blob.UnknownSize)
-	if payload.Size != UnknownSize {
-		size = uint64(payload.Size)
-	}
 	hasher := startStreamHasher(h.runtime, payload.Checksum.Algorithm)
-	upload, uploadErr := h.blobs.UploadStream(h.key, write.ID, write.Origin,
-		io.TeeReader(io.MultiReader(bytes.NewReader(prefix), &reader), hasher), size, h.throttle)
+	upload, uploadErr := h.uploadBlob(write, m,
+		io.TeeReader(io.MultiReader(bytes.NewReader(prefix), &reader), hasher), payload.Size, h.throttle)
 	computed := hasher.finishDigests(h.runtime)
 	err = cmp.Or(reader.getFailure(), convertError(uploadErr, CodeSlowDown))
 	if err == nil {
@@ -108,7 +113,7 @@ func (h *objectRequest) commitStreamed(m *mutation, payload *Payload, prefix []b
 		h.abandonUpload(write, uploadErr)
 		return machine.Result{}, err
 	}
-	m.command.SetDigests(&computed)
+	h.setDigests(m, &computed)
 	applied, err := decodeResult(h.sendCommand(write, m, upload))
 	if GetCode(err) == machine.CodeNeedsSpill {
 		err = machine.NewError(CodeSlowDown, "the key receives too many versions at once")

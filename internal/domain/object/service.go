@@ -6,6 +6,7 @@
 package object
 
 import (
+	"bytes"
 	"errors"
 	"sync"
 	"time"
@@ -102,7 +103,8 @@ type objectRequest struct {
 	// versionMemory, unless it is nil, is where probeValue decodes a value that has one version.
 	versionMemory *[1]machine.Descriptor
 	// throttle may be nil.
-	throttle blob.Throttle
+	throttle   blob.Throttle
+	encryption Encryption
 	// copyCondition is set for a copy within the key.
 	copyCondition *machine.SourceCondition
 	// reservation is CopyInput.Reservation.
@@ -117,7 +119,7 @@ func (s *Service) openTarget(target Target) (objectRequest, error) {
 		return objectRequest{}, machine.NewError(CodeInvalidArgument, "key=%.64q is empty or is not valid UTF-8", target.Name)
 	}
 	h, err := s.makeObjectRequest(catalog.MakeObjectKey(target.Bucket, target.Name), target.Authorizer)
-	h.throttle = target.Throttle
+	h.throttle, h.encryption = target.Throttle, target.Encryption
 	return h, err
 }
 
@@ -205,6 +207,8 @@ type mutation struct {
 	isPartCounted bool
 	// referenced holds existing blobs that must meet the write rule.
 	referenced []blob.Ref
+	// dataKey encrypts the blob, unless it is nil.
+	dataKey *encryption.DataKey
 }
 
 // beginWrite marks the blob of a part with its upload.
@@ -232,7 +236,7 @@ func (h *objectRequest) commitBuffered(m *mutation) (machine.Result, error) {
 			if err := h.records.CheckUploadSpace(m.key); err != nil {
 				return machine.Result{}, convertError(err, CodeSlowDown)
 			}
-			upload, err = h.blobs.UploadBytes(h.key, write.ID, write.Origin, m.data)
+			upload, err = h.uploadBlob(write, m, bytes.NewReader(m.data), int64(len(m.data)), nil)
 			if err != nil {
 				h.abandonUpload(write, err)
 				return machine.Result{}, convertError(err, CodeSlowDown)

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"ringstore/internal/base/checksum"
+	"ringstore/internal/base/encryption"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object/machine"
@@ -14,22 +15,25 @@ import (
 )
 
 // CreateUpload opens a multipart upload.
-func (s *Service) CreateUpload(input CreateUploadInput) (UploadInfo, error) {
+func (s *Service) CreateUpload(input CreateUploadInput) (CreateUploadOutput, error) {
 	h, err := s.openTarget(input.Target)
 	if err = cmp.Or(err, input.Attributes.Validate()); err != nil {
-		return UploadInfo{}, err
+		return CreateUploadOutput{}, err
 	}
 	algorithm := input.ChecksumAlgorithm
 	upload := &machine.OpenUpload{
 		ChecksumAlgorithm: algorithm, ChecksumType: cmp.Or(input.ChecksumType, algorithm.DefaultType()), Attributes: input.Attributes,
 	}
 	if err := checkChecksumType(algorithm, upload.ChecksumType); err != nil {
-		return UploadInfo{}, err
+		return CreateUploadOutput{}, err
+	}
+	if _, upload.Attributes.Envelope, err = h.generateDataKey(h.bucket.Tenant, h.encryption); err != nil {
+		return CreateUploadOutput{}, err
 	}
 	if err := h.createUpload(upload); err != nil {
-		return UploadInfo{}, err
+		return CreateUploadOutput{}, err
 	}
-	return upload.MakeInfo(), nil
+	return CreateUploadOutput{upload.MakeInfo(), upload.Attributes.Envelope.Mode()}, nil
 }
 
 func checkChecksumType(algorithm checksum.Algorithm, checksumType checksum.Type) error {
@@ -107,7 +111,7 @@ func (s *Service) UploadPart(input UploadPartInput) (PartInfo, error) {
 	if err != nil {
 		return PartInfo{}, err
 	}
-	return stored.MakeInfo(), nil
+	return makeStoredPartInfo(upload, stored), nil
 }
 
 // UploadPartCopy stores a range of the source as one part.
@@ -125,7 +129,13 @@ func (s *Service) UploadPartCopy(input UploadPartCopyInput) (UploadPartCopyOutpu
 	if err != nil {
 		return UploadPartCopyOutput{}, err
 	}
-	return UploadPartCopyOutput{stored.MakeInfo(), source.VersionID}, nil
+	return UploadPartCopyOutput{makeStoredPartInfo(upload, stored), source.VersionID}, nil
+}
+
+func makeStoredPartInfo(upload *machine.OpenUpload, stored *machine.Part) PartInfo {
+	info := stored.MakeInfo()
+	info.EncryptionMode = upload.Attributes.Envelope.Mode()
+	return info
 }
 
 func checkPartNumber(partNumber int, code Code) error {
@@ -163,7 +173,7 @@ func (h *objectRequest) countPart(m *mutation) error {
 		return err
 	}
 	id, _ := m.key.Part()
-	_, err := h.commitWithPaging(&mutation{key: h.key, command: machine.Command{CountPart: &machine.CountPartCommand{Upload: id, Size: int64(stored.Blob.Size)}}})
+	_, err := h.commitWithPaging(&mutation{key: h.key, command: machine.Command{CountPart: &machine.CountPartCommand{Upload: id, Size: stored.Blob.ContentSize()}}})
 	m.isPartCounted = err == nil
 	return err
 }
@@ -178,7 +188,14 @@ func (h *objectRequest) putPart(upload *machine.OpenUpload, partNumber int, payl
 		return nil, machine.NewError(CodeInvalidRequest, "the part has checksum_algorithm=%v, and the upload has %v", payload.Checksum.Algorithm,
 			upload.ChecksumAlgorithm)
 	}
+	dataKey, err := h.openDataKey(upload.Attributes.Envelope)
+	if err != nil {
+		return nil, convertUploadKeyError(err)
+	}
 	stored := &machine.Part{Number: partNumber}
+	if dataKey != nil {
+		stored.Salt = encryption.GenerateSalt()
+	}
 	if err := h.checkAppendedPart(); err != nil {
 		return nil, err
 	}
@@ -187,7 +204,7 @@ func (h *objectRequest) putPart(upload *machine.OpenUpload, partNumber int, payl
 		payload.Reader = newCRCReader(payload.Reader, stored)
 	}
 	key := catalog.MakePartKey(h.key, upload.ID, uint16(partNumber))
-	m := &mutation{key: key, command: machine.Command{PutPart: stored, KeepsPart: h.isAppendOnly()}, blobRef: &stored.Blob}
+	m := &mutation{key: key, command: machine.Command{PutPart: stored, KeepsPart: h.isAppendOnly()}, blobRef: &stored.Blob, dataKey: dataKey}
 	applied, err := h.commitPayload(m, &payload)
 	if err != nil && m.isPartCounted {
 		// The usage has grown, so the code must not be one that rules out an effect.

@@ -231,7 +231,7 @@ func TestOrphanNeedsItsAgeAndAClosedBreaker(t *testing.T) {
 
 func (c *testCluster) uploadParts(name string, partCount int) (uploadID string) {
 	target := c.makeTarget(name)
-	uploadID = callGateway(c, func() (object.UploadInfo, error) {
+	uploadID = callGateway(c, func() (object.CreateUploadOutput, error) {
 		return c.objects.CreateUpload(object.CreateUploadInput{Target: target})
 	}).UploadID
 	for index := range partCount {

@@ -83,7 +83,6 @@ func (h configurationHandler) putBucketVersioning() error {
 
 // No bucket can have these configurations, so their reads answer as S3 does for a bucket that lacks them.
 const (
-	codeNoEncryption  object.Code = "ServerSideEncryptionConfigurationNotFoundError"
 	codeNoReplication object.Code = "ReplicationConfigurationNotFoundError"
 	codeNoWebsite     object.Code = "NoSuchWebsiteConfiguration"
 )

@@ -118,6 +118,9 @@ func (c *call) run() error {
 			return err
 		}
 	}
+	if err := c.request.parseEncryption(); err != nil {
+		return err
+	}
 	if !c.request.operation.streamsBody {
 		if err := c.request.readDocument(&c.permit, c.target.estimateResponseMemory); err != nil {
 			return err

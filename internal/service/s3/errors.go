@@ -12,7 +12,7 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-const codeNotImplemented object.Code = "NotImplemented"
+const codeNotImplemented = object.CodeNotImplemented
 
 // statusByCode holds the codes that package object does not define and whose status is not 400.
 var statusByCode = map[object.Code]int{
@@ -36,7 +36,6 @@ var statusByCode = map[object.Code]int{
 	"BucketNotEmpty":                       409,
 	"OperationAborted":                     409,
 	"MissingContentLength":                 411,
-	codeNotImplemented:                     501,
 }
 
 var errSlowDown = newError(object.CodeSlowDown, "The gateway is at capacity. Reduce the request rate.")

@@ -94,7 +94,8 @@ func (h readHandler) getObject() error {
 
 func (h readHandler) readObject(input object.GetInput) (object.GetOutput, error) {
 	if h.request.Method == "HEAD" {
-		return h.objects.Head(input)
+		output, err := h.objects.Head(input)
+		return output, cmp.Or(err, input.Encryption.CheckCustomerKey(output.Envelope))
 	}
 	input.Memory = h.memory
 	return h.objects.Get(input)
@@ -124,6 +125,7 @@ func (h readHandler) setObjectHeaders(output *object.GetOutput, partNumber int) 
 		h.response.setHeader("x-amz-tagging-count", strconv.Itoa(len(output.Tags)))
 	}
 	h.setLockHeaders(&output.Attributes)
+	h.response.setEncryptionHeaders(output.Envelope.Mode())
 	h.response.setExpirationHeader(output.Expiration)
 }
 
@@ -159,7 +161,7 @@ func (h readHandler) getObjectAttributes() error {
 		return err
 	}
 	output, parts, err := h.objects.HeadWithParts(input, page)
-	if err != nil {
+	if err := cmp.Or(err, input.Encryption.CheckCustomerKey(output.Envelope)); err != nil {
 		return err
 	}
 	h.response.setTimeHeader("Last-Modified", output.LastModified)

@@ -29,6 +29,8 @@ type request struct {
 	// tags and lock are what the request sets, in its headers or in its document.
 	tags []object.Tag
 	lock object.Lock
+	// sourceEncryption belongs to the source of a copy.
+	encryption, sourceEncryption object.Encryption
 }
 
 func (r *request) header(name string) string { return r.Headers.Get(name) }

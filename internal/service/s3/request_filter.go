@@ -20,7 +20,7 @@ var (
 		versions website`)
 	allSelectors = slices.Concat(objectSelectors, bucketSelectors)
 
-	// unimplementedHeaderPrefixes belong to features of S3 that no operation has.
+	// unimplementedHeaderPrefixes belong to features of S3 that an operation lacks unless it lists the header.
 	unimplementedHeaderPrefixes = []string{
 		"x-amz-server-side-encryption", "x-amz-copy-source-server-side-encryption", "x-amz-website-redirect-location",
 		"x-amz-write-offset-bytes", "x-amz-mfa", "x-amz-rename-source", "x-amz-object-lock-event-hold",
@@ -105,6 +105,8 @@ func (o *operation) checkHeader(header sigv4.Field, kept sigv4.Fields) (isKept b
 		return o.streamsBody || o.maxDocumentSize > 0, nil
 	case name == "x-amz-security-token" && header.Value != "":
 		return false, newError("InvalidToken", "Temporary credentials are not supported.")
+	case name == encryptionHeader:
+		return false, newError(object.CodeInvalidArgument, "The header %s does not apply to %s.", name, o.name)
 	case o.isUnsafeToIgnore(header):
 		return false, newError(codeNotImplemented, "The header %.64q is not implemented for %s.", name, o.name)
 	}

@@ -86,7 +86,7 @@ func testUnimplemented(f *fixture) {
 		}
 	}
 	for _, target := range []string{
-		"?website", "?encryption", "?replication", "?unknown", "/key?unknown", "/key?versionid=a", "/key?policy=a",
+		"?website", "?replication", "?unknown", "/key?unknown", "/key?versionid=a", "/key?policy=a",
 	} {
 		for _, method := range []string{"PUT", "POST", "DELETE"} {
 			f.send(method, target, "").expect("501 NotImplemented")
@@ -94,7 +94,7 @@ func testUnimplemented(f *fixture) {
 	}
 	f.send("PUT", "/key", "", copySourceHeader+": "+f.bucket+"/key", copySourceHeader+"-range: bytes=0-1").expect("501 NotImplemented")
 	for _, header := range []string{
-		"x-amz-server-side-encryption: AES256", "x-amz-write-offset-bytes: 8", "content-range: bytes 0-2/8", "if-unmodified-since: x",
+		"x-amz-server-side-encryption: aws:kms", "x-amz-write-offset-bytes: 8", "content-range: bytes 0-2/8", "if-unmodified-since: x",
 		"x-amz-checksum-sha512: a", "x-amz-object-lock-event-hold: ON", "x-amz-if-match-size: 1", "x-amz-website-redirect-location: /a",
 	} {
 		f.send("PUT", "/key", "new", header).expect("501 NotImplemented")

@@ -65,15 +65,16 @@ var (
 		"x-amz-decoded-content-length", "x-amz-trailer", "x-amz-sdk-checksum-algorithm", "x-amz-checksum-algorithm",
 		"x-amz-checksum-crc32", "x-amz-checksum-crc32c", "x-amz-checksum-crc64nvme", "x-amz-checksum-sha1", "x-amz-checksum-sha256",
 	}
-	attributeHeaders = slices.Concat(aclHeaders, []string{
+	attributeHeaders = slices.Concat(aclHeaders, encryptionHeaders, []string{
 		metadataPrefix, "x-amz-storage-class", "x-amz-tagging", lockModeHeader, retainUntilHeader, legalHoldHeader,
 	})
 	writeConditionHeaders = []string{"if-match", "if-none-match"}
 	readConditionHeaders  = []string{"if-match", "if-none-match", "if-modified-since", "if-unmodified-since"}
-	readHeaders           = slices.Concat(readConditionHeaders, []string{"range", "if-range", "x-amz-checksum-mode"})
+	readHeaders           = slices.Concat(readConditionHeaders, targetKeyHeaders.listNames(), []string{"range", "if-range", "x-amz-checksum-mode"})
 	copySourceHeaders     = []string{
 		copySourceHeader, "x-amz-source-expected-bucket-owner", "x-amz-copy-source-if-match", "x-amz-copy-source-if-none-match",
 		"x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since",
+		sourceKeyHeaders.algorithm, sourceKeyHeaders.key, sourceKeyHeaders.digest,
 	}
 	listHeaders = []string{"x-amz-optional-object-attributes"}
 
@@ -93,7 +94,8 @@ var operations = []operation{
 	{name: "GetObjectAttributes", resource: objectResource, method: "GET", subresource: "attributes", action: "GetObject",
 		handle:     bindRead(readHandler.getObjectAttributes),
 		parameters: versionParameters,
-		headers:    slices.Concat(readConditionHeaders, []string{"x-amz-object-attributes", "x-amz-max-parts", "x-amz-part-number-marker"})},
+		headers: slices.Concat(readConditionHeaders, targetKeyHeaders.listNames(),
+			[]string{"x-amz-object-attributes", "x-amz-max-parts", "x-amz-part-number-marker"})},
 	{name: "GetObjectRetention", resource: objectResource, method: "GET", subresource: "retention", action: "GetObjectRetention",
 		handle:     bindObject(objectHandler.getObjectRetention),
 		parameters: versionParameters},
@@ -105,7 +107,7 @@ var operations = []operation{
 		parameters: versionParameters},
 	{name: "ListParts", resource: objectResource, method: "GET", subresource: "uploadId", action: "ListMultipartUploadParts",
 		handle:     bindMultipart(multipartHandler.listParts),
-		parameters: []string{"max-parts", "part-number-marker"}},
+		parameters: []string{"max-parts", "part-number-marker"}, headers: targetKeyHeaders.listNames()},
 	{name: "GetObject", resource: objectResource, method: "GET", action: "GetObject", handle: bindRead(readHandler.getObject),
 		parameters: readParameters, headers: readHeaders},
 	{name: "HeadObject", resource: objectResource, method: "HEAD", action: "GetObject", handle: bindRead(readHandler.getObject),
@@ -113,10 +115,11 @@ var operations = []operation{
 
 	{name: "UploadPartCopy", resource: objectResource, method: "PUT", subresource: "uploadId", isCopy: true, action: "PutObject",
 		handle:     bindMultipart(multipartHandler.uploadPartCopy),
-		parameters: []string{"partNumber"}, headers: slices.Concat(copySourceHeaders, []string{"x-amz-copy-source-range"})},
+		parameters: []string{"partNumber"},
+		headers:    slices.Concat(copySourceHeaders, targetKeyHeaders.listNames(), []string{"x-amz-copy-source-range"})},
 	{name: "UploadPart", resource: objectResource, method: "PUT", subresource: "uploadId", action: "PutObject",
 		handle:     bindMultipart(multipartHandler.uploadPart),
-		parameters: []string{"partNumber"}, streamsBody: true},
+		parameters: []string{"partNumber"}, headers: targetKeyHeaders.listNames(), streamsBody: true},
 	{name: "PutObjectTagging", resource: objectResource, method: "PUT", subresource: "tagging", action: "PutObjectTagging",
 		handle:             bindObject(objectHandler.putObjectTagging),
 		authorizesDocument: true, parameters: versionParameters, maxDocumentSize: smallDocumentSize},
@@ -141,7 +144,7 @@ var operations = []operation{
 		headers: slices.Concat(attributeHeaders, []string{"x-amz-checksum-algorithm", "x-amz-checksum-type"})},
 	{name: completeUploadName, resource: objectResource, method: "POST", subresource: "uploadId", action: "PutObject",
 		handle:          bindMultipart(multipartHandler.completeUpload),
-		headers:         slices.Concat(writeConditionHeaders, []string{"x-amz-checksum-type", "x-amz-mp-object-size"}),
+		headers:         slices.Concat(writeConditionHeaders, targetKeyHeaders.listNames(), []string{"x-amz-checksum-type", "x-amz-mp-object-size"}),
 		maxDocumentSize: largeDocumentSize},
 
 	{
@@ -199,7 +202,7 @@ var operations = []operation{
 		action: "GetBucketOwnershipControls",
 		handle: makeDocumentReader(ownershipDocument, "OwnershipControlsNotFoundError")},
 	{name: "GetBucketEncryption", resource: bucketResource, method: "GET", subresource: "encryption", action: "GetEncryptionConfiguration",
-		handle: makeAbsenceReader("encryption", codeNoEncryption)},
+		handle: makeDocumentReader(encryptionDocument, codeNoEncryption)},
 	{name: "GetBucketReplication", resource: bucketResource, method: "GET", subresource: "replication",
 		action: "GetReplicationConfiguration", handle: makeAbsenceReader("replication", codeNoReplication)},
 	{name: "GetBucketWebsite", resource: bucketResource, method: "GET", subresource: "website", action: "GetBucketWebsite",
@@ -253,6 +256,9 @@ var operations = []operation{
 	{name: "PutBucketOwnershipControls", resource: bucketResource, method: "PUT", subresource: "ownershipControls",
 		action: "PutBucketOwnershipControls", handle: bindConfiguration(configurationHandler.putOwnershipControls),
 		maxDocumentSize: smallDocumentSize},
+	{name: "PutBucketEncryption", resource: bucketResource, method: "PUT", subresource: "encryption",
+		action: "PutEncryptionConfiguration", handle: bindConfiguration(configurationHandler.putBucketEncryption),
+		maxDocumentSize: smallDocumentSize},
 	{name: "CreateBucket", resource: bucketResource, method: "PUT", action: "CreateBucket", handle: bindBucket(bucketHandler.createBucket),
 		headers:         slices.Concat(aclHeaders, []string{"x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"}),
 		maxDocumentSize: smallDocumentSize},
@@ -279,6 +285,8 @@ var operations = []operation{
 	{name: "DeleteBucketOwnershipControls", resource: bucketResource, method: "DELETE", subresource: "ownershipControls",
 		action: "PutBucketOwnershipControls",
 		handle: makeDocumentDeleter(ownershipDocument)},
+	{name: "DeleteBucketEncryption", resource: bucketResource, method: "DELETE", subresource: "encryption",
+		action: "PutEncryptionConfiguration", handle: makeDocumentDeleter(encryptionDocument)},
 	{name: "DeleteBucket", resource: bucketResource, method: "DELETE", action: "DeleteBucket", handle: bindBucket(bucketHandler.deleteBucket)},
 
 	{name: "PostObject", resource: formResource, method: "POST", action: "PutObject", handle: bindWrite(writeHandler.postObject),

@@ -112,7 +112,7 @@ func (h configurationHandler) putBucketPolicy() error {
 	var policy *access.Policy
 	var err error
 	validatePolicy := func() {
-		if policy, err = access.ParsePolicy(h.request.document, h.request.bucketName, isConditionKey); err == nil {
+		if policy, err = access.ParsePolicy(h.request.document, h.request.bucketName, h.requester.isActiveConditionKey); err == nil {
 			err = policy.Validate(h.requester.principalExists)
 		}
 	}

@@ -57,7 +57,11 @@ func (t *target) authorize() (err error) {
 	return err
 }
 
-func (t *target) makeObjectTarget() object.Target { return t.authorizer.makeTarget() }
+func (t *target) makeObjectTarget() object.Target {
+	objectTarget := t.authorizer.makeTarget()
+	objectTarget.Encryption = t.selectEncryption()
+	return objectTarget
+}
 
 func (t *target) owner() *catalog.Tenant { return t.requester.catalog.FindTenant(t.bucket.Tenant) }
 

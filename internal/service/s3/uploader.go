@@ -104,6 +104,7 @@ func (u uploader) admitCopySource(byteRange *object.Range) (source object.CopySo
 		Target:    sourceAuthorizer.makeTarget(),
 		VersionID: versionID, Conditions: u.request.parseReadConditions(copySourceHeader + "-"),
 	}
+	source.Encryption = u.request.sourceEncryption
 	if u.request.operation.subresource == "" && u.request.header(taggingDirectiveHeader) != "REPLACE" {
 		source.Authorizer = tagCopyAuthorizer{
 			authorizer: sourceAuthorizer, destination: &u.target.authorizer, readAction: access.GetObjectTagging.ForVersion(string(versionID)),
@@ -134,4 +135,5 @@ func (u uploader) reportVersion(output *object.PutOutput) {
 	u.quotas.recordUsage(output.Size)
 	u.response.setHeader(versionIDHeader, string(output.VersionID))
 	u.response.setExpirationHeader(output.Expiration)
+	u.response.setEncryptionHeaders(output.EncryptionMode)
 }

@@ -113,7 +113,10 @@ func (u *OpenUpload) MakeInfo() UploadInfo {
 }
 
 func (p *Part) MakeInfo() PartInfo {
-	return PartInfo{p.Number, p.Blob.ContentSize(), hex.EncodeToString(p.MD5[:]), ConvertTimestamp(p.Timestamp), p.Checksum}
+	return PartInfo{
+		Number: p.Number, Size: p.Blob.ContentSize(), ETag: hex.EncodeToString(p.MD5[:]), LastModified: ConvertTimestamp(p.Timestamp),
+		Checksum: p.Checksum,
+	}
 }
 
 // FormatUploadID returns the text that clients see.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/checksum"
+	"ringstore/internal/base/encryption"
 )
 
 // S3's limits.
@@ -56,4 +57,6 @@ type PartInfo struct {
 	ETag         string
 	LastModified time.Time
 	Checksum     checksum.Value
+	// EncryptionMode is set only in the result of storing a part.
+	EncryptionMode encryption.Mode
 }

@@ -19,7 +19,7 @@ var (
 		GetObject GetObjectAcl GetObjectLegalHold GetObjectRetention GetObjectTagging GetObjectVersion GetObjectVersionAcl GetObjectVersionTagging
 		ListAllMyBuckets ListBucket ListBucketMultipartUploads ListBucketVersions ListMultipartUploadParts
 		PutBucketAcl PutBucketCORS PutBucketObjectLockConfiguration PutBucketOwnershipControls PutBucketPolicy
-		PutBucketPublicAccessBlock PutBucketTagging PutBucketVersioning PutLifecycleConfiguration
+		PutBucketPublicAccessBlock PutBucketTagging PutBucketVersioning PutEncryptionConfiguration PutLifecycleConfiguration
 		PutObject PutObjectAcl PutObjectLegalHold PutObjectRetention PutObjectTagging PutObjectVersionAcl PutObjectVersionTagging`)
 
 	// unimplementedActions belong to operations of Amazon S3 that are refused for everyone, so a Deny of one holds.
@@ -27,7 +27,7 @@ var (
 		DeleteBucketWebsite GetAnalyticsConfiguration GetIntelligentTieringConfiguration GetInventoryConfiguration GetMetricsConfiguration
 		GetObjectTorrent GetObjectVersionForReplication GetObjectVersionTorrent
 		PutBucketLogging PutBucketNotification PutBucketRequestPayment PutBucketWebsite
-		PutAccelerateConfiguration PutAnalyticsConfiguration PutEncryptionConfiguration PutIntelligentTieringConfiguration
+		PutAccelerateConfiguration PutAnalyticsConfiguration PutIntelligentTieringConfiguration
 		PutInventoryConfiguration PutMetricsConfiguration PutReplicationConfiguration
 		InitiateReplication ObjectOwnerOverrideToBucketOwner ReplicateDelete ReplicateObject ReplicateTags RestoreObject`)
 

@@ -92,6 +92,13 @@ var (
 		makeOptional("BlockPublicAcls", booleanShape), makeOptional("IgnorePublicAcls", booleanShape),
 		makeOptional("BlockPublicPolicy", booleanShape), makeOptional("RestrictPublicBuckets", booleanShape),
 	)
+	EncryptionShape = makeStructure(makeRequired("Rule", makeStructure(
+		makeOptional("ApplyServerSideEncryptionByDefault", makeStructure(
+			makeRequired("SSEAlgorithm", tokenShape), makeOptional("KMSMasterKeyID", textShape),
+		)),
+		makeOptional("BucketKeyEnabled", booleanShape),
+		makeOptional("BlockedEncryptionTypes", makeStructure(makeRequired("EncryptionType", tokenShape))),
+	)))
 	CORSShape = makeStructure(makeList("CORSRule", makeStructure(
 		makeOptional("ID", textShape), makeOptional("MaxAgeSeconds", integer32Shape),
 		makeList("AllowedOrigin", tokenShape, 1, unlimitedCount), makeList("AllowedMethod", tokenShape, 1, unlimitedCount),

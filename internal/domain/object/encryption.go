@@ -1,0 +1,130 @@
+package object
+
+import (
+	"errors"
+	"io"
+
+	"ringstore/internal/base/encryption"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/machine"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/transport/rpc"
+)
+
+// Encryption is what a request states about the encryption of its target. With the zero value, a write uses the
+// cluster's keys if it has any.
+type Encryption struct {
+	// CustomerKey is the key of SSE-C, or nil.
+	CustomerKey *encryption.Key
+	// IsRequired refuses a write that would store plaintext.
+	IsRequired bool
+}
+
+func (s *Service) checkEncryptionGate() error {
+	if active := s.maps.Current().ClusterVersion; !active.Permits(rpc.GateEncryption) {
+		return machine.NewError(CodeNotImplemented, "encryption needs cluster_version=%d, and %d is active", rpc.GateEncryption, active)
+	}
+	return nil
+}
+
+// CheckClusterKeys returns the error of a write by tenant that requires the cluster's keys.
+func (s *Service) CheckClusterKeys(tenant catalog.TenantID) error {
+	_, _, err := s.generateDataKey(tenant, Encryption{IsRequired: true})
+	return err
+}
+
+// generateDataKey returns the key of a new version or upload, or nil if it is stored as plaintext.
+func (s *Service) generateDataKey(
+	tenant catalog.TenantID, request Encryption,
+) (key *encryption.DataKey, envelope encryption.Envelope, err error) {
+	switch {
+	case request.CustomerKey != nil:
+		key, envelope = encryption.GenerateWithCustomerKey(request.CustomerKey)
+	case s.keyring == nil:
+		err = encryption.ErrNoKeys
+	default:
+		key, envelope, err = encryption.GenerateWithKeyring(s.keyring, uint64(tenant))
+	}
+	switch {
+	case err == nil:
+		return key, envelope, s.checkEncryptionGate()
+	case !errors.Is(err, encryption.ErrNoKeys):
+		return nil, nil, machine.NewError(CodeSlowDown, "get the encryption key for new writes: %v", err)
+	case request.IsRequired:
+		return nil, nil, machine.NewError(CodeNotImplemented, "SSE-S3 is not enabled: %v", err)
+	}
+	return nil, nil, nil
+}
+
+// openDataKey returns the key in envelope, or nil for plaintext.
+func (h *objectRequest) openDataKey(envelope encryption.Envelope) (*encryption.DataKey, error) {
+	if mode := envelope.Mode(); h.encryption.CustomerKey != nil || mode == encryption.ModeNone || mode == encryption.ModeCustomer {
+		return h.encryption.openCustomerEnvelope(envelope)
+	}
+	if h.keyring == nil {
+		return nil, machine.NewError(CodeServiceUnavailable, "the object is encrypted, and this process has no encryption keys")
+	}
+	key, err := envelope.OpenWithKeyring(h.keyring)
+	if err != nil {
+		return nil, machine.NewError(CodeServiceUnavailable, "unwrap the encryption key of the object: %v", err)
+	}
+	return key, nil
+}
+
+// openCustomerEnvelope returns no key and no error if neither e nor envelope belongs to SSE-C.
+func (e Encryption) openCustomerEnvelope(envelope encryption.Envelope) (key *encryption.DataKey, err error) {
+	switch hasKey, needsKey := e.CustomerKey != nil, envelope.Mode() == encryption.ModeCustomer; {
+	case needsKey && !hasKey:
+		return nil, machine.NewError(CodeInvalidRequest, "the request lacks the customer-provided key that encrypts the object or upload")
+	case hasKey && !needsKey:
+		return nil, machine.NewError(CodeInvalidRequest, "the object or upload is not encrypted with a customer-provided key")
+	case hasKey:
+		if key, err = envelope.OpenWithCustomerKey(e.CustomerKey); err != nil {
+			return nil, machine.NewError(CodeAccessDenied, "check the customer-provided key: %v", err)
+		}
+	}
+	return key, nil
+}
+
+// CheckCustomerKey returns the error that Get would return because of e.CustomerKey. Head does not check it.
+func (e Encryption) CheckCustomerKey(envelope encryption.Envelope) error {
+	_, err := e.openCustomerEnvelope(envelope)
+	return err
+}
+
+// convertUploadKeyError follows S3, which denies a read with a wrong customer key but finds such a step of an upload invalid.
+func convertUploadKeyError(err error) error {
+	if GetCode(err) == CodeAccessDenied {
+		return machine.NewError(CodeInvalidRequest, "the customer-provided key differs from the one that created the upload")
+	}
+	return err
+}
+
+// uploadBlob stores the size bytes of contents as the blob of m. size may be UnknownSize.
+func (h *objectRequest) uploadBlob(
+	write register.Write, m *mutation, contents io.Reader, size int64, throttle blob.Throttle,
+) (*blob.Upload, error) {
+	upload, storedSize := h.blobs.UploadStream, uint64(size)
+	if m.dataKey != nil {
+		var salt []byte
+		if m.command.PutPart != nil {
+			salt = m.command.PutPart.Salt
+		}
+		encrypter := m.dataKey.NewEncrypter(salt, contents, size)
+		defer encrypter.Release()
+		upload, contents, storedSize = h.blobs.UploadCiphertext, encrypter, uint64(encryption.GetCiphertextSize(size))
+	}
+	if size == UnknownSize {
+		storedSize = blob.UnknownSize
+	}
+	return upload(h.key, write.ID, write.Origin, contents, storedSize, throttle)
+}
+
+// setDigests completes the command of m. As in S3, the ETag of SSE-C is not the MD5 of the contents.
+func (h *objectRequest) setDigests(m *mutation, computed *machine.Digests) {
+	if h.encryption.CustomerKey != nil {
+		computed.MD5 = m.dataKey.MaskDigest(computed.MD5)
+	}
+	m.command.SetDigests(computed)
+}

@@ -1,0 +1,39 @@
+# An encrypted blob has blocks that are 16 bytes longer
+
+## Problem
+
+AES-GCM adds a tag of 16 bytes to each chunk. The blob layer's limits are powers of two, and so are the sizes that clients use. With the
+tags inside ordinary blobs, an object of 64 KiB would no longer travel with its record or have a plain copy, and a part of 8 MiB would
+gain an extent of 2 KiB: 12 more fragments to write, read and repair. The format is permanent.
+
+## Options
+
+Only the last was built. The figures of the others are arithmetic.
+
+| Option | Cost |
+|---|---|
+| Chunks of 65,520 bytes in ordinary blobs | The extra round and extent above. An aligned range of 64 KiB decrypts two chunks. |
+| AES-CTR without tags | A wrong offset or salt returns wrong bytes silently. |
+| Tags in the record and the manifest | 2 KiB for each part of 8 MiB: a manifest of 20 MB at 10,000 parts, which each range needs. 1.3 MB for one PUT of 5 GiB. |
+| The same with chunks of 1 MiB | A range of 64 KiB reads and decrypts 16 times its size. Large PUTs still need a second format. |
+| A last extent that may exceed the limit | It needs a flag too, because existing blobs have those sizes. Chunks straddle blocks and cache entries. |
+| **Blocks of 65,552 bytes, selected by `blob.Format`** | One field in the reference, the header and the read request. Every other size is a number of blocks. |
+
+`TestEncryptedFormatNeedsTheSameRequests` compares the requests of both formats from 4 KiB to 16 MiB.
+
+## Keys
+
+- The envelope is opaque bytes with a mode and a key reference of any size. SSE-KMS can be a third mode without a new field.
+- It stores the tenant ID, so unwrapping does not depend on the catalog's entry of the bucket.
+- It is not bound to the object's name. That would only stop someone who can rewrite records, and replication could not copy an SSE-C version without its key.
+- Its nonce has 16 bytes. Random nonces of 12 bytes allow 2^32 objects for each key, which is two days at 25,000 PUTs/s. A key derived for each
+  envelope would add an HKDF to every small GET.
+- A version with one blob uses its data key directly, for the same reason. Parts share a data key and can be uploaded again, so each transfer has a salt.
+
+## Traps and wrong guesses
+
+- A probe may return a copy of one block. A plaintext copy of 65,537 bytes has two blocks, but is shorter than one encrypted block, and the
+  previous release cannot decode it. So the node counts blocks by the header.
+- A node computes a read's offset before it has the header. A request with the wrong format would fail the checksums and quarantine an intact copy. It is refused instead.
+- We expected equal request counts at every size. A cold blob of 1 byte has 17 with its tag, which lie in 6 fragments instead of 1. That matters only without a plain copy.
+- The digest of a restore hashes the encoded record, so new trailing fields must be omitted from it while they are zero.
