@@ -8,9 +8,18 @@ import (
 	"ringstore/internal/testing/testutil"
 )
 
-// The write is on positions 0, 1 and 3. The first reverts to an image, the second has a corrupt copy, and the third is down.
-func TestForgottenWriteWaitsForDownHolderOfItsBlob(t *testing.T) {
+func TestWriteThatAnImageLacksWaitsForDownHolderOfItsBlob(t *testing.T) {
 	c := newTestCluster(t, 1, ring.Hot)
+	c.checkWriteThatAnImageLacks(func() {
+		if c.Node(c.getNodeID(0)).Server.Statistics().RecoveringCount == 0 {
+			t.Error("the image has recovered without the other holders")
+		}
+	})
+}
+
+// checkWriteThatAnImageLacks writes to positions 0, 1 and 3. The first reverts to an image, the second has a corrupt copy,
+// and the third is down. duringAbsence runs while neither of those two answers.
+func (c *testCluster) checkWriteThatAnImageLacks(duringAbsence func()) {
 	restartNodes := func(positions ...int) {
 		for _, position := range positions {
 			c.Restart(c.getNodeID(position))
@@ -29,7 +38,7 @@ func TestForgottenWriteWaitsForDownHolderOfItsBlob(t *testing.T) {
 	c.stopNode(c.getNodeID(3))
 	c.RestartUnclean(c.getNodeID(0), image)
 	restartNodes(2, 4)
-	c.putObjects(1)
+	duringAbsence()
 
 	c.Node(c.getNodeID(1)).Process.Resume()
 	c.SetDown(c.getNodeID(1), false)
