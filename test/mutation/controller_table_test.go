@@ -2,8 +2,6 @@ package mutation_test
 
 var controllerGroups = []mutationGroup{
 	{[]string{"internal/service/controller/raftstore"}, []mutation{
-		{"full-disk-is-awaited", "service/controller/raftstore", "appendFrames",
-			"storageerr.IsOutOfSpace(err)", "storageerr.IsOutOfSpace(nil)"},
 		{"sync-raft-frames", "service/controller/raftstore", "commitFrames", "l.syncFile(l.file); err != nil", "error(nil); err != nil"},
 		{"sync-raft-header", "service/controller/raftstore", "commitFrames",
 			"l.commitSize(l.file, l.size+int64(len(frames)))", "error(nil)"},

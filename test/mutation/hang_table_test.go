@@ -33,6 +33,8 @@ var hangGroups = []mutationGroup{
 		{"state-failure-ends-heartbeats", "cluster/controlapi", "RunHeartbeat", "for f.hasStateFailed.Load() {", "for false {"},
 	}},
 	{[]string{"internal/service/controller"}, []mutation{
+		{"full-disk-is-awaited", "service/controller/raftstore", "appendFrames",
+			"storageerr.IsOutOfSpace(err)", "storageerr.IsOutOfSpace(nil)"},
 	}},
 	{[]string{"internal/domain/repair"}, []mutation{
 		{"hang-spares-progress", "domain/repair", "commitToDisks", "p.runtime.Now().Add(laggingDiskTimeout)", "time.Time{}"},

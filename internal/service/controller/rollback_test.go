@@ -14,7 +14,7 @@ func TestRollbackWithinOneRevisionRenewsNoAllowance(t *testing.T) {
 	t.Parallel()
 	const allowance = 20_000
 	c := startCluster(t, 1, func(options *Options) {
-		useShortTimeouts(options)
+		keepWholeLog(options)
 		// In later versions, spending an allowance takes a revision.
 		options.supportedVersion = rpc.BaseClusterVersion
 	})

@@ -20,13 +20,9 @@ import (
 // witnessDelay exceeds the time after which a leader with enough witnesses is confirmed.
 const witnessDelay = (witnessDelayFactor + 2) * testElectionTimeout
 
-func (c *testCluster) waitForStatus(description string, isExpected func(*controlapi.Status) bool) (status *controlapi.Status) {
+func (c *testCluster) waitForStatus(description string, isExpected func(*controlapi.Status) bool) {
 	c.t.Helper()
-	testutil.WaitUntil(c.t, testTimeout, description, func() bool {
-		status = c.getStatus()
-		return isExpected(status)
-	})
-	return status
+	testutil.WaitUntil(c.t, testTimeout, description, func() bool { return isExpected(c.getStatus()) })
 }
 
 func (c *testCluster) startWaitingNodes(ids ...ring.NodeID) {
