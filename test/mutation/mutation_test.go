@@ -21,7 +21,8 @@ type mutationGroup struct {
 
 var groups = slices.Concat(proposalGroups, barrierGroups, registerGroups, startGroups, removalGroups, requestGroups, accessGroups,
 	controllerGroups, controlPlaneGroups, breakerGroups, verdictGroups, storageGroups, gatewayGroups, healthGroups, hangGroups,
-	writeGroups, restoreGroups, witnessGroups, continuityGroups)
+	writeGroups, restoreGroups, witnessGroups, continuityGroups,
+	encryptionGroups)
 
 func runForMutations(t *testing.T, test func(t *testing.T, m mutation, packages []string)) {
 	for _, group := range groups {

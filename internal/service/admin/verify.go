@@ -360,7 +360,7 @@ func (v *verifier) addObject(m *catalog.Map, partition ring.PartitionID, inspect
 		v.SilentDevices[device] = true
 	}
 	for _, status := range inspected.Blobs {
-		v.Result.ByteCount += int64(status.Ref.Size)
+		v.Result.ByteCount += status.Ref.ContentSize()
 		v.Result.CorruptCopyCount += int64(status.CountCorruptCopies())
 	}
 	switch health {
