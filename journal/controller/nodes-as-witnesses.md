@@ -50,3 +50,13 @@ Otherwise nodes that restart one at a time under running controllers would wait 
 
 **Wrong guess.** The first version let ring epochs advance without witnesses, since every voter of a move persists its epoch. But the restore takes the
 history of most nodes, so a move that a minority had completed would have ended as `placement_lost`. An epoch now waits for the witnesses of the revision before it.
+
+## Cost
+
+One controller of three is dead, and another is killed and restarted. The table has the time until boto3's next CreateBucket succeeds, with five nodes on a
+machine that other work loaded heavily. Each figure is one run.
+
+| Dead nodes | 3f63cf64 | Cluster version 4 |
+|---|---|---|
+| None | 5.4 s, 4.9 s | 5.4 s, 5.4 s |
+| Two | 7.8 s | 13.0 s, which include the wait of 3 s for them |
