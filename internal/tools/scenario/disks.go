@@ -24,7 +24,7 @@ const (
 func (r *run) openDisks(h host) (disks []*diskcheck.Disk, err error) {
 	m := r.getMap()
 	for _, name := range h.node.ListDevices() {
-		disk, err := diskcheck.OpenDisk(filepath.Join(h.node.DataDirectory, name), m.ClusterID, m.FindDeviceByName(h.id, name).ID)
+		disk, err := diskcheck.OpenDisk(filepath.Join(h.node.DataDirectory, name), m.ClusterID, m.FindDeviceByName(h.id, name))
 		if err != nil {
 			return disks, err
 		}

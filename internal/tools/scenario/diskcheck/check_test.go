@@ -37,7 +37,7 @@ func TestCheckDisksFollowsManifestsAndFindsLosses(t *testing.T) {
 	check(cluster.Stop())
 	var disks []*diskcheck.Disk
 	for index, node := range cluster.Nodes() {
-		disk, err := diskcheck.OpenDisk(filepath.Join(node.DataDirectory, devcluster.DeviceName), m.ClusterID, ring.DeviceID(index+1))
+		disk, err := diskcheck.OpenDisk(filepath.Join(node.DataDirectory, devcluster.DeviceName), m.ClusterID, m.Devices[index+1])
 		check(err)
 		t.Cleanup(func() { check(disk.Close()) })
 		disks = append(disks, disk)

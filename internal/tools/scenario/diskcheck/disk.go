@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
@@ -37,15 +38,15 @@ type Disk struct {
 }
 
 // OpenDisk reads every record and copy in directory, and changes nothing. The caller must Close the result.
-func OpenDisk(directory, clusterID string, id ring.DeviceID) (*Disk, error) {
+func OpenDisk(directory, clusterID string, device *catalog.Device) (*Disk, error) {
 	store, err := storage.Open(storage.Options{
-		Directory: directory, ClusterID: clusterID, DeviceID: uint32(id), ReadOnly: true, CacheBytes: 4 << 20,
+		Directory: directory, ClusterID: clusterID, DeviceID: uint32(device.ID), DeviceNonce: device.Nonce, ReadOnly: true, CacheBytes: 4 << 20,
 		Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open directory=%q: %w", directory, err)
 	}
-	d := &Disk{ID: id, store: store, blobs: blob.NewDevice(id, latestIncarnation, store)}
+	d := &Disk{ID: device.ID, store: store, blobs: blob.NewDevice(device.ID, latestIncarnation, store)}
 	var recordsErr, checkpointsErr error
 	d.Records, recordsErr = register.ReadStoredRecords(store)
 	d.checkpoints, checkpointsErr = register.ReadStoredCheckpoints(store)
