@@ -1,6 +1,10 @@
 package admin
 
-import "fmt"
+import (
+	"fmt"
+
+	"ringstore/internal/transport/rpc"
+)
 
 // assessHalt adds the findings of a status for which IsHalted holds. The rest of that status is not reliable.
 func (r *Report) assessHalt() {
@@ -41,6 +45,10 @@ func (r *Report) assessRaftGroup() {
 	}
 	r.addNames(HealthAttention, "controllers_foreign", "controllers whose data directory belongs to another Raft group", foreign,
 		"start the nodes: these controllers rejoin once most nodes follow the leader")
-	r.addNames(HealthOK, "upgrade_incomplete", fmt.Sprintf("processes that keep cluster version %d active", r.ClusterVersion),
-		r.OutdatedProcesses, "upgrade or start them; remove a node that will not return")
+	health, nextStep := HealthOK, "upgrade or start them; remove a node that will not return"
+	if rpc.ClusterVersion(r.ClusterVersion) < rpc.MinClusterVersion {
+		health, nextStep = HealthCritical, "upgraded nodes count as down until you upgrade or start these; revoke a node that will not return"
+	}
+	r.addNames(health, "upgrade_incomplete", fmt.Sprintf("processes that keep cluster version %d active", r.ClusterVersion),
+		r.OutdatedProcesses, nextStep)
 }

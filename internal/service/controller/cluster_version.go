@@ -30,7 +30,8 @@ func (l *leader) listPeerVersions(m *catalog.Map) map[rpc.Peer]rpc.ClusterVersio
 	}
 	for peer, version := range l.endpoint.ListPeerVersions() {
 		// A process below the active version is refused already.
-		if version >= m.ClusterVersion && !m.IsRevoked(peer) {
+		// An administrator below rpc.MinClusterVersion, such as a console, must not keep all nodes from serving.
+		if version >= m.ClusterVersion && !m.IsRevoked(peer) && (peer.Role != rpc.RoleAdmin || version >= rpc.MinClusterVersion) {
 			versions[peer] = version
 		}
 	}

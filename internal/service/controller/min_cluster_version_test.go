@@ -16,6 +16,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/pki"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -54,8 +55,11 @@ func startWithRestoredOrder(t *testing.T) *testCluster {
 	return c
 }
 
-// activateMinClusterVersion connects the five nodes, and returns the first catalog of follower at rpc.MinClusterVersion or above.
+// activateMinClusterVersion connects an outdated console and the five nodes, and returns the first catalog after the activation.
 func (c *testCluster) activateMinClusterVersion(follower *controlapi.Follower) *catalog.Map {
+	console := c.newEndpoint(pki.NewIdentity(rpc.RoleAdmin))
+	console.SetClusterVersions(rpc.BaseClusterVersion, nil)
+	c.sendPoll(console, catalog.NewMap(), 0)
 	for id := range ring.NodeID(5) {
 		c.startFollower(rpc.NodePeer(id + 1))
 	}
