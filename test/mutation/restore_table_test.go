@@ -40,4 +40,17 @@ var restoreGroups = []mutationGroup{
 		{"restore-epoch-follows-clock", "service/controller/state", "SkipIssuedIDs",
 			"min(clockEpoch, math.MaxInt32)", "min(clockEpoch, math.MaxInt32, 0)"},
 	}},
+	{[]string{"internal/transport/rpc"}, []mutation{
+		{"request-needs-nonce", "transport/rpc", "admitRequest", "if s.isForeign {", "if false {"},
+		{"open-connection-needs-nonce", "transport/rpc", "advance", "!r.socket.isForeign", "false"},
+	}},
+	{[]string{"internal/storage"}, []mutation{
+		{"disk-needs-nonce", "storage", "loadIdentity", "stored.DeviceNonce != l.options.DeviceNonce", "false"},
+	}},
+	{[]string{"internal/service/controller"}, []mutation{
+		{"leader-draws-nonce", "service/controller", "drawMemberNonce", "max(1, ", "min(1, "},
+	}},
+	{[]string{"internal/replication/register"}, []mutation{
+		{"lost-predecessor-needs-order", "replication/register", "dropProposal", "!c.mayLosePredecessor(v.record)", "false"},
+	}},
 }

@@ -57,8 +57,14 @@ func (in *invocation) selectRebuilds() (partitions []admin.Partition, err error)
 	if len(partitions) == 0 {
 		return nil, errors.New("no partition can be rebuilt: none has a running quorum of voters that has lost data")
 	}
-	for _, partition := range partitions {
+	connection, err := in.client.Connect(in.Context())
+	if err != nil {
+		return nil, err
+	}
+	for index, partition := range partitions {
 		switch name := partition.Name; {
+		case partition.PossibleLoss == register.LossNone && admin.HasUndecidableKey(connection.Environment, partition.ID):
+			partitions[index].PossibleLoss = register.LossRecentChanges
 		case partition.PossibleLoss == register.LossNone:
 			return nil, fmt.Errorf("partition=%s has a quorum of intact voters, and needs no rebuild", name)
 		case !partition.HasQuorum:

@@ -11,7 +11,6 @@ import (
 	"ringstore/internal/storage"
 	"ringstore/internal/storage/memstore"
 	"ringstore/internal/testing/testutil"
-	"ringstore/internal/transport/rpc"
 )
 
 // crashDuring is startDuring with a coordinator whose disk has nothing from after the failure of its round.
@@ -83,23 +82,6 @@ func TestFailedWriteIsNotCompletedAfterTheLossOfADisk(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestCrashDuringAWriteWithoutRetainedPredecessor(t *testing.T) {
-	t.Run("primaries down", func(t *testing.T) {
-		runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
-			f.stopPrimariesAfterOutage((*outage).crashWithoutPredecessor)
-			_, err := f.readAsClient()
-			testutil.ExpectFailure(t, "the key of a failed write from before cluster version 3 is unreadable although a quorum runs",
-				rpc.GetCode(err) == rpc.CodeUnavailable)
-		})
-	})
-	t.Run("lost disk", func(t *testing.T) {
-		runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
-			testutil.ExpectFailure(t, "a failed write from before cluster version 3 is completed late if the record before it is lost",
-				f.loseDiskAfterOutage((*outage).crashWithoutPredecessor))
-		})
-	})
 }
 
 func TestFailedWriteOfALargeRecord(t *testing.T) {

@@ -315,8 +315,8 @@ func TestUnchosenPutWithLostBlobDoesNotReplaceVersion(t *testing.T) {
 	})
 }
 
-// loseDiskAfterOutage reports whether a failed write on two primaries takes effect once the third has lost its disk.
-func (f *fixture) loseDiskAfterOutage(startOutage func(*outage, func(*Service) error)) (hasChanged bool) {
+// loseThirdPrimary leaves a failed write on two primaries, and empties the disk of the third. It returns the value before that write.
+func (f *fixture) loseThirdPrimary(startOutage func(*outage, func(*Service) error)) []byte {
 	update := f.prepareUpdate("put")
 	o := f.prepareOutage(2)
 	startOutage(o, update)
@@ -326,15 +326,26 @@ func (f *fixture) loseDiskAfterOutage(startOutage func(*outage, func(*Service) e
 	lost := f.listVoters()[2]
 	f.cluster.World.Schedule(0, func() { f.cluster.RestartWithLoss(lost, nil) })
 	o.endOutage()
+	return expected
+}
+
+// loseDiskAfterOutage reports whether the failed write of loseThirdPrimary takes effect.
+func (f *fixture) loseDiskAfterOutage(startOutage func(*outage, func(*Service) error)) (hasChanged bool) {
+	expected := f.loseThirdPrimary(startOutage)
 	actual := testutil.MustSucceed(f.readAsClient())
-	checkEqual(f.t, "recovering_count", f.cluster.Node(lost).Server.Statistics().RecoveringCount, 0)
+	checkEqual(f.t, "recovering_count", f.cluster.Node(f.listVoters()[2]).Server.Statistics().RecoveringCount, 0)
 	return !bytes.Equal(actual, expected)
 }
 
 // The lost disk may have held the only other copy of the latest chosen record, so nothing can give the proof any more.
 func TestObsoleteProposalDoesNotBlockRecoveryOfLostDisk(t *testing.T) {
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
-		f.loseDiskAfterOutage((*outage).crashWithoutPredecessor)
+		f.loseThirdPrimary((*outage).crashWithoutPredecessor)
+		f.requireUndecided()
+		checkEqual(t, "recovering_count", f.cluster.Node(f.listVoters()[2]).Server.Statistics().RecoveringCount, 0)
+		testutil.RequireNoError(t, f.readNeighborKey())
+		f.cluster.Publisher.Publish(catalogtest.OrderRebuild(f.cluster.Map(), f.partition))
+		f.runtime.Sleep(time.Minute)
 		f.checkHead("", "")
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
@@ -42,13 +43,16 @@ func TestDiskImageDoesNotVoteToDropAProposal(t *testing.T) {
 	})
 }
 
-func TestProposalIsCompletedIfDiskImagesLackItsPredecessor(t *testing.T) {
+func TestProposalNeedsARebuildIfDiskImagesLackItsPredecessor(t *testing.T) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		restarts := f.prepareUncleanRestarts()
 		_, down := f.blockKeyWithObsoleteProposal()
 		for _, id := range down {
 			restarts[id]()
 		}
+		f.runtime.Sleep(time.Minute)
+		f.requireUndecided()
+		f.cluster.Publisher.Publish(catalogtest.OrderRebuild(f.cluster.Map(), f.partition))
 		f.runtime.Sleep(time.Minute)
 		if actual, err := f.readAsClient(); err != nil || len(actual) == 0 {
 			t.Fatalf("the object is absent, or error=%v", err)

@@ -103,6 +103,18 @@ func (c *scriptedCluster) describeUndecidedKeys() (message string) {
 	return message
 }
 
+// requireUndecidableKey checks whether `partition rebuild` accepts the partition although it has a quorum.
+func (c *scriptedCluster) requireUndecidableKey(expected bool) {
+	c.t.Helper()
+	inspector := c.Node(6)
+	c.requireNoError(c.runTask(&inspector.Client, func() error {
+		if actual := admin.HasUndecidableKey(inspector.Environment, hotPartition); actual != expected {
+			return fmt.Errorf("has_undecidable_key=%t, expected %t", actual, expected)
+		}
+		return nil
+	}))
+}
+
 func TestStatusNamesAnUndecidedKey(t *testing.T) {
 	requireSuffix := func(c *scriptedCluster, expected string) {
 		c.t.Helper()
@@ -113,6 +125,7 @@ func TestStatusNamesAnUndecidedKey(t *testing.T) {
 	test := func(c *scriptedCluster) {
 		c.requireOnlyFirstKeyUnavailable()
 		requireSuffix(c, `: "hot/first" (partition hot/0)`)
+		c.requireUndecidableKey(false)
 		c.dropRequests("register.list_undecided", 1, 2)
 		if message := c.describeUndecidedKeys(); !strings.Contains(message, ": 1 of node n") {
 			c.t.Errorf("message=%q, expected the count of the silent node", message)

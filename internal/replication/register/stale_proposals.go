@@ -82,14 +82,27 @@ func (c *coordinator) dropProposal(key catalog.Key, v view, policy dropPolicy) (
 			return retained, isFound, err
 		}
 	}
+	needsPredecessor := isDisproved && policy == dropObsolete && !c.mayLosePredecessor(v.record)
 	// A disproved proposal needs no quorum: any one silent voter may have its predecessor.
 	mayBeDropped := isDisproved || c.placement.HasQuorum(below.mayVote)
-	if policy < dropAwaitsSilent || len(below.silent) == 0 || !mayBeDropped {
+	if policy < dropAwaitsSilent || len(below.silent) == 0 && !needsPredecessor || !mayBeDropped {
 		return v, false, nil
 	}
 	c.recordUndecided(key, v.record.Version)
+	if len(below.silent) == 0 {
+		return v, false, rpc.Errorf(rpc.CodeUnreachable, "version=%v of key=%v was never chosen, and no running voter has the record before it",
+			v.record.Version, key)
+	}
 	return v, false, rpc.Errorf(rpc.CodeUnreachable, "only silent_devices=%v can show whether version=%v of key=%v was chosen",
 		below.silent, v.record.Version, key)
+}
+
+// mayLosePredecessor reports whether a rebuild order has followed proposed, which may then replace a record that no voter has.
+// The holders of a proposal from before cluster version 3 have not retained that record.
+func (c *coordinator) mayLosePredecessor(proposed *Record) bool {
+	m := c.server.environment.Maps.Current()
+	order := m.FindLatestRebuildOrder(c.placement.Partition)
+	return !m.ClusterVersion.Permits(rpc.GateSettlementBarrier) || order != nil && proposed.Version.Ballot.Epoch < order.Epoch
 }
 
 func (c *coordinator) selectDropPolicy(key catalog.Key, v view) (dropPolicy, error) {

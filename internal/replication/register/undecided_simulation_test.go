@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,7 +84,8 @@ func runUndecidedKeySimulation(seed uint64) (map[string]int, error) {
 		}
 	}
 	holders := slices.Clone(voters[:1+s.World.Random.IntN(policy.FaultTolerance())])
-	s.strandProposals(holders, seed%4 != 0)
+	lacksPredecessors := seed%4 != 0
+	s.strandProposals(holders, lacksPredecessors)
 
 	if s.World.DrawBool(0.5) {
 		s.World.Random.Shuffle(len(voters), func(a, b int) { voters[a], voters[b] = voters[b], voters[a] })
@@ -105,7 +107,14 @@ func runUndecidedKeySimulation(seed uint64) (map[string]int, error) {
 			s.RestartUnclean(node.ID, node.Store.Snapshot())
 		}
 	}
-	return s.faults.Counts, errors.Join(s.checkProgress(), s.checkHistories())
+	progressErr := s.checkProgress()
+	// Without retained predecessors, the faults can destroy every copy of a chosen record.
+	if lacksPredecessors && progressErr != nil && strings.Contains(progressErr.Error(), "no running voter has the record before it") {
+		s.Publisher.Publish(catalogtest.OrderRebuild(s.Map(), s.partition))
+		s.World.RunFor(time.Minute)
+		progressErr = s.checkProgress()
+	}
+	return s.faults.Counts, errors.Join(progressErr, s.checkHistories())
 }
 
 // injectRestarts leaves absent as it is, and loses data only on faulty.

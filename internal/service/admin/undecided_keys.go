@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
 )
 
@@ -29,6 +30,25 @@ func (r *Report) addUndecidedKeys(environment catalog.Environment) {
 		}
 	})
 	r.addNames(HealthCritical, "keys_undecided", "keys that answer 503 until a silent device shows the outcome of a write", slices.Concat(names...),
-		"run `ringstore partition show PARTITION`, and start the nodes of its silent devices, or wait until they are marked out")
+		"run `ringstore partition show PARTITION`, and start the nodes of its silent devices, or wait until they are marked out; "+
+			"if a key remains after that, its object is lost: run `ringstore partition rebuild PARTITION --dry-run`")
 	r.sortFindings()
+}
+
+// HasUndecidableKey reports whether the node of a primary names an undecided key of partition, although no voter is expected to return.
+func HasUndecidableKey(environment catalog.Environment, partition ring.PartitionID) bool {
+	m := environment.Maps.Current()
+	placement, _ := m.FindPlacement(partition)
+	isAwaited := func(id ring.DeviceID) bool {
+		device := m.FindDevice(id)
+		return m.IsDeviceDown(id) && !device.IsOut && !device.IsRemoved && !device.IsDeclaredLost
+	}
+	return !slices.ContainsFunc(placement.Voters(), isAwaited) && slices.ContainsFunc(placement.Primaries(), func(device ring.DeviceID) bool {
+		// A node that does not answer coordinates nothing.
+		keys, _ := register.FetchUndecidedKeys(environment, m.FindDevice(device).Node)
+		return slices.ContainsFunc(keys, func(key catalog.Key) bool {
+			located, err := m.Locate(key)
+			return err == nil && located.Partition == partition
+		})
+	})
 }
