@@ -12,7 +12,7 @@ A second forced restore of the same backup repeated the IDs of the first. So bot
 
 **Cost.** Slices that node and device IDs index grow by up to 37,000 entries for each such restore.
 
-**Still open.** The ranges of two restores overlap with a probability of about 1 in 32,000 for each added member (`TestMemberIDsOfForcedRestoresWrapAround`).
+**Open until [nonces](member-nonces.md).** The ranges of two restores overlap with a probability of about 1 in 32,000 for each added member (`TestMemberIDsOfForcedRestoresWrapAround`).
 The second restore has only the backup and a clock, and there are 2^20 IDs, so no choice of IDs excludes that. It would take a random identity
 in every node certificate and device directory, which released clusters lack.
 
