@@ -1,9 +1,6 @@
 package cluster_test
 
 import (
-	"io"
-	"net/http"
-	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,13 +45,7 @@ func TestQuorumMetricCountsVotersWithEmptyDisks(t *testing.T) {
 	f.waitForReport(func(report *admin.Report) bool {
 		return report.UpNodeCount == 5 && report.Statistics.RecoveringPartitionCount == 3*16
 	})
-	f.waitUntil("the leader counts every partition", func() bool {
-		leader := f.Controllers()[testutil.MustSucceed(f.Admin.GetStatus()).LeaderID-1]
-		response, err := http.Get("http://" + leader.MetricsAddress + "/metrics")
-		f.requireNoError(err)
-		defer response.Body.Close()
-		return regexp.MustCompile(`partitions_without_quorum\S* 16\n`).Match(testutil.MustSucceed(io.ReadAll(response.Body)))
-	})
+	f.waitForLeaderMetric(`partitions_without_quorum\S* 16\n`)
 }
 
 func TestRemovalLogNamesDrainedNodeThatIsSilent(t *testing.T) {
