@@ -38,6 +38,7 @@ var verdictGroups = []mutationGroup{
 		{"verdict-stale-refusal", "cluster/controlapi", "tryControllers", "rpc.GetCode(err) == rpc.CodeForbidden", "false"},
 	}},
 	{[]string{"test/cluster"}, []mutation{
+		{"declared-loss-silent-device", "service/admin", "checkDevicesAreSilent", "index >= 0", "index >= len(devices)"},
 		{"locate-waits-for-slow-node", "service/admin", "LocateObject", ".Add(locateSilenceTimeout)", ""},
 	}},
 	{[]string{"internal/app/console"}, []mutation{

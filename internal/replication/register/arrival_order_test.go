@@ -174,3 +174,13 @@ func TestSimulationOfAbandonedWrites(t *testing.T) {
 		return counts, nil
 	}, "overtaken")
 }
+
+// This is the order of two uploads by a client that reads no response, such as ffmpeg.
+func TestWritesThatArriveCloseTogetherCommitInAnyOrder(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	earlier := c.receiveRequest()
+	c.World.RunFor(300 * time.Millisecond)
+	c.requireCommitCode(c.receiveRequest(), 2, 0)
+	c.requireCommitCode(earlier, 1, 0)
+	c.requireValue(firstKey, 1)
+}
