@@ -38,13 +38,13 @@ func (c *scriptedCluster) completeRestriction() {
 	}
 }
 
-// startUnsentWrite returns while the coordinator proposes value for firstKey. Its accepts reach only receivers.
-func (c *scriptedCluster) startUnsentWrite(value uint64, receivers ...ring.NodeID) {
+// startUnsentWrite returns while the coordinator proposes value 2 for firstKey. Its accepts reach only receivers.
+func (c *scriptedCluster) startUnsentWrite(receivers ...ring.NodeID) {
 	c.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
 		return 0, method.Name == "register.accept" && !slices.Contains(receivers, ring.NodeID(to.ID))
 	}
 	writer := c.NewClient(rpc.RoleGateway)
-	writer.Process.Run(200*time.Millisecond, func() { _, _ = executeOperation(writer, firstKey, operation{isWrite: true, value: value}) })
+	writer.Process.Run(200*time.Millisecond, func() { _, _ = executeOperation(writer, firstKey, operation{isWrite: true, value: 2}) })
 	writer.Process.Kill()
 }
 
@@ -94,7 +94,7 @@ func TestBarrierOfHealthyClusterSettlesNoPartition(t *testing.T) {
 
 func TestBarrierPassesWithAnyTwoSilentNodes(t *testing.T) {
 	runWithNodePairs(t, 1, func(c *scriptedCluster, pair ...ring.NodeID) {
-		c.startUnsentWrite(2)
+		c.startUnsentWrite()
 		for _, id := range pair {
 			c.Node(id).Process.Pause()
 		}
@@ -138,7 +138,7 @@ func TestBarrierSettlesProposalThatRestartedPrimaryHasLost(t *testing.T) {
 	c.writeValue(firstKey, 1)
 	c.completeRestriction()
 	image := c.Node(1).Store.Snapshot()
-	c.startUnsentWrite(2, 5)
+	c.startUnsentWrite(5)
 	c.RestartUnclean(1, image)
 	c.dropRequests("register.prepare", 5)
 	c.requireActive()
@@ -165,7 +165,7 @@ func TestBarrierWaitsForRoundOfRunningPrimary(t *testing.T) {
 			c := newScriptedCluster(t, swapMachine{})
 			c.writeValue(firstKey, 1)
 			c.completeRestriction()
-			c.startUnsentWrite(2)
+			c.startUnsentWrite()
 			if hasFailed {
 				c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
 					return 0, method.Name == "register.prepare" || method.Name == "register.accept"
@@ -200,7 +200,7 @@ func TestUndecidedKeyDelaysOnlyChangesOfItsBucket(t *testing.T) {
 func TestBarrierCoversProposalBelowMoreGapsThanRanges(t *testing.T) {
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
-	c.startUnsentWrite(2)
+	c.startUnsentWrite()
 	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
 		if method.Name != "register.accept" {
 			return 0, false
