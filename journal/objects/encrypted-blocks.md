@@ -30,6 +30,20 @@ Only the last was built. The figures of the others are arithmetic.
   envelope would add an HKDF to every small GET.
 - A version with one blob uses its data key directly, for the same reason. Parts share a data key and can be uploaded again, so each transfer has a salt.
 
+## Cost
+
+Three alternating runs on 14 local nodes, 30% cold, on 32 shared cores with a load average of 60 to 140. So throughput says nothing, and CPU time is noisy.
+
+| Server CPU for each operation | Plaintext | Encrypted |
+|---|---|---|
+| The archive's mix at 2,000 ops/s, µs | 2,645, 2,207, 1,914 | 2,036, 1,771, 1,734 |
+| PUT of 8 MiB, ms | 94, 94, 93 | 106, 100, 93 |
+| GET of 8 MiB among 30 keys, mostly cached, over HTTP, ms | 10.8, 10.7, 17.5 | 14.8, 21.4, 18.8 |
+
+Noise hides the cost in the mix. On the same machine, `BenchmarkObject` takes 8 µs for 4 KiB, about 40 µs for 64 KiB, and 2.5 to 3.9 ms for 8 MiB.
+So large GETs that only the processors limit probably lose a fifth of their throughput, and miss the target of 10%. The path makes no copy besides the
+cipher's own pass. A GCM with wider vector instructions could shorten that pass without a change of the format. We did not try it.
+
 ## Traps and wrong guesses
 
 - A probe may return a copy of one block. A plaintext copy of 65,537 bytes has two blocks, but is shorter than one encrypted block, and the
