@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
@@ -118,15 +119,22 @@ func (c *cluster) declareAwaitedLosses(isSelected func(*disk) bool) {
 	})
 }
 
-// declareDestroyedHosts makes an operator declare their devices lost, for as long as other nodes do not recover.
+// declareDestroyedHosts makes an operator declare their devices lost if other nodes do not recover, until no list has them.
 func (c *cluster) declareDestroyedHosts() {
 	isDestroyed := func(d *disk) bool { return d.owner.isDestroyed }
 	c.world.Schedule(declarationInterval, func() {
-		if slices.ContainsFunc(c.devices, isDestroyed) && c.checkNodesAreActive() != nil {
-			c.declareAwaitedLosses(isDestroyed)
-			c.declareDestroyedHosts()
+		if !slices.ContainsFunc(c.devices, func(d *disk) bool { return isDestroyed(d) && isOnAnyList(c.getMap(), d.device) }) {
+			return
 		}
+		if c.checkNodesAreActive() != nil {
+			c.declareAwaitedLosses(isDestroyed)
+		}
+		c.declareDestroyedHosts()
 	})
+}
+
+func isOnAnyList(m *catalog.Map, device ring.DeviceID) bool {
+	return slices.ContainsFunc(slices.Collect(m.AllPlacements()), func(p ring.Placement) bool { return slices.Contains(p.Devices(), device) })
 }
 
 // restartIfDeclaredLost stands for the restart of a device whose running node learns of the declaration.

@@ -153,6 +153,7 @@ func (o *operator) removeDeadNode() bool {
 	}
 	h.isDestroyed = true
 	h.cutPower()
+	o.declareDestroyedHosts()
 	o.runLoad(o.world.DrawDuration(4 * o.TimeScale))
 	if !o.orderRemoval(h) {
 		o.reportViolation("the controllers refused to remove node=%d", h.id)
