@@ -47,5 +47,6 @@ would then find every disk lost. An untrusted disk costs nothing while all voter
 - `TestRevocationDuringTheProposalOfAReinstatementKeepsWhatWasRead` failed once its setup published one more catalog revision, which looked like a regression.
   It fails for 67 of 1,000 seeds, and for as many at 3f63cf64, so reinstatement can complete a write after a revocation. That remains until cluster version 4 is active.
 - The default seeds of `TestOperator` passed without a declaration. Of further ones, 7 had a power loss during the removal of a dead node, and waited until the simulated operator declared it lost.
+- Every stop deleted the record, also one below cluster version 4, which stores less. In `TestSimulationWithActivation`, a stop, a start and a crash then needed an operator. Such a stop now keeps the record.
 
 **Limits.** A virtual machine that is resumed with its memory shows nothing. A write that a quorum forgot before the activation, and that has not been reinstated by then, stays lost.

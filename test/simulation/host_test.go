@@ -141,8 +141,12 @@ func (h *host) stopNode() {
 	}
 	for _, served := range h.diskSet.ListDisks() {
 		d := h.devices[served.ID-1]
-		d.store, d.memory = memstore.Open(inlineRuntime{}, d.store.Snapshot(), memstore.Options{}), continuitytest.Memory{}
-		if err := d.store.Commit(h.diskSet.MakeStopBatch(served), func(error) {}); err != nil {
+		d.store = memstore.Open(inlineRuntime{}, d.store.Snapshot(), memstore.Options{})
+		batch, isCurrent := h.diskSet.MakeStopBatch(served)
+		if isCurrent {
+			d.memory = continuitytest.Memory{}
+		}
+		if err := d.store.Commit(batch, func(error) {}); err != nil {
 			h.reportViolation("record the stop of device=%d: %v", d.device, err)
 		}
 	}

@@ -65,7 +65,7 @@ func (s *evidenceSet) openMemoryLocked(clusterID string, id ring.DeviceID) conti
 	return record
 }
 
-// closeRecords follows the closing of all devices. It removes the records of stopped, whose disks hold their stops.
+// closeRecords follows the closing of all devices. It removes the records of stopped, a result of DiskSet.MarkStopped.
 func (s *evidenceSet) closeRecords(stopped []register.Disk) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -261,21 +262,27 @@ func makeIncarnationBatch(disk register.Disk, keys ...[]byte) *storage.Batch {
 	return batch
 }
 
-// MakeStopBatch returns what MarkStopped commits to disk.
-func (s *DiskSet) MakeStopBatch(disk register.Disk) *storage.Batch {
+// MakeStopBatch returns what MarkStopped commits to disk, and whether that shows the whole disk as current.
+func (s *DiskSet) MakeStopBatch(disk register.Disk) (_ *storage.Batch, isCurrent bool) {
 	if disk.Continuity.IsCurrent() && s.environment.Maps.Current().ClusterVersion.Permits(rpc.GateTrustedQuorum) {
-		return makeIncarnationBatch(disk, stoppedKey, currentKey)
+		return makeIncarnationBatch(disk, stoppedKey, currentKey), true
 	}
-	return makeIncarnationBatch(disk, stoppedKey)
+	return makeIncarnationBatch(disk, stoppedKey), false
 }
 
-// MarkStopped returns the disks whose next start needs no survey of the blobs. No reply or heartbeat may leave the process after the call.
+// MarkStopped spares the next start a survey of the blobs, and returns the disks whose next start needs nothing from
+// the host's memory. No reply or heartbeat may leave the process after the call.
 func (s *DiskSet) MarkStopped() []register.Disk {
-	stopped, err := s.commitToDisks(s.ListDisks(), s.MakeStopBatch)
+	var current ring.DeviceTable[bool]
+	stopped, err := s.commitToDisks(s.ListDisks(), func(disk register.Disk) *storage.Batch {
+		batch, isCurrent := s.MakeStopBatch(disk)
+		current.SetValue(disk.ID, isCurrent)
+		return batch
+	})
 	if err != nil {
 		slog.Warn("could not record the stop, so the next start causes a survey", "error", err)
 	}
-	return stopped
+	return slices.DeleteFunc(stopped, func(disk register.Disk) bool { return !current.FindValue(disk.ID) })
 }
 
 func isDeclaredLost(m *catalog.Map, id ring.DeviceID) bool {

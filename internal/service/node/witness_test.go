@@ -53,7 +53,8 @@ func newWitnessCluster(t *testing.T) *witnessCluster {
 func (c *witnessCluster) writeToFirstNode(t *testing.T) (witnesses []ring.NodeID) {
 	var written controlapi.DevicePosition
 	c.processes[0].Run(time.Minute, func() {
-		if len(c.nodes[0].MarkStopped()) == 0 {
+		c.nodes[0].MarkStopped()
+		if testutil.MustSucceed(c.nodes[0].ListDisks()[0].Store.Get(stoppedKey)) == nil {
 			t.Error("no disk has recorded the stop")
 		}
 		written = listPositions(c.nodes[0].ListDisks())[0]
