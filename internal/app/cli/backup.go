@@ -17,7 +17,7 @@ type backupFile struct {
 }
 
 func newBackupCommand() *cobra.Command {
-	return newAdminCommand("backup FILE", "Write the controllers' state to a file, which holds the S3 secret keys",
+	return newAdminCommand("backup FILE", "Write the controllers' state to a file, with the S3 access keys",
 		func(in *invocation) error {
 			backup, err := in.client.Backup()
 			if err != nil {
@@ -27,7 +27,7 @@ func newBackupCommand() *cobra.Command {
 			if err := pki.WriteSecretFile(file.Path, backup); err != nil {
 				return err
 			}
-			return printMessage(in.Command, file, fmt.Sprintf("Wrote %s (%s). It holds the S3 secret keys. Back up %s too.",
+			return printMessage(in.Command, file, fmt.Sprintf("Wrote %s (%s). Keep it secret, with %s and the recovery key.",
 				file.Path, formatBytes(int64(len(backup))), admin.AuthorityFileName))
 		})
 }

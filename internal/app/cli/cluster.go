@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -58,16 +59,17 @@ func newClusterCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		paths := []string{adminPath, controllerPath}
-		return printMessage(command, map[string]any{"admin_config": adminPath, "files": paths}, fmt.Sprintf(`%s
+		paths, recoveryPath := []string{adminPath, controllerPath}, filepath.Join(host.Directory, admin.RecoveryKeyFileName)
+		return printMessage(command, map[string]any{"admin_config": adminPath, "files": paths, "recovery_key": recoveryPath}, fmt.Sprintf(`%s
 Keep %s secret and back it up: it issues all credentials.
+%s
 
 Start the controller:%s
 Then create a token, and run "ringstore join controller ID" with it on the other controllers' hosts:
   export %s=%s
   ringstore token create controller --uses %d`,
-			describeFiles(paths), admin.AuthorityFileName, describeStartCommands(controllerPath), configVariable, quoteShellWord(adminPath),
-			len(controllers)-1))
+			describeFiles(paths), admin.AuthorityFileName, describeRecoveryKey(recoveryPath), describeStartCommands(controllerPath),
+			configVariable, quoteShellWord(adminPath), len(controllers)-1))
 	}
 	return command
 }

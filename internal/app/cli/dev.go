@@ -41,6 +41,7 @@ on the same DIR resumes the cluster, with its own node count, partition count an
 	flags.IntVar(&options.BasePort, "base-port", 0,
 		fmt.Sprintf("first of the 4*nodes+6 ports, and the S3 port of node-0 (default %d)", defaultBasePort))
 	flags.IntVar(&options.MaxThreads, "max-threads", 0, "max_threads of each node (default cores/nodes, at least 2)")
+	flags.BoolVar(&options.IsUnencrypted, "no-encryption", false, "create the cluster without encryption at rest")
 	flags.StringArrayVar(&options.Settings, "set", nil, "cluster setting `NAME=VALUE`, as in 'ringstore settings list'; repeatable")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if options.Directory == "" {

@@ -68,7 +68,7 @@ func newRootCommand() *cobra.Command {
 	addSection("Tenants:", newTenantCommand(), newKeyCommand(), newBucketCommand(), newQuotaCommand(), newUsageCommand())
 	addSection("Cluster:",
 		newClusterCommand(), newTokenCommand(), newJoinCommand(), newCredentialsCommand(), newDeviceCommand(), newRingCommand(),
-		newPartitionCommand(),
+		newPartitionCommand(), newEncryptionCommand(),
 		newSettingsCommand(), newTimeCommand(),
 	)
 	addSection("Removals:",

@@ -33,6 +33,7 @@ func newControllerCommand() *cobra.Command {
 			return controller.Run(ctx, controller.Options{
 				Credentials: credentials, Authority: authority, ControllerAddresses: file.Controllers, ListenAddress: file.RPCAddress,
 				DataDirectory: file.DataDirectory, AllowEmpty: config.ConsumeEmptyMarker(file.DataDirectory) || allowEmpty, Logger: slog.Default(),
+				MasterKeyPath: file.GetMasterKeyPath(),
 			})
 		})
 	addAllowEmptyFlag(command, &allowEmpty)

@@ -58,6 +58,7 @@ func writeReport(writer io.Writer, report *admin.Report) {
 	fmt.Fprintf(writer, "%s: %s\n\n", strings.ToUpper(report.Health.String()), report.Summarize())
 	writeRow(writer, "Cluster", report.ClusterID)
 	writeRow(writer, "Version", report.ClusterVersion)
+	writeRow(writer, "Encryption", describeEncryption(report.Status))
 	writeRow(writer, "Controllers", describeControllers(report.Status))
 	writeRow(writer, "Nodes", fmt.Sprintf("%d up, %d down", report.UpNodeCount, report.DownNodeCount))
 	if report.FaultTolerance != nil {

@@ -61,7 +61,8 @@ func (s *shell) requirePrintable(text string) {
 }
 
 func startSmallCluster(s *shell) (*devcluster.Cluster, *s3.Client) {
-	cluster := devclustertest.Start(s, devcluster.Options{Executable: s.executable, NodeCount: 5, PartitionCount: 32})
+	// corruptMarkedBytes finds the copies by their plaintext.
+	cluster := devclustertest.Start(s, devcluster.Options{Executable: s.executable, NodeCount: 5, PartitionCount: 32, IsUnencrypted: true})
 	description := cluster.Describe()
 	s.environment = []string{"RINGSTORE_CONFIG=" + description.AdminConfigPath}
 	return cluster, devclustertest.NewS3Client(description.Endpoints[0], description.AccessKey, description.SecretKey)

@@ -63,6 +63,7 @@ func (m *Map) applyProperties(delta *Delta) {
 	}
 	m.ClusterVersion = max(m.ClusterVersion, rpc.ClusterVersion(delta.ClusterVersion))
 	m.BarrierRevision = max(m.BarrierRevision, Revision(delta.BarrierRevision))
+	m.MasterKey = max(m.MasterKey, MasterKeyID(delta.MasterKey))
 	m.LastDroppedBucket = max(m.LastDroppedBucket, BucketID(delta.LastDroppedBucket))
 	m.NodeIDFloor = max(m.NodeIDFloor, ring.NodeID(delta.NodeIDFloor))
 	m.SkippedEpochs = append(slices.Clip(m.SkippedEpochs), delta.SkippedEpochs...)

@@ -46,6 +46,8 @@ type Delta struct {
 	RevokedAccessKeys []string     `msg:",omitempty"`
 	Buckets           []*Bucket    `msg:",omitempty"`
 
+	// MasterKey is a MasterKeyID, or 0 unless the revision belongs to a rotation.
+	MasterKey uint64 `msg:",omitempty"`
 	// BarrierRevision is a Revision, or 0 if it does not change.
 	BarrierRevision uint64 `msg:",omitempty"`
 	// LastDroppedBucket is a BucketID, or 0 if it does not change. msgp would not omit the named type.
@@ -125,6 +127,7 @@ func (m *Map) Snapshot() *Delta {
 		Hashes:            m.hashes.Values(),
 		ClusterVersion:    uint8(m.ClusterVersion),
 		BarrierRevision:   uint64(m.BarrierRevision),
+		MasterKey:         uint64(m.MasterKey),
 		Identity:          &Identity{m.ClusterID, m.Region, m.HashSecret},
 		Epoch:             m.Epoch,
 		NewRings:          slices.Collect(iterateSlice(m.Rings[:])),

@@ -141,6 +141,8 @@ type AccessKey struct {
 	MayConfigure bool
 	// MayBypassLocks lets a key with Buckets bypass governance retention and lift legal holds.
 	MayBypassLocks bool
+	// SealedSecret, unless it is nil, replaces Secret. It needs rpc.GateEncryption.
+	SealedSecret *SealedSecret `msg:",omitempty"`
 }
 
 // BucketState is the stage of a bucket's life. The values are part of the disk format.

@@ -9,43 +9,69 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *AccessKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
-	// string "ID"
-	o = append(o, 0x8a, 0xa2, 0x49, 0x44)
-	o = msgp.AppendString(o, z.ID)
-	// string "Secret"
-	o = append(o, 0xa6, 0x53, 0x65, 0x63, 0x72, 0x65, 0x74)
-	o = msgp.AppendString(o, z.Secret)
-	// string "Tenant"
-	o = append(o, 0xa6, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74)
-	o = msgp.AppendUint64(o, uint64(z.Tenant))
-	// string "IsRoot"
-	o = append(o, 0xa6, 0x49, 0x73, 0x52, 0x6f, 0x6f, 0x74)
-	o = msgp.AppendBool(o, z.IsRoot)
-	// string "IsReadOnly"
-	o = append(o, 0xaa, 0x49, 0x73, 0x52, 0x65, 0x61, 0x64, 0x4f, 0x6e, 0x6c, 0x79)
-	o = msgp.AppendBool(o, z.IsReadOnly)
-	// string "IsAppendOnly"
-	o = append(o, 0xac, 0x49, 0x73, 0x41, 0x70, 0x70, 0x65, 0x6e, 0x64, 0x4f, 0x6e, 0x6c, 0x79)
-	o = msgp.AppendBool(o, z.IsAppendOnly)
-	// string "Buckets"
-	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
-	for za0001 := range z.Buckets {
-		o = msgp.AppendUint64(o, uint64(z.Buckets[za0001]))
+	// check for omitted fields
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
+	_ = zb0001Mask
+	if z.SealedSecret == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
-	// string "Prefixes"
-	o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Prefixes)))
-	for za0002 := range z.Prefixes {
-		o = msgp.AppendString(o, z.Prefixes[za0002])
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendString(o, z.ID)
+		// string "Secret"
+		o = append(o, 0xa6, 0x53, 0x65, 0x63, 0x72, 0x65, 0x74)
+		o = msgp.AppendString(o, z.Secret)
+		// string "Tenant"
+		o = append(o, 0xa6, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74)
+		o = msgp.AppendUint64(o, uint64(z.Tenant))
+		// string "IsRoot"
+		o = append(o, 0xa6, 0x49, 0x73, 0x52, 0x6f, 0x6f, 0x74)
+		o = msgp.AppendBool(o, z.IsRoot)
+		// string "IsReadOnly"
+		o = append(o, 0xaa, 0x49, 0x73, 0x52, 0x65, 0x61, 0x64, 0x4f, 0x6e, 0x6c, 0x79)
+		o = msgp.AppendBool(o, z.IsReadOnly)
+		// string "IsAppendOnly"
+		o = append(o, 0xac, 0x49, 0x73, 0x41, 0x70, 0x70, 0x65, 0x6e, 0x64, 0x4f, 0x6e, 0x6c, 0x79)
+		o = msgp.AppendBool(o, z.IsAppendOnly)
+		// string "Buckets"
+		o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+		for za0001 := range z.Buckets {
+			o = msgp.AppendUint64(o, uint64(z.Buckets[za0001]))
+		}
+		// string "Prefixes"
+		o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Prefixes)))
+		for za0002 := range z.Prefixes {
+			o = msgp.AppendString(o, z.Prefixes[za0002])
+		}
+		// string "MayConfigure"
+		o = append(o, 0xac, 0x4d, 0x61, 0x79, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x67, 0x75, 0x72, 0x65)
+		o = msgp.AppendBool(o, z.MayConfigure)
+		// string "MayBypassLocks"
+		o = append(o, 0xae, 0x4d, 0x61, 0x79, 0x42, 0x79, 0x70, 0x61, 0x73, 0x73, 0x4c, 0x6f, 0x63, 0x6b, 0x73)
+		o = msgp.AppendBool(o, z.MayBypassLocks)
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "SealedSecret"
+			o = append(o, 0xac, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x53, 0x65, 0x63, 0x72, 0x65, 0x74)
+			if z.SealedSecret == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.SealedSecret.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "SealedSecret")
+					return
+				}
+			}
+		}
 	}
-	// string "MayConfigure"
-	o = append(o, 0xac, 0x4d, 0x61, 0x79, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x67, 0x75, 0x72, 0x65)
-	o = msgp.AppendBool(o, z.MayConfigure)
-	// string "MayBypassLocks"
-	o = append(o, 0xae, 0x4d, 0x61, 0x79, 0x42, 0x79, 0x70, 0x61, 0x73, 0x73, 0x4c, 0x6f, 0x63, 0x6b, 0x73)
-	o = msgp.AppendBool(o, z.MayBypassLocks)
 	return
 }
 
@@ -161,6 +187,23 @@ func (z *AccessKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MayBypassLocks")
 				return
 			}
+		case "SealedSecret":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.SealedSecret = nil
+			} else {
+				if z.SealedSecret == nil {
+					z.SealedSecret = new(SealedSecret)
+				}
+				bts, err = z.SealedSecret.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SealedSecret")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -179,7 +222,12 @@ func (z *AccessKey) Msgsize() (s int) {
 	for za0002 := range z.Prefixes {
 		s += msgp.StringPrefixSize + len(z.Prefixes[za0002])
 	}
-	s += 13 + msgp.BoolSize + 15 + msgp.BoolSize
+	s += 13 + msgp.BoolSize + 15 + msgp.BoolSize + 13
+	if z.SealedSecret == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.SealedSecret.Msgsize()
+	}
 	return
 }
 

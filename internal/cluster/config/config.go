@@ -51,6 +51,7 @@ type Controller struct {
 	RPCAddress          string `toml:"rpc_address" help:"[HOST]:PORT that serves the other processes"`
 	DataDirectory       string `toml:"data_directory" path:"" help:"directory of the Raft log and snapshots"`
 	AuthorityPath       string `toml:"authority" path:"" help:"PEM file of the certificate authority"`
+	MasterKeyPath       string `toml:"master_key,omitempty" path:"" help:"file in which the controller keeps the master key (default master.key beside authority)"`
 	CertificateLifetime string `toml:"certificate_lifetime,omitempty" help:"validity of the certificates that this controller issues (default 8760h)"`
 }
 

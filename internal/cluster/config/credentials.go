@@ -1,7 +1,10 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"ringstore/internal/transport/pki"
@@ -40,6 +43,22 @@ func (a Admin) LoadAdminCredentials() (*pki.Credentials, error) {
 		return a.LoadCredentials(rpc.RoleAdmin)
 	}
 	return a.loadCredentials(rpc.RoleAdmin, func() (*pki.Authority, error) { return pki.LoadAuthority(a.AuthorityPath) })
+}
+
+// MasterKeyFileName is the default name of a controller's master key.
+const MasterKeyFileName = "master.key"
+
+// GetMasterKeyPath applies the default of MasterKeyPath.
+func (c *Controller) GetMasterKeyPath() string {
+	return cmp.Or(c.MasterKeyPath, filepath.Join(filepath.Dir(c.AuthorityPath), MasterKeyFileName))
+}
+
+// isMasterKeyInDataDirectory does not resolve symbolic links.
+func (c *Controller) isMasterKeyInDataDirectory() bool {
+	// Abs fails only without a working directory, and so does the later use of a relative path.
+	directory, _ := filepath.Abs(c.DataDirectory)
+	path, _ := filepath.Abs(c.GetMasterKeyPath())
+	return strings.HasPrefix(path, directory+string(filepath.Separator))
 }
 
 // LoadIdentity returns the credentials, renewed if they have expired, and the authority.

@@ -136,6 +136,8 @@ func (c *Controller) validate(v *validator) {
 	v.checkListenAddress("rpc_address", c.RPCAddress)
 	v.checkRequired("data_directory", c.DataDirectory)
 	v.checkValue(v.isTemplate || c.AuthorityPath != "", "authority", "a value is required")
+	v.checkValue(v.isTemplate || c.DataDirectory == "" || !c.isMasterKeyInDataDirectory(), "master_key",
+		"%q is inside data_directory; set a path outside it", c.GetMasterKeyPath())
 	v.checkDuration("certificate_lifetime", c.CertificateLifetime, minCertificateLifetime)
 }
 

@@ -290,15 +290,20 @@ func (f *Follower) applyDeltas(reply *PollReply) error {
 		return nil
 	}
 	deltas := reply.Deltas[len(reply.Deltas)-int(last-m.Revision):]
+	hasRotation := false
 	for _, encoded := range deltas {
 		next, delta, err := applyEncodedDelta(m, encoded)
 		if err != nil {
 			return err
 		}
-		m = next
+		m, hasRotation = next, hasRotation || delta.MasterKey != 0
 		if f.config.StateDirectory != "" {
 			f.history.Append(delta, encoded)
 		}
+	}
+	if hasRotation {
+		// A snapshot replaces the file, which holds the secrets in plaintext or under an earlier key.
+		deltas = nil
 	}
 	return f.publishLocked(m, deltas)
 }

@@ -19,6 +19,10 @@ type Status struct {
 	// ClusterVersion is the active one. OutdatedProcesses keep a higher one, which the leader supports, from becoming active.
 	ClusterVersion    uint8    `json:"cluster_version"`
 	OutdatedProcesses []string `json:"outdated_processes,omitempty"`
+	// MasterKeyID is empty until encryption is enabled. MasterKeyErrors names the controllers that fail to store the key.
+	MasterKeyID     string   `json:"master_key_id" msg:",omitempty"`
+	MissingKeyID    string   `json:"missing_master_key_id,omitempty" msg:",omitempty"`
+	MasterKeyErrors []string `json:"master_key_errors,omitempty" msg:",omitempty"`
 	// ForkEvidence, unless it is empty, says which node holds a catalog that the controllers have lost.
 	ForkEvidence string `json:"fork_evidence,omitempty"`
 	// IsUnconfirmed means that the controllers may have been rolled back, and wait for MissingWitnessCount of SilentWitnesses.

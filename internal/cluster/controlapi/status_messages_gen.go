@@ -582,20 +582,32 @@ func (z *NodeStatus) Msgsize() (s int) {
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(28)
-	var zb0001Mask uint32 /* 28 bits */
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
 	_ = zb0001Mask
-	if z.IsUnconfirmed == false {
+	if z.MasterKeyID == "" {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.MissingKeyID == "" {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.SilentWitnesses == nil {
+	if z.MasterKeyErrors == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
+	if z.IsUnconfirmed == false {
+		zb0001Len--
+		zb0001Mask |= 0x400
+	}
+	if z.SilentWitnesses == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
 	if z.MissingWitnessCount == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x200
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -631,23 +643,41 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		for za0001 := range z.OutdatedProcesses {
 			o = msgp.AppendString(o, z.OutdatedProcesses[za0001])
 		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "MasterKeyID"
+			o = append(o, 0xab, 0x4d, 0x61, 0x73, 0x74, 0x65, 0x72, 0x4b, 0x65, 0x79, 0x49, 0x44)
+			o = msgp.AppendString(o, z.MasterKeyID)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "MissingKeyID"
+			o = append(o, 0xac, 0x4d, 0x69, 0x73, 0x73, 0x69, 0x6e, 0x67, 0x4b, 0x65, 0x79, 0x49, 0x44)
+			o = msgp.AppendString(o, z.MissingKeyID)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "MasterKeyErrors"
+			o = append(o, 0xaf, 0x4d, 0x61, 0x73, 0x74, 0x65, 0x72, 0x4b, 0x65, 0x79, 0x45, 0x72, 0x72, 0x6f, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.MasterKeyErrors)))
+			for za0002 := range z.MasterKeyErrors {
+				o = msgp.AppendString(o, z.MasterKeyErrors[za0002])
+			}
+		}
 		// string "ForkEvidence"
 		o = append(o, 0xac, 0x46, 0x6f, 0x72, 0x6b, 0x45, 0x76, 0x69, 0x64, 0x65, 0x6e, 0x63, 0x65)
 		o = msgp.AppendString(o, z.ForkEvidence)
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "IsUnconfirmed"
 			o = append(o, 0xad, 0x49, 0x73, 0x55, 0x6e, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.IsUnconfirmed)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "SilentWitnesses"
 			o = append(o, 0xaf, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SilentWitnesses)))
-			for za0002 := range z.SilentWitnesses {
-				o = msgp.AppendString(o, z.SilentWitnesses[za0002])
+			for za0003 := range z.SilentWitnesses {
+				o = msgp.AppendString(o, z.SilentWitnesses[za0003])
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "MissingWitnessCount"
 			o = append(o, 0xb3, 0x4d, 0x69, 0x73, 0x73, 0x69, 0x6e, 0x67, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 			o = msgp.AppendInt(o, z.MissingWitnessCount)
@@ -691,10 +721,10 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "TrippedTenants"
 		o = append(o, 0xae, 0x54, 0x72, 0x69, 0x70, 0x70, 0x65, 0x64, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.TrippedTenants)))
-		for za0003 := range z.TrippedTenants {
-			o, err = z.TrippedTenants[za0003].MarshalMsg(o)
+		for za0004 := range z.TrippedTenants {
+			o, err = z.TrippedTenants[za0004].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "TrippedTenants", za0003)
+				err = msgp.WrapError(err, "TrippedTenants", za0004)
 				return
 			}
 		}
@@ -715,30 +745,30 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Nodes"
 		o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-		for za0004 := range z.Nodes {
-			o, err = z.Nodes[za0004].MarshalMsg(o)
+		for za0005 := range z.Nodes {
+			o, err = z.Nodes[za0005].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Nodes", za0004)
+				err = msgp.WrapError(err, "Nodes", za0005)
 				return
 			}
 		}
 		// string "Controllers"
 		o = append(o, 0xab, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Controllers)))
-		for za0005 := range z.Controllers {
-			o, err = z.Controllers[za0005].MarshalMsg(o)
+		for za0006 := range z.Controllers {
+			o, err = z.Controllers[za0006].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Controllers", za0005)
+				err = msgp.WrapError(err, "Controllers", za0006)
 				return
 			}
 		}
 		// string "PendingNodes"
 		o = append(o, 0xac, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x4e, 0x6f, 0x64, 0x65, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.PendingNodes)))
-		for za0006 := range z.PendingNodes {
-			o, err = z.PendingNodes[za0006].MarshalMsg(o)
+		for za0007 := range z.PendingNodes {
+			o, err = z.PendingNodes[za0007].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "PendingNodes", za0006)
+				err = msgp.WrapError(err, "PendingNodes", za0007)
 				return
 			}
 		}
@@ -821,6 +851,41 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "MasterKeyID":
+			z.MasterKeyID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MasterKeyID")
+				return
+			}
+		case "MissingKeyID":
+			z.MissingKeyID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MissingKeyID")
+				return
+			}
+		case "MasterKeyErrors":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MasterKeyErrors")
+				return
+			}
+			if zb0003 > z3c42946climitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.MasterKeyErrors) >= int(zb0003) {
+				z.MasterKeyErrors = (z.MasterKeyErrors)[:zb0003]
+			} else {
+				z.MasterKeyErrors = make([]string, zb0003)
+			}
+			for za0002 := range z.MasterKeyErrors {
+				z.MasterKeyErrors[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MasterKeyErrors", za0002)
+					return
+				}
+			}
 		case "ForkEvidence":
 			z.ForkEvidence, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -834,25 +899,25 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "SilentWitnesses":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SilentWitnesses")
 				return
 			}
-			if zb0003 > z3c42946climitArrays {
+			if zb0004 > z3c42946climitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SilentWitnesses) >= int(zb0003) {
-				z.SilentWitnesses = (z.SilentWitnesses)[:zb0003]
+			if cap(z.SilentWitnesses) >= int(zb0004) {
+				z.SilentWitnesses = (z.SilentWitnesses)[:zb0004]
 			} else {
-				z.SilentWitnesses = make([]string, zb0003)
+				z.SilentWitnesses = make([]string, zb0004)
 			}
-			for za0002 := range z.SilentWitnesses {
-				z.SilentWitnesses[za0002], bts, err = msgp.ReadStringBytes(bts)
+			for za0003 := range z.SilentWitnesses {
+				z.SilentWitnesses[za0003], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "SilentWitnesses", za0002)
+					err = msgp.WrapError(err, "SilentWitnesses", za0003)
 					return
 				}
 			}
@@ -935,25 +1000,25 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "TrippedTenants":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "TrippedTenants")
 				return
 			}
-			if zb0004 > z3c42946climitArrays {
+			if zb0005 > z3c42946climitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.TrippedTenants) >= int(zb0004) {
-				z.TrippedTenants = (z.TrippedTenants)[:zb0004]
+			if cap(z.TrippedTenants) >= int(zb0005) {
+				z.TrippedTenants = (z.TrippedTenants)[:zb0005]
 			} else {
-				z.TrippedTenants = make([]catalog.TenantID, zb0004)
+				z.TrippedTenants = make([]catalog.TenantID, zb0005)
 			}
-			for za0003 := range z.TrippedTenants {
-				bts, err = z.TrippedTenants[za0003].UnmarshalMsg(bts)
+			for za0004 := range z.TrippedTenants {
+				bts, err = z.TrippedTenants[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "TrippedTenants", za0003)
+					err = msgp.WrapError(err, "TrippedTenants", za0004)
 					return
 				}
 			}
@@ -970,71 +1035,71 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Nodes":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Nodes")
-				return
-			}
-			if zb0005 > z3c42946climitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Nodes) >= int(zb0005) {
-				z.Nodes = (z.Nodes)[:zb0005]
-			} else {
-				z.Nodes = make([]NodeStatus, zb0005)
-			}
-			for za0004 := range z.Nodes {
-				bts, err = z.Nodes[za0004].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Nodes", za0004)
-					return
-				}
-			}
-		case "Controllers":
 			var zb0006 uint32
 			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Controllers")
+				err = msgp.WrapError(err, "Nodes")
 				return
 			}
 			if zb0006 > z3c42946climitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Controllers) >= int(zb0006) {
-				z.Controllers = (z.Controllers)[:zb0006]
+			if cap(z.Nodes) >= int(zb0006) {
+				z.Nodes = (z.Nodes)[:zb0006]
 			} else {
-				z.Controllers = make([]ControllerStatus, zb0006)
+				z.Nodes = make([]NodeStatus, zb0006)
 			}
-			for za0005 := range z.Controllers {
-				bts, err = z.Controllers[za0005].UnmarshalMsg(bts)
+			for za0005 := range z.Nodes {
+				bts, err = z.Nodes[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Controllers", za0005)
+					err = msgp.WrapError(err, "Nodes", za0005)
 					return
 				}
 			}
-		case "PendingNodes":
+		case "Controllers":
 			var zb0007 uint32
 			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PendingNodes")
+				err = msgp.WrapError(err, "Controllers")
 				return
 			}
 			if zb0007 > z3c42946climitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.PendingNodes) >= int(zb0007) {
-				z.PendingNodes = (z.PendingNodes)[:zb0007]
+			if cap(z.Controllers) >= int(zb0007) {
+				z.Controllers = (z.Controllers)[:zb0007]
 			} else {
-				z.PendingNodes = make([]NodeStatus, zb0007)
+				z.Controllers = make([]ControllerStatus, zb0007)
 			}
-			for za0006 := range z.PendingNodes {
-				bts, err = z.PendingNodes[za0006].UnmarshalMsg(bts)
+			for za0006 := range z.Controllers {
+				bts, err = z.Controllers[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "PendingNodes", za0006)
+					err = msgp.WrapError(err, "Controllers", za0006)
+					return
+				}
+			}
+		case "PendingNodes":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PendingNodes")
+				return
+			}
+			if zb0008 > z3c42946climitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.PendingNodes) >= int(zb0008) {
+				z.PendingNodes = (z.PendingNodes)[:zb0008]
+			} else {
+				z.PendingNodes = make([]NodeStatus, zb0008)
+			}
+			for za0007 := range z.PendingNodes {
+				bts, err = z.PendingNodes[za0007].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PendingNodes", za0007)
 					return
 				}
 			}
@@ -1056,25 +1121,29 @@ func (z *Status) Msgsize() (s int) {
 	for za0001 := range z.OutdatedProcesses {
 		s += msgp.StringPrefixSize + len(z.OutdatedProcesses[za0001])
 	}
+	s += 12 + msgp.StringPrefixSize + len(z.MasterKeyID) + 13 + msgp.StringPrefixSize + len(z.MissingKeyID) + 16 + msgp.ArrayHeaderSize
+	for za0002 := range z.MasterKeyErrors {
+		s += msgp.StringPrefixSize + len(z.MasterKeyErrors[za0002])
+	}
 	s += 13 + msgp.StringPrefixSize + len(z.ForkEvidence) + 14 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize
-	for za0002 := range z.SilentWitnesses {
-		s += msgp.StringPrefixSize + len(z.SilentWitnesses[za0002])
+	for za0003 := range z.SilentWitnesses {
+		s += msgp.StringPrefixSize + len(z.SilentWitnesses[za0003])
 	}
 	s += 20 + msgp.IntSize + 16 + msgp.BoolSize + 12 + msgp.Int64Size + 14 + msgp.Int64Size + 12 + msgp.IntSize + 14 + msgp.IntSize + 21 + msgp.IntSize + 20 + msgp.IntSize + 13 + msgp.BoolSize + 19 + msgp.IntSize + 18 + msgp.BoolSize + 20 + msgp.Uint64Size + 24 + msgp.BoolSize + 15 + msgp.ArrayHeaderSize
-	for za0003 := range z.TrippedTenants {
-		s += z.TrippedTenants[za0003].Msgsize()
+	for za0004 := range z.TrippedTenants {
+		s += z.TrippedTenants[za0004].Msgsize()
 	}
 	s += 11 + z.Statistics.Msgsize() + 11 + z.Redundancy.Msgsize() + 6 + msgp.ArrayHeaderSize
-	for za0004 := range z.Nodes {
-		s += z.Nodes[za0004].Msgsize()
+	for za0005 := range z.Nodes {
+		s += z.Nodes[za0005].Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0005 := range z.Controllers {
-		s += z.Controllers[za0005].Msgsize()
+	for za0006 := range z.Controllers {
+		s += z.Controllers[za0006].Msgsize()
 	}
 	s += 13 + msgp.ArrayHeaderSize
-	for za0006 := range z.PendingNodes {
-		s += z.PendingNodes[za0006].Msgsize()
+	for za0007 := range z.PendingNodes {
+		s += z.PendingNodes[za0007].Msgsize()
 	}
 	return
 }

@@ -200,13 +200,16 @@ func saveNewConfiguration(path string, file config.File, membership *enrollment.
 }
 
 // CreateCluster makes a Host with rpc.RoleController the first controller of a new cluster. It writes the
-// authority, and returns the configuration files of the administrator and of the controller.
+// authority and the encryption keys, and returns the configuration files of the administrator and of the controller.
 func (h *Host) CreateCluster(controllers []string) (adminPath, controllerPath string, err error) {
 	if err := h.prepareFiles(); err != nil {
 		return "", "", err
 	}
 	authority, err := CreateAuthority(h.Directory)
 	if err != nil {
+		return "", "", err
+	}
+	if err := CreateEncryptionKeys(h.Directory, h.File.(*config.Controller).MasterKeyPath, authority.ClusterID()); err != nil {
 		return "", "", err
 	}
 	authority.Lifetime = h.File.(*config.Controller).GetCertificateLifetime()

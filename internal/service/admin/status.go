@@ -133,6 +133,7 @@ func Assess(status *controlapi.Status, m *catalog.Map) *Report {
 	r.assessSurveys()
 	r.assessDaemons()
 	r.assessControls(m)
+	r.assessEncryption()
 	r.sortFindings()
 	return r
 }

@@ -21,7 +21,7 @@ func logAdminChange(logger *slog.Logger, caller rpc.Peer, change *controlapi.Adm
 	}
 	if accessKey := change.CreateAccessKey; accessKey != nil {
 		redacted.CreateAccessKey = new(*accessKey)
-		redacted.CreateAccessKey.Secret = ""
+		redacted.CreateAccessKey.Secret, redacted.CreateAccessKey.SealedSecret = "", nil
 	}
 	// Neither step can fail for a message that was decoded before; a failure would only shorten the text.
 	var text strings.Builder

@@ -18,12 +18,17 @@ const (
 func (c *controller) limitLogSize(ctx context.Context) {
 	for baseSize := int64(0); sched.SleepContext(ctx, c.options.ElectionTimeout); {
 		baseSize = min(baseSize, c.store.Size())
-		if c.store.Size() < baseSize+maxLogGrowth || !c.isAdmitted.Load() {
+		mustErase := c.machine.dueSnapshotCount.Load() > 0
+		if c.store.Size() < baseSize+maxLogGrowth && !mustErase || !c.isAdmitted.Load() {
 			continue
 		}
 		normal := c.raft.ReloadableConfig()
 		reduced := normal
 		reduced.TrailingLogs = minTrailingEntryCount
+		if mustErase {
+			reduced.TrailingLogs = 0
+			c.machine.dueSnapshotCount.Add(-1)
+		}
 		if err := cmp.Or(c.raft.ReloadConfig(reduced), c.raft.Snapshot().Error(), c.raft.ReloadConfig(normal)); err != nil {
 			c.logger.Warn("could not compact the Raft log", "size", c.store.Size(), "error", err)
 		}

@@ -15,6 +15,7 @@ func (c *controller) newMux() *rpc.Mux {
 	mux := rpc.NewMux()
 	probeMethod.Handle(mux, c.answerProbe)
 	listDigestsMethod.Handle(mux, c.listDigests)
+	c.serveMasterKey(mux)
 	handleOnLeader(c, mux, controlapi.CheckIdentityMethod, (*leader).answerIdentityQuery)
 	handleOnLeader(c, mux, confirmLeaderMethod, (*leader).confirmPosition)
 

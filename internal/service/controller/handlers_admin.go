@@ -48,6 +48,9 @@ func (l *leader) administer(caller rpc.Peer, change *controlapi.AdminChange) (*c
 			binary.Read(rand.Reader, binary.LittleEndian, &command.Initialize.HashSecret)); err != nil {
 			return nil, err
 		}
+		propose = l.proposeCatalog
+	} else if change.CreateTenant != nil || change.CreateAccessKey != nil {
+		propose = l.proposeAccessKey
 	}
 	if change.ChangeMembership != nil {
 		propose = l.proposeMembership
@@ -121,6 +124,7 @@ func (l *leader) describeCluster() *controlapi.Status {
 	if err := l.restoration.checkNoOffers(); err != nil && status.Revision == 0 {
 		status.ForkEvidence = "they are empty, and nodes hold a catalog"
 	}
+	l.describeEncryption(status, l.machine.getMap())
 	counts := l.progress.Load().counts
 	status.MovingPartitionCount, status.HeldPartitionCount = max(status.JointPartitionCount, counts.MovingCount), counts.HeldCount
 	return status

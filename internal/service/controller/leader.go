@@ -51,6 +51,11 @@ type leader struct {
 	// membershipMutex orders the changes that add nodes, so that each is judged with those before it.
 	membershipMutex sync.Mutex
 
+	// sealingMutex keeps a rotation from missing an access key whose creation is in progress.
+	sealingMutex sync.RWMutex
+	// keyExchangeErrors holds the outcome of the latest exchange with the controller with ID i at index i-1.
+	keyExchangeErrors atomic.Pointer[[]error]
+
 	quorumMutex  sync.Mutex
 	quorumFinder monitor.QuorumFinder
 }
@@ -117,6 +122,7 @@ func (c *controller) runLeader(ctx context.Context) {
 	go l.runTicks()
 	go l.runComparisons()
 	go l.runActivation()
+	go l.runKeyExchanges()
 	go l.runBackgroundBarriers()
 	go l.runCreationConfirmations()
 	l.servePolls()

@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/service/controller/format1"
+	"ringstore/internal/service/controller/raftstore"
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/transport/rpc"
 )
@@ -29,6 +30,8 @@ type stateMachine struct {
 	changed chan struct{}
 	// digestJobs holds the latest snapshot whose digest is due.
 	digestJobs chan digestJob
+	// dueSnapshotCount is the number of snapshots that erase the secrets from before the latest rotation.
+	dueSnapshotCount atomic.Int32
 	// unmigrated takes the place of state from the first entry or snapshot of format 1 until the first command of
 	// the current format. Only Raft's calls use it, which are serial.
 	unmigrated       *format1.State
@@ -121,6 +124,9 @@ func (m *stateMachine) Apply(entry *raft.Log) any {
 	defer m.mutex.Unlock()
 	response.previous = m.state.Map()
 	response.result, response.delta, response.err = m.state.Apply(command)
+	if command.Rotate != nil {
+		m.dueSnapshotCount.Store(raftstore.RetainedSnapshotCount)
+	}
 	if response.delta != nil {
 		// A new ring may exceed one message, so followers fetch it as a snapshot, in chunks.
 		if len(response.delta.NewRings) == 0 {

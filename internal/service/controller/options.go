@@ -19,6 +19,8 @@ type Options struct {
 	Credentials *pki.Credentials
 	// Authority signs the certificates of joins and renewals. Without it, the controller serves neither.
 	Authority *pki.Authority
+	// MasterKeyPath is where the controller keeps the master key. The file need not exist.
+	MasterKeyPath string
 	// ControllerAddresses holds the address of the controller with ID i at index i-1. Its length
 	// never changes; an address may.
 	ControllerAddresses []string

@@ -317,7 +317,7 @@ func (l *leader) restoreBackup(caller rpc.Peer, request *controlapi.RestoreReque
 	} else if err != nil {
 		return nil, err
 	}
-	result, err := l.propose(state.Command{
+	result, err := l.proposeCatalog(state.Command{
 		ID: request.ID, Restore: encoded, ActivateVersion: uint8(version), Participants: l.restoration.listParticipants(),
 	})
 	if err != nil {

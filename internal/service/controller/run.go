@@ -16,6 +16,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/base/telemetry"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/keyring"
 	"ringstore/internal/service/controller/raftstore"
 	"ringstore/internal/transport/rpc"
 )
@@ -34,6 +35,7 @@ type controller struct {
 	raft      *raft.Raft
 	peers     peerTable
 	digests   digestTable
+	masterKey *keyring.File
 	// isBlank means that neither this controller nor one that it reaches has a log, so none can know a revocation.
 	isBlank atomic.Bool
 	// isAdmitted means that the controller has caught up with a leader since it started.
@@ -70,6 +72,10 @@ func serveDirectory(ctx context.Context, options Options, listener net.Listener)
 	defer listener.Close()
 	c := &controller{
 		options: options, id: options.Credentials.Peer().ID, logger: options.Logger, machine: newStateMachine(options.supportedVersion),
+	}
+	c.masterKey, err = keyring.OpenFile(options.MasterKeyPath, options.Credentials.ClusterID())
+	if err != nil {
+		return false, err
 	}
 	c.store, err = options.openStore(&c.writes)
 	if err != nil {

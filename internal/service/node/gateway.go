@@ -11,7 +11,9 @@ import (
 
 	"ringstore/internal/base/telemetry"
 	"ringstore/internal/cluster/activity"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/keyring"
 	"ringstore/internal/cluster/member"
 	"ringstore/internal/domain/client"
 	"ringstore/internal/replication/blob"
@@ -25,11 +27,13 @@ import (
 type clients struct {
 	*client.Stack
 	connection *member.Connection
+	keys       *keyring.Cache
 }
 
 func newClients(connection *member.Connection, settings config.S3) *clients {
 	c := &clients{Stack: client.NewStack(connection.Environment), connection: connection}
 	c.Blobs.EnableReadCache(cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes))
+	c.keys = keyring.NewCache(connection.Environment, connection.Client)
 	return c
 }
 
@@ -62,9 +66,15 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 		}
 		defer accessLog.Close()
 	}
+	c.Objects.SetKeyring(c.keys)
+	// The checks fetch each key while the controllers are likely to be up. Requests and the readiness report a missing one.
+	c.connection.Follower.Subscribe(func(_, _ *catalog.Map) { _ = c.keys.CheckCurrentKey() })
+	if err := c.keys.WaitForCurrentKey(); err != nil {
+		slog.Error("the gateway has no master key", "error", err)
+	}
 	handler := s3.NewHandler(s3.Dependencies{
 		Catalog: c.connection.Follower, Controller: c.connection.Client, Objects: c.Objects, Listings: c.Listings,
-		IsReady: func() bool { return ctx.Err() == nil && isReady() },
+		IsReady: func() bool { return ctx.Err() == nil && isReady() && c.keys.CheckCurrentKey() == nil }, Keys: c.keys,
 		Domains: settings.Domains, AccessLog: accessLog, Limits: admission.Limits{MaxBufferedBytes: int64(settings.MaxBufferedBytes)},
 	})
 	defer telemetry.RegisterSource(handler.CollectMetrics)()

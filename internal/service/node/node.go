@@ -95,6 +95,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 	controlapi.ControlDevicesMethod.Handle(mux, devices.handleControl)
 	controlapi.ReserveStopMethod.Handle(mux, devices.reservations.handleReserve)
 	connection.Follower.RegisterHandlers(mux)
+	c.keys.RegisterHandlers(mux)
 	disks.Register(mux)
 	prober := controlapi.NewProber(connection.Endpoint, connection.Follower)
 	health := monitor{connection: connection, devices: devices, records: records, repairs: services.Repairs, feeder: services.Feeder}

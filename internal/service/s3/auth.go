@@ -22,6 +22,8 @@ type requester struct {
 	handler    *Handler
 	request    *request
 	credential *catalog.AccessKey
+	// secret is the opened secret of credential.
+	secret string
 	// catalog is the Map under which the request was authorized.
 	catalog *catalog.Map
 	// hadCatalogLease is the result of HoldsCatalogLease before the first Map of the request was read.
@@ -57,7 +59,7 @@ func (r *requester) verifySignature() error {
 	if r.request.form != nil || r.request.signature.Scheme == sigv4.Anonymous {
 		return nil
 	}
-	return r.handler.verifier.Verify(&r.request.signature, &r.request.Request, r.credential.Secret)
+	return r.handler.verifier.Verify(&r.request.signature, &r.request.Request, r.secret)
 }
 
 // findCredential refreshes r.catalog once before it reports that the signature's key does not exist.
@@ -68,7 +70,7 @@ func (r *requester) findCredential() error {
 	}
 	r.credential = r.catalog.FindAccessKey(r.request.signature.AccessKeyID)
 	if r.credential != nil {
-		return nil
+		return r.loadSecret()
 	}
 	if err := r.runAnonymously(r.syncCatalog); err != nil {
 		return err
@@ -77,7 +79,23 @@ func (r *requester) findCredential() error {
 	if r.credential == nil {
 		return errUnknownAccessKey
 	}
-	return nil
+	return r.loadSecret()
+}
+
+func (r *requester) loadSecret() (err error) {
+	r.secret, err = r.openSecret(r.credential)
+	return err
+}
+
+func (r *requester) openSecret(accessKey *catalog.AccessKey) (string, error) {
+	if accessKey.SealedSecret == nil {
+		return accessKey.Secret, nil
+	}
+	secret, err := r.handler.keys.OpenSecret(accessKey)
+	if err != nil {
+		return "", newError(object.CodeServiceUnavailable, "The secret key cannot be decrypted: %v", err)
+	}
+	return secret, nil
 }
 
 // checkCredential verifies that m still has the access key that signed the request.
@@ -85,11 +103,19 @@ func (r *requester) checkCredential(m *catalog.Map) error {
 	if r.credential == anonymousCredential {
 		return nil
 	}
-	// An entry never changes, so only another key under the same ID can differ.
-	if current := m.FindAccessKey(r.credential.ID); current == nil || current.Secret != r.credential.Secret || current.Tenant != r.tenant() {
+	current := m.FindAccessKey(r.credential.ID)
+	if current == r.credential {
+		return nil
+	}
+	if current == nil || current.Tenant != r.tenant() {
 		return errUnknownAccessKey
 	}
-	return nil
+	// The entry has been sealed again, or is another key under the same ID.
+	secret, err := r.openSecret(current)
+	if err == nil && secret != r.secret {
+		return errUnknownAccessKey
+	}
+	return err
 }
 
 // selectAccount returns the ID under which admission control counts a request of tenant. The unsigned requests to each owner's

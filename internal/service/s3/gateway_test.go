@@ -23,6 +23,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/keyring"
 	clustermember "ringstore/internal/cluster/member"
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
@@ -117,8 +118,10 @@ func connectGateway(t *testing.T, cluster *devcluster.Cluster) Dependencies {
 	blobs := blob.NewClient(connection.Environment)
 	records := register.NewClient(connection.Environment, blobs)
 	objects := object.NewService(connection.Environment, records, blobs)
+	keys := keyring.NewCache(connection.Environment, connection.Client)
+	objects.SetKeyring(keys)
 	return Dependencies{
-		Catalog: connection.Follower, Controller: connection.Client, Objects: objects,
+		Catalog: connection.Follower, Controller: connection.Client, Objects: objects, Keys: keys,
 		Listings: listing.NewClient(connection.Environment, records, objects),
 		IsReady:  func() bool { return false }, Domains: []string{"example.test", "s3.example.test"},
 	}

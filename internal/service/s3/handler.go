@@ -15,6 +15,7 @@ import (
 	"ringstore/internal/base/lru"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/keyring"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/accesslog"
 	"ringstore/internal/service/s3/admission"
@@ -41,6 +42,8 @@ type Dependencies struct {
 	Controller Controller
 	Objects    *object.Service
 	Listings   Listings
+	// Keys opens the sealed secrets of the catalog.
+	Keys *keyring.Cache
 	// IsReady answers GET /-/ready.
 	IsReady func() bool
 	// Domains holds the domains under which the host BUCKET.DOMAIN names a bucket.
@@ -58,6 +61,7 @@ type Handler struct {
 	controller Controller
 	objects    *object.Service
 	listings   Listings
+	keys       *keyring.Cache
 	isReady    func() bool
 	accessLog  *accesslog.Log
 	// domains is lowercase, longest first.
@@ -81,6 +85,7 @@ func NewHandler(dependencies Dependencies) *Handler {
 	}
 	slices.SortFunc(domains, func(a, b string) int { return len(b) - len(a) })
 	return &Handler{
+		keys:    dependencies.Keys,
 		catalog: dependencies.Catalog, controller: dependencies.Controller, objects: dependencies.Objects,
 		listings: dependencies.Listings, isReady: dependencies.IsReady,
 		admission:  admission.NewController(dependencies.Limits),

@@ -49,6 +49,8 @@ type Options struct {
 	Zones []string
 	// MaxThreads is the max_threads of each node. The default shares the cores among the nodes.
 	MaxThreads int
+	// IsUnencrypted creates a cluster without a master key.
+	IsUnencrypted bool
 	// AreDaemonsStopped configures the daemons without starting them.
 	AreDaemonsStopped bool
 	// Environment holds further variables of every process, of the form NAME=VALUE.

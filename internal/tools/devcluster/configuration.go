@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"runtime"
 
@@ -32,6 +33,9 @@ func (c *Cluster) openAdministration() error {
 	if err != nil {
 		return err
 	}
+	if err := c.prepareEncryption(directory, authority.ClusterID()); err != nil {
+		return err
+	}
 	c.issuer = &admin.Issuer{Authority: authority, Directory: directory}
 	for index := range ControllerCount {
 		address, _ := c.layout.getControllerAddresses(index)
@@ -45,6 +49,17 @@ func (c *Cluster) openAdministration() error {
 	file := config.Admin{Cluster: cluster, AuthorityPath: filepath.Join(directory, admin.AuthorityFileName)}
 	c.Admin, err = admin.Open(file, admin.DefaultTimeout)
 	return err
+}
+
+// prepareEncryption gives a new cluster its keys. All controllers share the file of the master key.
+func (c *Cluster) prepareEncryption(directory, clusterID string) error {
+	if _, err := os.Stat(filepath.Join(directory, config.MasterKeyFileName)); err == nil && c.options.IsUnencrypted {
+		return fmt.Errorf("directory=%q holds an encrypted cluster, and encryption cannot be disabled", c.options.Directory)
+	}
+	if c.layout.IsProvisioned || c.options.IsUnencrypted {
+		return nil
+	}
+	return admin.CreateEncryptionKeys(directory, "", clusterID)
 }
 
 // getNodeThreadCount divides the cores among the nodes. With a thread per core in every process,

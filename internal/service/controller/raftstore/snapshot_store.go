@@ -17,7 +17,8 @@ import (
 
 const (
 	snapshotDirectoryName = "snapshots"
-	retainedSnapshotCount = 2
+	// RetainedSnapshotCount is the number of snapshots that a data directory keeps.
+	RetainedSnapshotCount = 2
 )
 
 // snapshotStore adds a check of the metadata to the library's store, whose checksum covers only the state.

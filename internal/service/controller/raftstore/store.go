@@ -75,7 +75,7 @@ func Open(options Options, logger *slog.Logger) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.snapshots.FileSnapshotStore, err = raft.NewFileSnapshotStoreWithLogger(path, retainedSnapshotCount, NewLogger(logger))
+	s.snapshots.FileSnapshotStore, err = raft.NewFileSnapshotStoreWithLogger(path, RetainedSnapshotCount, NewLogger(logger))
 	if err == nil {
 		s.pinnedDirectory, err = s.directory.Stat()
 	}

@@ -25,6 +25,7 @@ func (t *transaction) initialize(initialization *Initialization) error {
 	}
 	region := cmp.Or(spec.Region, defaultRegion)
 	t.editCatalog().Identity = &catalog.Identity{ClusterID: initialization.ClusterID, Region: region, HashSecret: initialization.HashSecret}
+	t.delta.MasterKey = initialization.MasterKey
 	members := &controlapi.MembershipChange{AddNodes: slices.Concat(t.persistent.PendingNodes, spec.Nodes), Revoke: spec.ExcludedNodes}
 	if err := cmp.Or(checkName("region", region), t.changeSettings(spec.Settings), t.changeMembership(members)); err != nil {
 		return err

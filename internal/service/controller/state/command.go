@@ -45,6 +45,8 @@ type Command struct {
 	Permit       *controlapi.PermitRequest  `msg:",omitempty"`
 	Tick         *Tick                      `msg:",omitempty"`
 	Epoch        *EpochChange               `msg:",omitempty"`
+	// Rotate needs rpc.GateEncryption.
+	Rotate *Rotation `msg:",omitempty"`
 	// Fork is the catalog of Node, which the leader has not found in its history.
 	Fork *HeldCatalog `msg:",omitempty"`
 	// SeenClusterTime is a cluster time that Node has received, and that the leader has found to be above its own.
@@ -75,6 +77,14 @@ type Initialization struct {
 	Spec       controlapi.ClusterSpec
 	ClusterID  string
 	HashSecret [2]uint64
+	// MasterKey is a catalog.MasterKeyID, or 0 for a cluster without encryption.
+	MasterKey uint64 `msg:",omitempty"`
+}
+
+// Rotation makes MasterKey current, and takes the sealed secrets of AccessKeys.
+type Rotation struct {
+	MasterKey  catalog.MasterKeyID
+	AccessKeys []*catalog.AccessKey
 }
 
 // Start issues incarnations.

@@ -14,8 +14,8 @@ import (
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(27)
-	var zb0001Mask uint32 /* 27 bits */
+	zb0001Len := uint32(28)
+	var zb0001Mask uint32 /* 28 bits */
 	_ = zb0001Mask
 	if z.Administrator == "" {
 		zb0001Len--
@@ -77,37 +77,41 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Fork == nil {
+	if z.Rotate == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.SeenClusterTime == 0 {
+	if z.Fork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.ActivateVersion == 0 {
+	if z.SeenClusterTime == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.BarrierRevision == 0 {
+	if z.ActivateVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.ResumeHistory == false {
+	if z.BarrierRevision == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.ComputeDigest == false {
+	if z.ResumeHistory == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Restore == nil {
+	if z.ComputeDigest == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Participants == nil {
+	if z.Restore == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
+	}
+	if z.Participants == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -305,6 +309,36 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "Rotate"
+			o = append(o, 0xa6, 0x52, 0x6f, 0x74, 0x61, 0x74, 0x65)
+			if z.Rotate == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "MasterKey"
+				o = append(o, 0x82, 0xa9, 0x4d, 0x61, 0x73, 0x74, 0x65, 0x72, 0x4b, 0x65, 0x79)
+				o, err = z.Rotate.MasterKey.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Rotate", "MasterKey")
+					return
+				}
+				// string "AccessKeys"
+				o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Rotate.AccessKeys)))
+				for za0002 := range z.Rotate.AccessKeys {
+					if z.Rotate.AccessKeys[za0002] == nil {
+						o = msgp.AppendNil(o)
+					} else {
+						o, err = z.Rotate.AccessKeys[za0002].MarshalMsg(o)
+						if err != nil {
+							err = msgp.WrapError(err, "Rotate", "AccessKeys", za0002)
+							return
+						}
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Fork"
 			o = append(o, 0xa4, 0x46, 0x6f, 0x72, 0x6b)
 			if z.Fork == nil {
@@ -323,44 +357,44 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Fork.Hash)
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "SeenClusterTime"
 			o = append(o, 0xaf, 0x53, 0x65, 0x65, 0x6e, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
 			o = msgp.AppendInt64(o, z.SeenClusterTime)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "ActivateVersion"
 			o = append(o, 0xaf, 0x41, 0x63, 0x74, 0x69, 0x76, 0x61, 0x74, 0x65, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint8(o, z.ActivateVersion)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "BarrierRevision"
 			o = append(o, 0xaf, 0x42, 0x61, 0x72, 0x72, 0x69, 0x65, 0x72, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint64(o, z.BarrierRevision)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "ResumeHistory"
 			o = append(o, 0xad, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x48, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79)
 			o = msgp.AppendBool(o, z.ResumeHistory)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "ComputeDigest"
 			o = append(o, 0xad, 0x43, 0x6f, 0x6d, 0x70, 0x75, 0x74, 0x65, 0x44, 0x69, 0x67, 0x65, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.ComputeDigest)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Restore"
 			o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
 			o = msgp.AppendBytes(o, z.Restore)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Participants"
 			o = append(o, 0xac, 0x50, 0x61, 0x72, 0x74, 0x69, 0x63, 0x69, 0x70, 0x61, 0x6e, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Participants)))
-			for za0002 := range z.Participants {
-				o, err = z.Participants[za0002].MarshalMsg(o)
+			for za0003 := range z.Participants {
+				o, err = z.Participants[za0003].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Participants", za0002)
+					err = msgp.WrapError(err, "Participants", za0003)
 					return
 				}
 			}
@@ -635,6 +669,76 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Rotate":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Rotate = nil
+			} else {
+				if z.Rotate == nil {
+					z.Rotate = new(Rotation)
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rotate")
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Rotate")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "MasterKey":
+						bts, err = z.Rotate.MasterKey.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Rotate", "MasterKey")
+							return
+						}
+					case "AccessKeys":
+						var zb0004 uint32
+						zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Rotate", "AccessKeys")
+							return
+						}
+						if cap(z.Rotate.AccessKeys) >= int(zb0004) {
+							z.Rotate.AccessKeys = (z.Rotate.AccessKeys)[:zb0004]
+						} else {
+							z.Rotate.AccessKeys = make([]*catalog.AccessKey, zb0004)
+						}
+						for za0002 := range z.Rotate.AccessKeys {
+							if msgp.IsNil(bts) {
+								bts, err = msgp.ReadNilBytes(bts)
+								if err != nil {
+									return
+								}
+								z.Rotate.AccessKeys[za0002] = nil
+							} else {
+								if z.Rotate.AccessKeys[za0002] == nil {
+									z.Rotate.AccessKeys[za0002] = new(catalog.AccessKey)
+								}
+								bts, err = z.Rotate.AccessKeys[za0002].UnmarshalMsg(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Rotate", "AccessKeys", za0002)
+									return
+								}
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Rotate")
+							return
+						}
+					}
+				}
+			}
 		case "Fork":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -646,14 +750,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Fork == nil {
 					z.Fork = new(HeldCatalog)
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Fork")
 					return
 				}
-				for zb0003 > 0 {
-					zb0003--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Fork")
@@ -718,21 +822,21 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Participants":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Participants")
 				return
 			}
-			if cap(z.Participants) >= int(zb0004) {
-				z.Participants = (z.Participants)[:zb0004]
+			if cap(z.Participants) >= int(zb0006) {
+				z.Participants = (z.Participants)[:zb0006]
 			} else {
-				z.Participants = make([]ring.NodeID, zb0004)
+				z.Participants = make([]ring.NodeID, zb0006)
 			}
-			for za0002 := range z.Participants {
-				bts, err = z.Participants[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.Participants {
+				bts, err = z.Participants[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Participants", za0002)
+					err = msgp.WrapError(err, "Participants", za0003)
 					return
 				}
 			}
@@ -820,6 +924,19 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Epoch.Msgsize()
 	}
+	s += 7
+	if z.Rotate == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 10 + z.Rotate.MasterKey.Msgsize() + 11 + msgp.ArrayHeaderSize
+		for za0002 := range z.Rotate.AccessKeys {
+			if z.Rotate.AccessKeys[za0002] == nil {
+				s += msgp.NilSize
+			} else {
+				s += z.Rotate.AccessKeys[za0002].Msgsize()
+			}
+		}
+	}
 	s += 5
 	if z.Fork == nil {
 		s += msgp.NilSize
@@ -827,8 +944,8 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 9 + z.Fork.Revision.Msgsize() + 5 + msgp.Uint64Size
 	}
 	s += 16 + msgp.Int64Size + 16 + msgp.Uint8Size + 16 + msgp.Uint64Size + 14 + msgp.BoolSize + 14 + msgp.BoolSize + 8 + msgp.BytesPrefixSize + len(z.Restore) + 13 + msgp.ArrayHeaderSize
-	for za0002 := range z.Participants {
-		s += z.Participants[za0002].Msgsize()
+	for za0003 := range z.Participants {
+		s += z.Participants[za0003].Msgsize()
 	}
 	return
 }
@@ -1041,22 +1158,40 @@ func (z *HeldCatalog) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Initialization) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Spec"
-	o = append(o, 0x83, 0xa4, 0x53, 0x70, 0x65, 0x63)
-	o, err = z.Spec.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Spec")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.MasterKey == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "ClusterID"
-	o = append(o, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
-	o = msgp.AppendString(o, z.ClusterID)
-	// string "HashSecret"
-	o = append(o, 0xaa, 0x48, 0x61, 0x73, 0x68, 0x53, 0x65, 0x63, 0x72, 0x65, 0x74)
-	o = msgp.AppendArrayHeader(o, uint32(2))
-	for za0001 := range z.HashSecret {
-		o = msgp.AppendUint64(o, z.HashSecret[za0001])
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Spec"
+		o = append(o, 0xa4, 0x53, 0x70, 0x65, 0x63)
+		o, err = z.Spec.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spec")
+			return
+		}
+		// string "ClusterID"
+		o = append(o, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
+		o = msgp.AppendString(o, z.ClusterID)
+		// string "HashSecret"
+		o = append(o, 0xaa, 0x48, 0x61, 0x73, 0x68, 0x53, 0x65, 0x63, 0x72, 0x65, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(2))
+		for za0001 := range z.HashSecret {
+			o = msgp.AppendUint64(o, z.HashSecret[za0001])
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "MasterKey"
+			o = append(o, 0xa9, 0x4d, 0x61, 0x73, 0x74, 0x65, 0x72, 0x4b, 0x65, 0x79)
+			o = msgp.AppendUint64(o, z.MasterKey)
+		}
 	}
 	return
 }
@@ -1109,6 +1244,12 @@ func (z *Initialization) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "MasterKey":
+			z.MasterKey, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MasterKey")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1123,7 +1264,7 @@ func (z *Initialization) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Initialization) Msgsize() (s int) {
-	s = 1 + 5 + z.Spec.Msgsize() + 10 + msgp.StringPrefixSize + len(z.ClusterID) + 11 + msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size))
+	s = 1 + 5 + z.Spec.Msgsize() + 10 + msgp.StringPrefixSize + len(z.ClusterID) + 11 + msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size)) + 10 + msgp.Uint64Size
 	return
 }
 
@@ -1441,6 +1582,113 @@ func (z *Report) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Refund.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Rotation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "MasterKey"
+	o = append(o, 0x82, 0xa9, 0x4d, 0x61, 0x73, 0x74, 0x65, 0x72, 0x4b, 0x65, 0x79)
+	o, err = z.MasterKey.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MasterKey")
+		return
+	}
+	// string "AccessKeys"
+	o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
+	for za0001 := range z.AccessKeys {
+		if z.AccessKeys[za0001] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.AccessKeys[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "AccessKeys", za0001)
+				return
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Rotation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "MasterKey":
+			bts, err = z.MasterKey.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MasterKey")
+				return
+			}
+		case "AccessKeys":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AccessKeys")
+				return
+			}
+			if cap(z.AccessKeys) >= int(zb0002) {
+				z.AccessKeys = (z.AccessKeys)[:zb0002]
+			} else {
+				z.AccessKeys = make([]*catalog.AccessKey, zb0002)
+			}
+			for za0001 := range z.AccessKeys {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.AccessKeys[za0001] = nil
+				} else {
+					if z.AccessKeys[za0001] == nil {
+						z.AccessKeys[za0001] = new(catalog.AccessKey)
+					}
+					bts, err = z.AccessKeys[za0001].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "AccessKeys", za0001)
+						return
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Rotation) Msgsize() (s int) {
+	s = 1 + 10 + z.MasterKey.Msgsize() + 11 + msgp.ArrayHeaderSize
+	for za0001 := range z.AccessKeys {
+		if z.AccessKeys[za0001] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.AccessKeys[za0001].Msgsize()
+		}
 	}
 	return
 }

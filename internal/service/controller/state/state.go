@@ -234,6 +234,8 @@ func (t *transaction) execute() error {
 	case c.BarrierRevision != 0:
 		t.recordBarrierRevision(c.BarrierRevision)
 		return nil
+	case c.Rotate != nil:
+		return t.rotateMasterKey(c.Rotate)
 	case c.Administer != nil:
 		if err := t.checkAdministrator(); err != nil {
 			return err

@@ -66,12 +66,20 @@ func (t *transaction) createAccessKey(accessKey *catalog.AccessKey) error {
 	return t.addAccessKey(accessKey)
 }
 
+// CheckSecret checks the length of a secret that is not sealed.
+func CheckSecret(accessKey *catalog.AccessKey) error {
+	if accessKey.SealedSecret == nil && (len(accessKey.Secret) < minSecretLength || len(accessKey.Secret) > maxSecretLength) {
+		return rpc.Errorf(rpc.CodeInvalid, "secret_length=%d is not between %d and %d", len(accessKey.Secret), minSecretLength, maxSecretLength)
+	}
+	return nil
+}
+
 func (t *transaction) addAccessKey(accessKey *catalog.AccessKey) error {
 	if err := checkName("access_key", accessKey.ID); err != nil {
 		return err
 	}
-	if len(accessKey.Secret) < minSecretLength || len(accessKey.Secret) > maxSecretLength {
-		return rpc.Errorf(rpc.CodeInvalid, "secret_length=%d is not between %d and %d", len(accessKey.Secret), minSecretLength, maxSecretLength)
+	if err := CheckSecret(accessKey); err != nil {
+		return err
 	}
 	if t.current.FindAccessKey(accessKey.ID) != nil {
 		return rpc.Errorf(rpc.CodeConflict, "access_key=%q already exists", accessKey.ID)

@@ -1,0 +1,210 @@
+package controller
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/keyring"
+	"ringstore/internal/service/controller/state"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	keyExchangeInterval = time.Second
+	keyExchangeTimeout  = 2 * time.Second
+	// maxRotationSecretCount bounds one entry of the Raft log.
+	maxRotationSecretCount = 1024
+)
+
+// exchangeMasterKeyMethod returns the merge of both controllers' keys, once the receiver has stored it.
+var exchangeMasterKeyMethod = rpc.NewMethod[controlapi.EncodedMasterKey, controlapi.EncodedMasterKey](controlapi.FirstInternalMethod+8,
+	"controller.exchange_master_key", rpc.RoleController)
+
+func (c *controller) serveMasterKey(mux *rpc.Mux) {
+	exchangeMasterKeyMethod.Handle(mux, func(_ rpc.Peer, request *controlapi.EncodedMasterKey) (*controlapi.EncodedMasterKey, error) {
+		err := c.mergeMasterKey(request)
+		return c.encodeMasterKey(c.masterKey.Key()), err
+	})
+	handleOnLeader(c, mux, controlapi.InstallMasterKeyMethod, (*leader).installMasterKey)
+	handleOnLeader(c, mux, controlapi.FetchMasterKeyMethod, (*leader).fetchMasterKey)
+}
+
+func (c *controller) encodeMasterKey(key keyring.MasterKey) *controlapi.EncodedMasterKey {
+	return &controlapi.EncodedMasterKey{PEM: key.Encode(c.options.Credentials.ClusterID())}
+}
+
+func (c *controller) mergeMasterKey(encoded *controlapi.EncodedMasterKey) error {
+	key, err := keyring.DecodeMasterKey(encoded.PEM, c.options.Credentials.ClusterID())
+	if err == nil {
+		err = c.masterKey.Merge(key)
+	}
+	if err != nil {
+		return rpc.Errorf(rpc.CodeInvalid, "store the master key: %v", err)
+	}
+	return nil
+}
+
+// exchangeMasterKeys sends the key to every controller, and merges theirs into it. It returns the key that it has sent, and
+// an error for each controller that may not have stored that.
+func (l *leader) exchangeMasterKeys() (sent keyring.MasterKey, failures []error) {
+	sent = l.masterKey.Key()
+	request := l.encodeMasterKey(sent)
+	errs := make([]error, l.controllerCount())
+	sched.ForEach(sched.System{}, len(errs), len(errs), func(index int) {
+		reply := request
+		if peer := controlapi.ControllerPeer(uint32(index + 1)); peer.ID != l.id {
+			reply, errs[index] = exchangeMasterKeyMethod.Call(sched.System{}, l.endpoint, peer, request, time.Now().Add(keyExchangeTimeout))
+		}
+		if errs[index] == nil {
+			errs[index] = l.mergeMasterKey(reply)
+		}
+	})
+	for index, err := range errs {
+		if err != nil {
+			failures = append(failures, fmt.Errorf("controller %s: %w", l.options.ControllerAddresses[index], err))
+		}
+	}
+	l.keyExchangeErrors.Store(&errs)
+	return sent, failures
+}
+
+// collectMasterKey returns the key for a new or restored catalog. Only all controllers together can show that there is none.
+func (l *leader) collectMasterKey() (keyring.MasterKey, error) {
+	if l.options.MasterKeyPath == "" || l.masterKey.Key().ID() == 0 && l.hasOutdatedController() {
+		return keyring.MasterKey{}, nil
+	}
+	_, failures := l.exchangeMasterKeys()
+	key := l.masterKey.Key()
+	if key.ID() == 0 && len(failures) > 0 {
+		return key, rpc.Errorf(rpc.CodeConflict, "start every controller, because one may hold the master key: %v", errors.Join(failures...))
+	}
+	return key, nil
+}
+
+func (l *leader) hasOutdatedController() bool {
+	for peer, version := range l.endpoint.ListPeerVersions() {
+		if peer.Role == rpc.RoleController && !version.Permits(rpc.GateEncryption) {
+			return true
+		}
+	}
+	return false
+}
+
+// runKeyExchanges supplies the key to controllers that are new or were down, and completes an interrupted rotation.
+func (l *leader) runKeyExchanges() {
+	for isLeading := true; isLeading; isLeading = sched.SleepContext(l.lifetime, keyExchangeInterval) {
+		if l.masterKey.Key().ID() != 0 || l.machine.getMap().ClusterVersion.Permits(rpc.GateEncryption) {
+			// The status reports a failed exchange, and the next pass repeats a failed proposal.
+			_ = l.publishMasterKey()
+		}
+	}
+}
+
+// publishMasterKey makes the latest generation current, once a majority of the controllers has stored it.
+func (l *leader) publishMasterKey() error {
+	key, failures := l.exchangeMasterKeys()
+	if len(failures) > l.controllerCount()/2 {
+		return rpc.Errorf(rpc.CodeConflict, "most controllers have not stored master_key_id=%v, which takes effect when they have: %v",
+			key.ID(), errors.Join(failures...))
+	}
+	if m := l.machine.getMap(); !m.ClusterVersion.Permits(rpc.GateEncryption) || state.PlanRotation(m, key, 1) == nil {
+		return nil
+	}
+	l.sealingMutex.Lock()
+	defer l.sealingMutex.Unlock()
+	for {
+		rotation := state.PlanRotation(l.machine.getMap(), key, maxRotationSecretCount)
+		if rotation == nil {
+			return nil
+		}
+		if _, err := l.propose(state.Command{Rotate: rotation}); err != nil {
+			return err
+		}
+	}
+}
+
+// checkMayInstallKey permits an installation before a restore, whose first revision then names the key.
+func (l *leader) checkMayInstallKey(caller rpc.Peer, authorityProof []byte) error {
+	if l.machine.getMap().Revision == 0 {
+		return l.checkMayBootstrap(caller, authorityProof)
+	}
+	_, err := l.answerIdentityQuery(caller, &controlapi.IdentityQuery{Identity: caller.String()})
+	return cmp.Or(err, l.checkTrusted(), l.machine.getMap().CheckEncryptionGate())
+}
+
+func (l *leader) installMasterKey(caller rpc.Peer, request *controlapi.EncodedMasterKey) (*controlapi.ChangeReply, error) {
+	if err := l.checkMayInstallKey(caller, request.AuthorityProof); err != nil {
+		return nil, err
+	}
+	err := l.mergeMasterKey(request)
+	if err == nil {
+		err = l.publishMasterKey()
+	}
+	l.logger.Info("master key installation", "caller", caller.String(), "master_key_id", l.masterKey.Key().ID().String(), "error", err)
+	if err != nil || l.machine.getMap().Revision == 0 {
+		return &controlapi.ChangeReply{}, err
+	}
+	return l.waitForNodes(state.Result{Revision: l.machine.getMap().Revision, IsRestricting: true})
+}
+
+func (l *leader) fetchMasterKey(caller rpc.Peer, _ *rpc.Empty) (*controlapi.EncodedMasterKey, error) {
+	return keyring.AnswerFetch(l.masterKey.Key(), l.machine.getMap(), caller)
+}
+
+// proposeAccessKey is propose for the creation of a tenant or an access key. It seals the secret first.
+func (l *leader) proposeAccessKey(command state.Command) (state.Result, error) {
+	l.sealingMutex.RLock()
+	defer l.sealingMutex.RUnlock()
+	accessKey := command.Administer.CreateAccessKey
+	if creation := command.Administer.CreateTenant; creation != nil {
+		accessKey = &creation.AccessKey
+	}
+	accessKey.SealedSecret = nil
+	if id := l.machine.getMap().MasterKey; id != 0 {
+		sealed, err := l.masterKey.Key().SealSecret(id, accessKey)
+		if err := cmp.Or(state.CheckSecret(accessKey), err); err != nil {
+			return state.Result{}, err
+		}
+		*accessKey = *sealed
+	}
+	return l.propose(command)
+}
+
+// proposeCatalog is propose for an initialization or a restore. If the controllers have a master key, the first revision names it.
+func (l *leader) proposeCatalog(command state.Command) (state.Result, error) {
+	key, err := l.collectMasterKey()
+	if key.ID() != 0 {
+		command.ActivateVersion = max(command.ActivateVersion, uint8(rpc.GateEncryption))
+		if command.Initialize != nil {
+			command.Initialize.MasterKey = uint64(key.ID())
+		} else {
+			command.Restore, err = state.SealRestore(command.Restore, key)
+		}
+	}
+	if err != nil {
+		return state.Result{}, err
+	}
+	return l.propose(command)
+}
+
+func (l *leader) describeEncryption(status *controlapi.Status, m *catalog.Map) {
+	if m.MasterKey == 0 {
+		return
+	}
+	status.MasterKeyID = m.MasterKey.String()
+	if id := l.masterKey.Key().FindMissingKey(m); id != 0 {
+		status.MissingKeyID = id.String()
+	}
+	if errs := l.keyExchangeErrors.Load(); errs != nil {
+		for index, err := range *errs {
+			if rpc.GetCode(err) == rpc.CodeInvalid {
+				status.MasterKeyErrors = append(status.MasterKeyErrors, fmt.Sprintf("%s (%v)", l.options.ControllerAddresses[index], err))
+			}
+		}
+	}
+}
