@@ -151,7 +151,7 @@ func (s *Server) PlanRecordRemoval(device ring.DeviceID, partition ring.Partitio
 		})
 	case held.CompleteThrough.Less(held.Floor):
 		plan.Reason, plan.Checkpoint = ReasonSurplus, held.Floor
-		err = plan.selectRecords(func(catalog.BucketID) bool { return true })
+		err = plan.selectSurplusRecords()
 	}
 	if err != nil || len(plan.records) > 0 {
 		return plan, err
@@ -173,7 +173,7 @@ func (s *Server) PlanBucketRemoval(device ring.DeviceID, partition ring.Partitio
 		return nil, err
 	}
 	plan.Reason, plan.Checkpoint = ReasonFinishedBucket, plan.replica.visible.Load().markers.Floor
-	err = plan.selectRecords(func(id catalog.BucketID) bool {
+	err = plan.selectRecords("", func(id catalog.BucketID) bool {
 		bucket := m.FindBucket(id)
 		return bucket != nil && bucket.IsFinished()
 	})
@@ -183,10 +183,31 @@ func (s *Server) PlanBucketRemoval(device ring.DeviceID, partition ring.Partitio
 	return plan, nil
 }
 
-// selectRecords adds the records at or below p.Checkpoint of the buckets for which isSelected holds.
-func (p *RecordRemoval) selectRecords(isSelected func(catalog.BucketID) bool) error {
+// selectSurplusRecords continues at the previous plan, because an iterator passes every removed record until a compaction.
+// It selects less than a full batch only after a scan of the whole partition.
+func (p *RecordRemoval) selectSurplusRecords() error {
+	r, isSelected := p.replica, func(catalog.BucketID) bool { return true }
+	r.mutex.Lock()
+	cursor := r.surplusCursor
+	r.surplusCursor = ""
+	r.mutex.Unlock()
+	err := p.selectRecords(cursor, isSelected)
+	if err == nil && len(p.records) < MaxBatchSize && cursor != "" {
+		p.records = nil
+		err = p.selectRecords("", isSelected)
+	}
+	if len(p.records) == MaxBatchSize {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.surplusCursor = p.records[0].Key
+	}
+	return err
+}
+
+// selectRecords adds the records from the key first on, at or below p.Checkpoint, of the buckets for which isSelected holds.
+func (p *RecordRemoval) selectRecords(first catalog.Key, isSelected func(catalog.BucketID) bool) error {
 	partition := p.Placement.Partition
-	lower, upper := makeRecordBounds(partition, "", "")
+	lower, upper := makeRecordBounds(partition, first, "")
 	return seekStore(p.replica.device.Store, lower, upper, func(storageKey, value []byte) ([]byte, bool, error) {
 		key := catalog.Key(storageKey[partitionPrefixSize:])
 		if !isSelected(key.Bucket()) {

@@ -82,6 +82,8 @@ type replica struct {
 	election *sched.Event
 	// sweptThrough is a version at or below which the replica holds nothing to remove.
 	sweptThrough version.Version
+	// surplusCursor is the first key of the last plan of surplus records.
+	surplusCursor catalog.Key
 	// oldestTombstoneTime is a lower bound of Record.WrittenAt of the next tombstone to reclaim.
 	oldestTombstoneTime int64
 	// reportAt is when the monitor next reports this replica's changes to the coordinator.
