@@ -60,6 +60,21 @@ func writeReport(writer io.Writer, report *admin.Report) {
 	writeRow(writer, "Version", report.ClusterVersion)
 	writeRow(writer, "Encryption", describeEncryption(report.Status))
 	writeRow(writer, "Controllers", describeControllers(report.Status))
+	if report.IsHalted() {
+		writeRow(writer, "Nodes", "unknown")
+		writeRow(writer, "Objects", "unknown")
+	} else {
+		writeNodeObservations(writer, report)
+	}
+	writeRow(writer, "Removals", fmt.Sprintf("%s, %d refused", describeRemovalState(report.Status), report.RefusedRemovalCount))
+	for _, finding := range report.Findings {
+		label := selectText(finding.Severity == admin.HealthOK, "note", finding.Severity.String())
+		fmt.Fprintf(writer, "\n[%s] %s\n  next: %s\n", label, finding.Message, finding.Action)
+	}
+}
+
+// writeNodeObservations writes the rows that halted controllers do not keep current.
+func writeNodeObservations(writer io.Writer, report *admin.Report) {
 	writeRow(writer, "Nodes", fmt.Sprintf("%d up, %d down", report.UpNodeCount, report.DownNodeCount))
 	if report.FaultTolerance != nil {
 		writeRow(writer, "Layout", "survives "+report.FaultTolerance.String())
@@ -70,11 +85,6 @@ func writeReport(writer io.Writer, report *admin.Report) {
 		fmt.Sprintf("epoch %d, %d partitions to move", report.Epoch, report.MovingPartitionCount+report.HeldPartitionCount))
 	writeRow(writer, "Objects", fmt.Sprintf("%d degraded, %d lost", report.Statistics.DegradedObjectCount, report.Statistics.LostObjectCount))
 	writeRow(writer, "Unconfirmed", fmt.Sprintf("%d partitions", report.Statistics.ScanningPartitionCount))
-	writeRow(writer, "Removals", fmt.Sprintf("%s, %d refused", describeRemovalState(report.Status), report.RefusedRemovalCount))
-	for _, finding := range report.Findings {
-		label := selectText(finding.Severity == admin.HealthOK, "note", finding.Severity.String())
-		fmt.Fprintf(writer, "\n[%s] %s\n  next: %s\n", label, finding.Message, finding.Action)
-	}
 }
 
 func describeRemovalState(status *controlapi.Status) string {

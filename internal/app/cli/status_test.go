@@ -13,8 +13,8 @@ func TestStatusShowsRemovalsAsHaltedWithTheControllers(t *testing.T) {
 	for _, status := range []*controlapi.Status{{Revision: 1, ForkEvidence: "evidence"}, {Revision: 1, IsStateDisputed: true}} {
 		var output strings.Builder
 		writeReport(&output, admin.Assess(status, catalog.NewMap()))
-		if !strings.Contains(output.String(), "Removals\thalted") {
-			t.Errorf("status=%+v: expected halted removals in:\n%s", status, &output)
+		if !strings.Contains(output.String(), "Nodes\tunknown\nObjects\tunknown\nRemovals\thalted") {
+			t.Errorf("status=%+v: expected unknown counts and halted removals in:\n%s", status, &output)
 		}
 	}
 }
