@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -101,7 +102,8 @@ func (h *keyHarness) waitForMasterKeyFiles() (paths []string) {
 	return paths
 }
 
-// keepOnlyDevices stops every process, and deletes the master keys, the controllers' state and the nodes' catalogs.
+// keepOnlyDevices stops every process, and deletes their credentials, the master keys, the controllers' state and the
+// nodes' catalogs. It then starts empty controllers.
 func (h *keyHarness) keepOnlyDevices() {
 	paths := h.waitForMasterKeyFiles()
 	h.requireNoError(applyToAll(h.Processes(), (*devcluster.Process).Kill))
@@ -110,15 +112,33 @@ func (h *keyHarness) keepOnlyDevices() {
 	for _, node := range h.Nodes() {
 		paths = append(paths, filepath.Join(node.DataDirectory, "state"))
 	}
+	for _, process := range h.Processes() {
+		paths = append(paths, h.getCredentialsPath(process))
+	}
 	for _, path := range paths {
 		h.requireNoError(os.RemoveAll(path))
 	}
-	h.requireNoError(applyToAll(h.Controllers(), (*devcluster.Process).Start))
+	for index, controller := range h.Controllers() {
+		h.startWithNewCredentials(controller, strconv.Itoa(index+1))
+	}
+}
+
+func (h *keyHarness) getCredentialsPath(process *devcluster.Process) string {
+	return filepath.Join(h.directory, "config", process.Name+".pem")
+}
+
+func (h *keyHarness) startWithNewCredentials(process *devcluster.Process, identity string) {
+	outputDirectory := h.t.TempDir()
+	h.runCommand(strings.Join([]string{"credentials", process.Role, identity, "-o", outputDirectory}, " "), 0, "Wrote")
+	paths, err := filepath.Glob(filepath.Join(outputDirectory, "*", process.Role+".pem"))
+	h.requireNoError(errors.Join(err, os.Rename(paths[0], h.getCredentialsPath(process)), process.Start()))
 }
 
 func (h *keyHarness) restoreAndStartNodes(backupPath string) {
 	h.runCommand("controller restore --force --yes "+backupPath, 0, "Restored")
-	h.requireNoError(applyToAll(h.Nodes(), (*devcluster.Process).Start))
+	for _, node := range h.Nodes() {
+		h.startWithNewCredentials(node, node.Name)
+	}
 }
 
 func TestRecoveryKeyAndOldestBackupReadEveryGeneration(t *testing.T) {

@@ -21,7 +21,7 @@ type mutationGroup struct {
 
 var groups = slices.Concat(proposalGroups, barrierGroups, registerGroups, startGroups, removalGroups, requestGroups, accessGroups,
 	controllerGroups, controlPlaneGroups, breakerGroups, verdictGroups, storageGroups, gatewayGroups, healthGroups, hangGroups,
-	writeGroups, restoreGroups, witnessGroups, continuityGroups,
+	writeGroups, restoreGroups, witnessGroups, continuityGroups, keyringGroups,
 	encryptionGroups)
 
 func runForMutations(t *testing.T, test func(t *testing.T, m mutation, packages []string)) {

@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/keyring"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/service/controller/monitor"
@@ -29,6 +30,8 @@ type controllers struct {
 	enforcedRevision catalog.Revision
 	// settledRevisions holds, for each bucket, the revision of its latest change that a returned one has settled.
 	settledRevisions map[catalog.BucketID]catalog.Revision
+	// masterKey is on every controller, and outlasts the loss of their state.
+	masterKey keyring.MasterKey
 	// leader is nil during an election.
 	leader *leader
 	// wallClockError is that of the median of the controllers' clocks.
@@ -79,6 +82,7 @@ func (c *controllers) startLeader(id uint32) {
 	controlapi.PollMethod.Handle(mux, l.answerPoll)
 	controlapi.AdministerMethod.Handle(mux, l.administer)
 	controlapi.GetStatusMethod.Handle(mux, l.getStatus)
+	controlapi.FetchMasterKeyMethod.Handle(mux, l.fetchMasterKey)
 	controlapi.ChangeBucketMethod.Handle(mux, func(_ rpc.Peer, change *controlapi.BucketChange) (*controlapi.ChangeReply, error) {
 		result, err := l.propose(state.Command{ID: change.ID, ChangeBucket: change})
 		if err != nil || change.Create != nil {

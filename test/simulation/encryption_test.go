@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"ringstore/internal/base/encryption"
-	"ringstore/internal/base/encryption/encryptiontest"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
@@ -23,7 +22,8 @@ import (
 func TestEncryptedSimulation(t *testing.T) {
 	simtest.RunSeeds(t, 48, runEncryptedSimulation, strings.Fields(`
 		policy.hot policy.cold encryption.cluster_key encryption.customer_key encryption.customer_part operation.get operation.copy
-		operation.complete put.small put.buffered put.streamed put.multi_extent object.paging ring.move repair.lost_copy repair.corrupt_copy`)...)
+		operation.complete put.small put.buffered put.streamed put.multi_extent object.paging ring.move repair.lost_copy repair.corrupt_copy
+		fault.rotate_master_key encryption.key_fetch`)...)
 }
 
 func TestEncryptedSimulationReplaysExactly(t *testing.T) {
@@ -35,7 +35,7 @@ func runEncryptedSimulation(seed uint64) (map[string]int, error) {
 	world := sim.NewWorld(seed)
 	defer world.Close()
 	c := newCluster(world, drawOptions(world))
-	c.history.keyring = &encryptiontest.Keyring{}
+	c.enableEncryption()
 	// Every fourth seed writes a blob of several extents.
 	return runFaults(c, seed%4)
 }

@@ -19,7 +19,11 @@ type faultSet struct {
 }
 
 func (w *workload) injectFaults(count int) {
-	w.InjectFaults(count, newFaultSet(w).listFaults())
+	faults := newFaultSet(w).listFaults()
+	if w.history.keyring != nil {
+		faults = append(faults, sim.Fault{Name: "rotate_master_key", Weight: 6, Inject: w.controllers.rotateMasterKey})
+	}
+	w.InjectFaults(count, faults)
 }
 
 func newFaultSet(w *workload) *faultSet {

@@ -12,6 +12,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/keyring"
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/testing/testutil"
@@ -29,7 +30,9 @@ func (c *cluster) startGateway(run func(*gateway)) *gateway {
 	c.gatewayCount++
 	g := &gateway{history: c.history}
 	g.clients = c.newClients(c.startFollower(rpc.Peer{Role: rpc.RoleGateway, ID: c.gatewayCount}, func(*follower) { run(g) }))
-	g.objects.SetKeyring(g.keyring)
+	if g.keyring != nil {
+		g.objects.SetKeyring(keyring.NewCache(g.getEnvironment(), g.controller))
+	}
 	return g
 }
 

@@ -95,6 +95,10 @@ type operator struct {
 }
 
 func runOperator(seed uint64) (map[string]int, error) {
+	return runOperatorWith(seed, func(*cluster) {}, listEnabledProcedures())
+}
+
+func runOperatorWith(seed uint64, prepareCluster func(*cluster), enabled []procedure) (map[string]int, error) {
 	world := sim.NewWorld(seed)
 	defer world.Close()
 	options := drawOptions(world)
@@ -102,10 +106,11 @@ func runOperator(seed uint64) (map[string]int, error) {
 	options.partitionCount = sim.DrawElement(world, 1, 2, 4)
 	c := newCluster(world, options)
 	c.Tracef("options=%+v", options)
+	prepareCluster(c)
 	o := &operator{faultSet: newFaultSet(startWorkload(c, false)), observer: startObserver(c), client: c.startGateway(func(*gateway) {})}
 	o.faults = slices.DeleteFunc(o.listFaults(), func(f sim.Fault) bool { return !slices.Contains(transientFaults, f.Name) })
 	o.runLoad(4 * o.TimeScale)
-	names := o.runProcedures()
+	names := o.runProcedures(enabled)
 	if !c.disks.isSuspended {
 		o.observer.isStopped = true
 		for _, h := range c.hosts {
@@ -122,8 +127,7 @@ func runOperator(seed uint64) (map[string]int, error) {
 }
 
 // runProcedures returns the names of those that it has started.
-func (o *operator) runProcedures() (names []string) {
-	enabled := listEnabledProcedures()
+func (o *operator) runProcedures(enabled []procedure) (names []string) {
 	o.waitUntilSafe()
 	for attempt := 0; attempt < 4*procedureCount && len(names) < procedureCount && o.violation == nil && !o.disks.isSuspended; attempt++ {
 		p := sim.DrawElement(o.world, enabled...)

@@ -14,17 +14,14 @@ import (
 const recoveryKeyBlockType = "RINGSTORE RECOVERY KEY"
 
 // RecoveryKey derives the MasterKey of every generation. Only an administrator's command reads it.
-type RecoveryKey struct {
-	ClusterID string
-	Root      encryption.Key
-}
+type RecoveryKey struct{ Root encryption.Key }
 
 // CreateRecoveryKey writes a random key to path. It never replaces a file.
 func CreateRecoveryKey(path, clusterID string) (*RecoveryKey, error) {
 	if _, err := os.Lstat(path); err == nil {
 		return nil, fmt.Errorf("create a recovery key at path=%q: %w", path, os.ErrExist)
 	}
-	key := &RecoveryKey{ClusterID: clusterID}
+	key := new(RecoveryKey)
 	rand.Read(key.Root[:])
 	return key, pki.WriteSecretFile(path, encodeBlock(recoveryKeyBlockType, clusterID, key.Root[:]))
 }
@@ -41,7 +38,7 @@ func LoadRecoveryKey(path, clusterID string) (*RecoveryKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the recovery key at path=%q: %w", path, err)
 	}
-	return &RecoveryKey{clusterID, encryption.Key(content)}, nil
+	return &RecoveryKey{encryption.Key(content)}, nil
 }
 
 // Fingerprint is the catalog.MasterKeyID.Fingerprint of all keys that k derives.

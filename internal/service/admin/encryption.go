@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
@@ -103,6 +104,8 @@ func (c *Client) RotateMasterKey(ctx context.Context, options RotationOptions) (
 	}
 	key := recoveryKey.DeriveMasterKey(uint32(generation))
 	_, err = c.InstallMasterKey(key.Encode(c.credentials.ClusterID()))
+	// The next rotation gets a later generation from the clock alone, as it must on controllers without a catalog.
+	sched.SleepContext(ctx, time.Second)
 	return key.ID(), err
 }
 

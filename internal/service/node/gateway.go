@@ -52,9 +52,11 @@ func RunGateway(ctx context.Context, settings config.Gateway) error {
 	}
 	defer connection.Close()
 	defer telemetry.RegisterSource(connection.CollectMetrics)()
-	telemetry.SetReadinessCheck(ctx, connection.CheckAccepted)
+	c := newClients(connection, settings.S3)
+	checkReadiness := func() error { return cmp.Or(connection.CheckAccepted(), c.keys.CheckCurrentKey()) }
+	telemetry.SetReadinessCheck(ctx, checkReadiness)
 	go activity.ForwardTraffic(ctx, connection.Environment, s3.SumTraffic)
-	return newClients(connection, settings.S3).serveS3(ctx, settings.S3, func() bool { return connection.CheckAccepted() == nil })
+	return c.serveS3(ctx, settings.S3, func() bool { return checkReadiness() == nil })
 }
 
 func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func() bool) error {
@@ -74,7 +76,7 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 	}
 	handler := s3.NewHandler(s3.Dependencies{
 		Catalog: c.connection.Follower, Controller: c.connection.Client, Objects: c.Objects, Listings: c.Listings,
-		IsReady: func() bool { return ctx.Err() == nil && isReady() && c.keys.CheckCurrentKey() == nil }, Keys: c.keys,
+		IsReady: func() bool { return ctx.Err() == nil && isReady() }, Keys: c.keys,
 		Domains: settings.Domains, AccessLog: accessLog, Limits: admission.Limits{MaxBufferedBytes: int64(settings.MaxBufferedBytes)},
 	})
 	defer telemetry.RegisterSource(handler.CollectMetrics)()

@@ -10,6 +10,7 @@ import (
 
 	"ringstore/internal/base/telemetry"
 	"ringstore/internal/cluster/activity"
+	"ringstore/internal/cluster/keyring"
 	"ringstore/internal/cluster/member"
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/repair"
@@ -43,6 +44,8 @@ type monitor struct {
 	records    *register.Server
 	repairs    *repair.Server
 	feeder     *listing.Feeder
+	// keys is nil without a gateway.
+	keys *keyring.Cache
 }
 
 func (m monitor) start(ctx context.Context, mux *rpc.Mux) (stop func()) {
@@ -54,6 +57,11 @@ func (m monitor) start(ctx context.Context, mux *rpc.Mux) (stop func()) {
 func (m monitor) checkReadiness() error {
 	if err := m.connection.CheckAccepted(); err != nil {
 		return err
+	}
+	if m.keys != nil {
+		if err := m.keys.CheckCurrentKey(); err != nil {
+			return err
+		}
 	}
 	if count := m.records.CountInitialRecoveries(); count > 0 {
 		return fmt.Errorf("recovering_partitions=%d", count)

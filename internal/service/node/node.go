@@ -99,6 +99,9 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 	disks.Register(mux)
 	prober := controlapi.NewProber(connection.Endpoint, connection.Follower)
 	health := monitor{connection: connection, devices: devices, records: records, repairs: services.Repairs, feeder: services.Feeder}
+	if settings.HasGateway {
+		health.keys = c.keys
+	}
 	defer health.start(ctx, mux)()
 
 	connection.Endpoint.Serve(listener, mux)

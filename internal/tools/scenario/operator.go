@@ -40,6 +40,8 @@ var procedures = []procedure{
 	{name: "corrupt_controller", run: (*operator).corruptController},
 	{name: "roll_back_controllers", run: (*operator).rollBackControllers},
 	{name: "restore_controllers", run: (*operator).restoreControllers},
+	{name: "rotate_master_key", run: (*operator).rotateMasterKey},
+	{name: "recover_master_key", run: (*operator).recoverMasterKey},
 	{name: "restore_trash", run: (*operator).restoreTrash},
 	rebuildProcedure,
 }
