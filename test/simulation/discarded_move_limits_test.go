@@ -14,8 +14,7 @@ func TestMoveOfADiscardedPlacementDelaysNoOtherMove(t *testing.T) {
 		getOtherPlacement := func() ring.Placement {
 			return s.getMap().Rings[s.options.policy].Placement(1 - restored.Partition.Index())
 		}
-		s.changeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{s.findHost(1).makeSelector()}})
-		s.waitForPlacement(func(placement ring.Placement) bool { return placement.Epoch > restored.Epoch })
+		s.startRemovalMove()
 		s.world.RunFor(30 * time.Second)
 
 		s.applyChange(controlapi.AdminChange{ChangeSettings: []string{"move-limit=1"}})

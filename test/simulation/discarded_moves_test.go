@@ -20,14 +20,30 @@ func TestPlacementThatARestoreHasDiscardedIsReportedAndRebuilt(t *testing.T) {
 }
 
 func TestMoveDoesNotRecoverADiscardedPlacement(t *testing.T) {
-	checkDiscardedPlacement(t, func(s *scenario, restored ring.Placement) {
-		s.changeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{s.findHost(1).makeSelector()}})
-		s.waitForPlacement(func(placement ring.Placement) bool { return placement.Epoch > restored.Epoch })
+	checkDiscardedPlacement(t, func(s *scenario, _ ring.Placement) {
+		s.startRemovalMove()
 		s.world.RunFor(30 * time.Second)
 	})
 }
 
-// checkDiscardedPlacement requires that a partition with a discarded placement still needs a rebuild order after afterRestore.
+func TestRemovalStartsNoMoveOfADiscardedPlacement(t *testing.T) {
+	checkDiscardedPlacement(t, func(s *scenario, restored ring.Placement) {
+		s.changeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{s.findHost(1).makeSelector()}})
+		s.world.RunFor(30 * time.Second)
+		if placement := testutil.MustSucceed(s.getMap().Locate(s.key)); placement.Epoch != restored.Epoch {
+			s.t.Fatalf("placement=%+v, expected epoch=%d", placement, restored.Epoch)
+		}
+	})
+}
+
+// startRemovalMove removes a voter and starts its move without the voters' reports, as a leader of the previous release does.
+func (s *scenario) startRemovalMove() {
+	s.startListChange(func(list ring.List) { list[1], list[len(list)-1] = list[len(list)-1], list[1] })
+	s.changeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{s.findHost(1).makeSelector()}})
+}
+
+// checkDiscardedPlacement requires that a partition with a discarded placement still needs a rebuild order after afterRestore,
+// and that it then leaves all removed devices.
 func checkDiscardedPlacement(t *testing.T, afterRestore func(*scenario, ring.Placement)) {
 	runForPolicies(t, func(s *scenario) {
 		backup := testutil.MustSucceed(state.Decode(s.cluster.controllers.state.Snapshot().Encode()))
@@ -59,6 +75,17 @@ func checkDiscardedPlacement(t *testing.T, afterRestore func(*scenario, ring.Pla
 		order.OrderRebuild.Partitions[0].Epoch = testutil.MustSucceed(s.getMap().Locate(s.key)).Epoch
 		s.applyChange(order)
 		s.runUntil(time.Minute, observer.expectSafeReport())
+		s.requireETag(s.key, put.added.etag)
+
+		// Simulated nodes do not report finished rebuilds.
+		rebuilt := testutil.MustSucceed(s.getMap().Locate(s.key))
+		testutil.MustSucceed(s.cluster.controllers.applyCommand(state.Command{
+			Node:   s.getMap().Devices[rebuilt.Current[0]].Node,
+			Report: &state.Report{FinishedRebuilds: []controlapi.PartitionEpoch{{Partition: rebuilt.Partition, Epoch: rebuilt.Epoch}}},
+		}))
+		s.waitForPlacement(func(placement ring.Placement) bool {
+			return !slices.ContainsFunc(placement.Current, func(device ring.DeviceID) bool { return s.getMap().Devices[device].IsRemoved })
+		})
 		s.requireETag(s.key, put.added.etag)
 	})
 }
