@@ -214,3 +214,30 @@ func TestMissingMasterKeyRefusesRequestsUntilItIsRecovered(t *testing.T) {
 	h.requireNoError(h.readObjects())
 	h.runCommand("verify --json", 0, `"degraded_objects": 0`)
 }
+
+func TestRotationWaitsUntilMostControllersStoreTheKey(t *testing.T) {
+	t.Parallel()
+	h := startKeyHarness(t, false)
+	getKeyID := func() string {
+		status, err := h.Admin.GetStatus()
+		h.requireNoError(err)
+		return status.MasterKeyID
+	}
+	status, err := h.Admin.GetStatus()
+	h.requireNoError(err)
+	// The file of the first controller sorts last.
+	paths := h.waitForMasterKeyFiles()
+	followerPaths := slices.Delete([]string{paths[2], paths[0], paths[1]}, int(status.LeaderID-1), int(status.LeaderID))
+	for _, path := range followerPaths {
+		h.requireNoError(os.WriteFile(path, []byte("corrupt"), 0o600))
+	}
+	h.runCommand("encryption rotate "+filepath.Join(h.directory, "config", admin.RecoveryKeyFileName), 1, "most controllers have not stored")
+	h.runCommand("status --check", 1, "cannot store the master key")
+	if id := getKeyID(); id != status.MasterKeyID {
+		t.Errorf("master_key_id=%s, expected %s", id, status.MasterKeyID)
+	}
+	h.putObjects(types.ServerSideEncryptionAes256)
+	h.requireNoError(os.Remove(followerPaths[0]))
+	h.waitUntil("the rotation takes effect", func() bool { return getKeyID() != status.MasterKeyID })
+	h.requireNoError(h.readObjects())
+}
