@@ -17,6 +17,11 @@ var barrierGroups = []mutationGroup{
 		{"shared-settlement-is-recent", "replication/register", "findOrStartSettlement", " && revision <= state.latest.Revision", ""},
 		{"settlement-waits-for-key-locks", "replication/register", "runSettlement", "c.waitForKeyLocks()", "error(nil)"},
 		{"superseded-process-wins-no-ballot", "replication/register", "handlePrepare", "ring.List{request.Header.Ballot.Device}", "ring.List{}"},
+		{"move-copies-obsolete-ranges", "replication/register", "copyObsoleteRanges", "len(ranges) == 0", "true"},
+		{"range-disproves-reproposal", "replication/register", "findOwnWrites", "c.hasObsoleteContents(key, record, record.Version)", "false"},
+		{"reproposal-needs-one-range", "replication/register", "hasObsoleteContents", ", through)", ", record.getContentVersion())"},
+		{"obsolete-reproposal-awaits-voter", "replication/register", "dropProposal", "c.mayRepeatObsolete(key, v.record, lower.record)", "false"},
+		{"barrier-confirms-suspicion", "replication/register", "pollVoters", "c.server.isSilentForLeader(device)", "false"},
 	}},
 	{[]string{"test/simulation"}, []mutation{
 		{"deletion-without-barrier-blocks-reads", "domain/object", "checkBucketReadable", " && !m.IsDeletingWithoutBarrier(bucket)", ""},

@@ -49,6 +49,18 @@ func (l *proposalLedger) getBallots() (failed, settled version.Ballot) {
 	return l.failedBallot, l.settledBallot
 }
 
+// silenceReport holds BarrierRequest.SilentDevices.
+type silenceReport struct {
+	devices   []ring.DeviceID
+	expiresAt time.Time
+}
+
+// isSilentForLeader reports whether a recent Barrier has had no reply from device, which confirms a local suspicion.
+func (s *Server) isSilentForLeader(device ring.DeviceID) bool {
+	report := s.silenceReport.Load()
+	return report != nil && s.environment.Runtime.Now().Before(report.expiresAt) && containsDevice(report.devices, device)
+}
+
 func (s *Server) handleBarrier(_ rpc.Peer, request *BarrierRequest) (*BarrierReply, error) {
 	deadline := s.environment.Runtime.Now().Add(barrierTimeout)
 	// From here on, the local replica refuses every new proposal that request.Revision voids.
@@ -59,6 +71,7 @@ func (s *Server) handleBarrier(_ rpc.Peer, request *BarrierRequest) (*BarrierRep
 	if m.Epoch != request.Epoch {
 		return nil, rpc.Errorf(rpc.CodeStaleMap, "request_epoch=%d differs from ring_epoch=%d", request.Epoch, m.Epoch)
 	}
+	s.silenceReport.Store(&silenceReport{request.SilentDevices, deadline})
 	reply := &BarrierReply{}
 	local, devices := s.devices.ListIDs(), map[ring.DeviceID]*device{}
 	for _, id := range local {

@@ -6,6 +6,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
 )
 
 // A proposal can be disproved by other evidence than a trusted quorum of lower versions. No quorum then vouches for the record
@@ -24,7 +25,19 @@ func (c *coordinator) findOwnWrites(key catalog.Key, record *Record, below poll,
 	if !isProvenObsolete(c.getObsoleteRanges(), key, own, record.Version) {
 		own = version.Version{}
 	}
-	return own, policy == dropObsolete && record.ContentVersion == nil
+	return own, policy == dropObsolete && (record.ContentVersion == nil || c.hasObsoleteContents(key, record, record.Version))
+}
+
+// hasObsoleteContents reports whether one proven range contains every proposal of the contents of record up to the version through.
+func (c *coordinator) hasObsoleteContents(key catalog.Key, record *Record, through version.Version) bool {
+	return c.server.environment.Maps.Current().ClusterVersion.Permits(rpc.GateSettlementBarrier) &&
+		isProvenObsolete(c.getObsoleteRanges(), key, record.getContentVersion(), through)
+}
+
+// mayRepeatObsolete reports whether the first proposal of the contents of record is obsolete, and lower is no valid re-proposal of them.
+func (c *coordinator) mayRepeatObsolete(key catalog.Key, record, lower *Record) bool {
+	first := record.getContentVersion()
+	return c.hasObsoleteContents(key, record, first) && (lower.getContentVersion() != first || isObsolete(c.getObsoleteRanges(), lower.Version))
 }
 
 // isPredecessor reports whether lower is not void, and has all writes of proposed except those at version own, and no other.

@@ -109,17 +109,20 @@ func (s *Server) handleFetchPredecessor(caller rpc.Peer, request *predecessorReq
 	return &predecessorReply{record}, err
 }
 
-// fetchRetainedPredecessor asks the voters of polled that hold the proposal of v. It fails if the only ones that
+// fetchRetainedPredecessor asks the voters of polled that may have accepted the contents of v. It fails if the only ones that
 // may have its predecessor do not answer.
 func (c *coordinator) fetchRetainedPredecessor(key catalog.Key, v view, polled poll) (_ view, isFound bool, err error) {
 	environment, predecessor := c.server.environment, view{isChosen: true, markers: v.markers}
-	m := environment.Maps.Current()
+	m, proposed := environment.Maps.Current(), v.record.Version
+	if c.hasObsoleteContents(key, v.record, proposed) {
+		proposed = v.record.getContentVersion()
+	}
 	isFound = v.record.ReplacesAbsentKey
 	for _, vote := range polled.votes {
-		if isFound || vote.Reply.Records[0].Version != v.record.Version {
+		if isFound || vote.Reply.Records[0].Version.Less(proposed) {
 			continue
 		}
-		request := &predecessorRequest{Route: m.MakeRoute(c.placement, vote.Device), Proposed: v.record.Version}
+		request := &predecessorRequest{Route: m.MakeRoute(c.placement, vote.Device), Proposed: proposed}
 		reply, callErr := quorum.CallDevice(environment, predecessorMethod, request.Route, request, environment.Runtime.Now().Add(pollTimeout))
 		if callErr != nil {
 			err = toRefusal(callErr)

@@ -41,6 +41,8 @@ type Server struct {
 	isRecovered, isResigned atomic.Bool
 	counters                counters
 	localPlacements         [ring.PolicyCount]ring.PlacementCache
+	// silenceReport is that of the last BarrierRequest, or nil.
+	silenceReport atomic.Pointer[silenceReport]
 }
 
 type counters struct{ ballots, reproposals, checkpoints, installs, recoveries, clientRequests atomic.Uint64 }

@@ -82,6 +82,8 @@ func (c *coordinator) dropProposal(key catalog.Key, v view, policy dropPolicy) (
 			return retained, isFound, err
 		}
 	}
+	// Only a silent voter can show whether another re-proposal of obsolete contents was chosen, so v waits like a disproved proposal.
+	isDisproved = isDisproved || policy == dropObsolete && c.mayRepeatObsolete(key, v.record, lower.record)
 	needsPredecessor := isDisproved && policy == dropObsolete && !c.mayLosePredecessor(v.record)
 	// A disproved proposal needs no quorum: any one silent voter may have its predecessor.
 	mayBeDropped := isDisproved || c.placement.HasQuorum(below.mayVote)
@@ -90,7 +92,7 @@ func (c *coordinator) dropProposal(key catalog.Key, v view, policy dropPolicy) (
 	}
 	c.recordUndecided(key, v.record.Version)
 	if len(below.silent) == 0 {
-		return v, false, rpc.Errorf(rpc.CodeUnreachable, "version=%v of key=%v was never chosen, and no running voter has the record before it",
+		return v, false, rpc.Errorf(rpc.CodeUnreachable, "version=%v of key=%v is obsolete, and no running voter has the record before it",
 			v.record.Version, key)
 	}
 	return v, false, rpc.Errorf(rpc.CodeUnreachable, "only silent_devices=%v can show whether version=%v of key=%v was chosen",
@@ -208,7 +210,8 @@ func (c *coordinator) pollVoters(key catalog.Key, proposer ring.DeviceID, policy
 	}
 	sched.ForEach(environment.Runtime, len(voters), len(voters), func(index int) {
 		device := voters[index]
-		isSkipped := device == proposer || m.IsDeviceDown(device) || isSuspicionTrusted && !environment.IsReachable(m, device)
+		isSkipped := device == proposer || m.IsDeviceDown(device) ||
+			(isSuspicionTrusted || c.server.isSilentForLeader(device)) && !environment.IsReachable(m, device)
 		if policy > dropIfProven || !isSkipped {
 			replies[index], mayBeImage[index], errs[index] = c.fetchVote(m, device, key, votePolicy)
 		}

@@ -238,6 +238,18 @@ func (s *Server) handleMove(caller rpc.Peer, request *header) (*rpc.Empty, error
 		if err != nil {
 			return err
 		}
-		return c.synchronize(promises, targets, nil, nil)
+		if err := c.synchronize(promises, targets, nil, nil); err != nil {
+			return err
+		}
+		return c.copyObsoleteRanges()
 	})
+}
+
+// copyObsoleteRanges stores the ranges on a quorum of both lists, because a voter that stays may hold a proposal that they disprove.
+func (c *coordinator) copyObsoleteRanges() error {
+	ranges := c.getObsoleteRanges()
+	if len(ranges) == 0 || !c.server.environment.Maps.Current().ClusterVersion.Permits(rpc.GateSettlementBarrier) {
+		return nil
+	}
+	return c.storeSettlement(settlementRequest{ObsoleteRanges: ranges})
 }

@@ -1,0 +1,119 @@
+package register_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/replication/register/registertest"
+	"ringstore/internal/transport/rpc"
+)
+
+// The last write of each partition is not known to be chosen, so its next coordinator polls the voters.
+func TestBarrierPassesWithTwoPausedNodesAfterWritesToManyPartitions(t *testing.T) {
+	c := &scriptedCluster{t: t, Cluster: registertest.NewCluster(registertest.Options{
+		Seed: 1, Machine: swapMachine{}, Catalog: catalogtest.Options{PartitionCount: 1024},
+	})}
+	defer c.Close()
+	c.gateway = c.NewClient(rpc.RoleGateway)
+	c.requireNoError(c.runTask(c.gateway, func() error {
+		return sched.TryEach(c.gateway.Process, 3000, 64, func(index int) error {
+			key := catalog.MakeObjectKey(catalogtest.HotBucket, fmt.Sprint("key-", index))
+			_, err := executeOperation(c.gateway, key, operation{isWrite: true, value: 1})
+			return err
+		})
+	}))
+	c.Node(1).Process.Pause()
+	c.Node(2).Process.Pause()
+	c.completeRestriction()
+}
+
+// newClusterWithoutChanges has value 1 for firstKey. Without the checkpoint, a settlement would propose that value again, which
+// supersedes a later proposal without any obsolete range.
+func newClusterWithoutChanges(t *testing.T) *scriptedCluster {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	c.requireNoError(c.takeCheckpoint())
+	return c
+}
+
+// Nodes 2, 3 and 4 store the range. Node 5 holds the proposal, and is not restarted, because its recovery would give it the range.
+func TestMoveKeepsObsoleteRangesOnQuorum(t *testing.T) {
+	c := newClusterWithoutChanges(t)
+	c.startUnsentWrite(5)
+	c.World.RunFor(2 * time.Second)
+	c.omitNodes(1)
+	c.dropRequests("")
+	c.Node(5).Process.Pause()
+	c.SetDown(5, true)
+	c.completeRestriction()
+
+	next := ring.List{2, 3, 6, 7, 5}
+	c.setPlacement(ring.List{1, 2, 3, 4, 5}, next)
+	c.requireNoError(c.runTask(c.daemon, func() error {
+		return c.daemon.Records.SynchronizeMove(catalogtest.GetPlacement(c.Map(), hotPartition))
+	}))
+	c.setPlacement(next, nil)
+	c.requireValue(firstKey, 1)
+
+	c.omitNodes(2, 3)
+	c.Node(5).Process.Resume()
+	c.SetDown(5, false)
+	c.World.RunFor(10 * time.Second)
+	c.requireValue(firstKey, 1)
+}
+
+// strandReproposal lets node 1 propose value 2 under two ballots, and settles the partition without it. Afterwards nodes 2 and 4
+// are down and out. If hasOtherWrite, a chosen write of secondKey lies between the two proposals.
+func strandReproposal(t *testing.T, receivers []ring.NodeID, hasOtherWrite bool) *scriptedCluster {
+	c := newClusterWithoutChanges(t)
+	c.startUnsentWrite(receivers...)
+	c.Network.Intercept = func(_, to rpc.Peer, _ *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
+		return 0, register.IsAcceptOf(request, firstKey) && !slices.Contains(receivers, ring.NodeID(to.ID))
+	}
+	c.World.RunFor(15 * time.Second)
+	if hasOtherWrite {
+		c.writeValue(secondKey, 1)
+		// This accept shows the first as chosen.
+		c.writeValue(catalog.MakeObjectKey(catalogtest.HotBucket, "third"), 1)
+	}
+	reader := c.NewClient(rpc.RoleGateway)
+	reader.Process.Run(3*time.Second, func() { _, _ = executeOperation(reader, firstKey, operation{}) })
+	reader.Process.Kill()
+	if c.Node(1).Server.Statistics().ReproposalCount == 0 {
+		t.Fatal("node 1 has made no re-proposal")
+	}
+	c.omitNodes(1, 5)
+	c.dropRequests("")
+	c.completeRestriction()
+	c.requireValue(firstKey, 1)
+
+	c.omitNodes(2, 4)
+	for _, id := range []ring.DeviceID{2, 4} {
+		c.Publisher.Publish(catalogtest.UpdateDevice(c.Map(), id, func(device *catalog.Device) { device.IsOut = true }))
+	}
+	c.restartNodes(1, 5)
+	c.requireActive()
+	return c
+}
+
+func TestObsoleteReproposalIsDroppedWhileTwoVotersAreOut(t *testing.T) {
+	for _, receivers := range [][]ring.NodeID{nil, {5}} {
+		t.Run(fmt.Sprint("receivers=", receivers), func(t *testing.T) { strandReproposal(t, receivers, false).requireValue(firstKey, 1) })
+	}
+}
+
+// The version between the two ranges may be a chosen re-proposal of the same write.
+func TestReproposalInSecondObsoleteRangeWaitsForVoterThatIsOut(t *testing.T) {
+	c := strandReproposal(t, nil, true)
+	c.requireUnavailable(firstKey)
+	c.Restart(2)
+	c.requireActive()
+	c.requireValue(firstKey, 1)
+}
