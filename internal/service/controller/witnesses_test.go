@@ -351,3 +351,21 @@ func TestForcedRestoreEndsTheWaitForLostWitnesses(t *testing.T) {
 	c.startControllers(1)
 	testutil.MustSucceed(c.admin.CreateTenant("archive"))
 }
+
+// Too few nodes remain for a new witness set.
+func TestRestartNeedsNoRevokedWitness(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, useShortTimeouts)
+	c.initialize(5, 16, "node-down-after=1h")
+	for _, node := range c.startNodes(5)[3:] {
+		node.Close()
+	}
+	_, err := c.admin.Administer(controlapi.AdminChange{ChangeMembership: &controlapi.MembershipChange{
+		AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(6), statetest.MakeNodeSpec(7), statetest.MakeNodeSpec(8)},
+		Revoke:   []string{"node-3", "node-4", "node-5"},
+	}})
+	testutil.RequireNoError(t, err)
+	c.stopControllers(1)
+	c.startControllers(1)
+	testutil.MustSucceed(c.admin.CreateTenant("studio"))
+}

@@ -163,7 +163,12 @@ func (s *State) updateWitnesses() {
 	}
 	w := &s.persistent.Witnesses
 	selected := selectWitnesses(s.current, w.Absent)
-	if selected == nil || slices.Equal(selected, w.Current) {
+	if selected == nil {
+		// The other nodes stay witnesses. A lost one would keep a restarted leader unconfirmed.
+		roles := listWitnessRoles(s.current, nil)
+		selected = slices.DeleteFunc(slices.Clone(w.Current), func(node ring.NodeID) bool { return roles[node] == roleLost })
+	}
+	if slices.Equal(selected, w.Current) {
 		return
 	}
 	if len(w.Current) > 0 {
