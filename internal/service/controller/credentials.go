@@ -136,7 +136,6 @@ func (l *leader) admitNode(_ rpc.Peer, admission *controlapi.NodeAdmission) (*co
 	l.logger.Info("node admission", "node", admission.Node.Name, "node_id", result.Node, "address", admission.Node.Address,
 		"is_existing", admission.IsExisting, "error", err)
 	admitted := admission.Node
-	admitted.ID = result.Node
-	admitted.Nonce, _ = l.machine.getMap().FindNonce(rpc.NodePeer(result.Node))
+	admitted.ID, admitted.Nonce = result.Node, result.NodeNonce
 	return &admitted, err
 }

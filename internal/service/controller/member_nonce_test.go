@@ -55,3 +55,30 @@ func TestDroppedNodeIsRefusedAfterItsIDIsIssuedAgain(t *testing.T) {
 		testutil.RequireNoError(t, errors.Join(c.renewCredentials(present[index]), c.renewCredentials(present[index])))
 	}
 }
+
+// Empty controllers that no node has polled issue the IDs of the initial nodes again.
+func TestNodeThatJoinsEmptyControllersIsRefusedAfterARestore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, useShortTimeouts)
+	c.initialize(5, 16)
+	backup := testutil.MustSucceed(c.admin.Backup())
+	c.configure = func(options *Options) {
+		useShortTimeouts(options)
+		options.Authority = c.authority
+	}
+	c.admin = c.admin.WithAuthorityProof(c.authority.ProvePossession(rpc.Peer{Role: rpc.RoleAdmin}))
+	c.eraseControllers(1)
+	c.startControllers(1)
+	joined := append(c.joinAsNode(statetest.MakeNodeSpec(6)), c.joinAsNode(statetest.MakeNodeSpec(6))...)
+	c.initialize(5, 16)
+	for _, credentials := range joined {
+		testutil.RequireNoError(t, c.renewCredentials(credentials))
+	}
+	c.eraseControllers(1)
+	c.startControllers(1)
+	joined = append(joined, c.joinAsNode(statetest.MakeNodeSpec(7))...)
+	testutil.MustSucceed(c.admin.Restore(backup, true))
+	for _, credentials := range joined {
+		requireCode(t, c.renewCredentials(credentials), rpc.CodeForbidden)
+	}
+}

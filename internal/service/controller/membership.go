@@ -59,7 +59,13 @@ func (l *leader) commitAdmission(admission controlapi.NodeAdmission) (state.Resu
 }
 
 func (l *leader) drawMemberNonce() uint64 {
-	if !l.machine.getMap().ClusterVersion.Permits(rpc.GateMemberIdentity) {
+	m := l.machine.getMap()
+	version := m.ClusterVersion
+	// Empty controllers may be restored later, and the ID of a pending node is then that of another node.
+	if m.Revision == 0 && !l.hasOutdatedController() {
+		version = l.options.supportedVersion
+	}
+	if !version.Permits(rpc.GateMemberIdentity) {
 		return 0
 	}
 	return max(1, sched.System{}.Uint64())

@@ -9,7 +9,7 @@ import (
 // extendChain gives the delta of the transaction its hashes, and the first cluster version if there is none.
 func (t *transaction) extendChain() {
 	if t.current.ClusterVersion == 0 {
-		t.delta.ClusterVersion = max(uint8(rpc.BaseClusterVersion), t.command.ActivateVersion)
+		t.delta.ClusterVersion = max(uint8(rpc.BaseClusterVersion), t.command.ActivateVersion, t.delta.ClusterVersion)
 	}
 	if t.command.Initialize != nil && rpc.ClusterVersion(t.delta.ClusterVersion).Permits(rpc.GateSettlementBarrier) {
 		t.delta.BarrierRevision = uint64(t.delta.Revision)

@@ -19,6 +19,9 @@ func (t *transaction) admitNode(admission *controlapi.NodeAdmission) error {
 		}
 		return t.addPendingNode(spec)
 	}
+	if t.command.MemberNonce != 0 && !t.current.ClusterVersion.Permits(rpc.GateMemberIdentity) {
+		return rpc.Errorf(rpc.CodeUnavailable, "the cluster was initialized during the join of node=%.140q: try again", spec.Name)
+	}
 	node := t.current.FindNodeByName(spec.Name)
 	switch isMember := node != nil && !node.IsRevoked; {
 	case admission.IsExisting && !isMember:
@@ -36,7 +39,7 @@ func (t *transaction) admitNode(admission *controlapi.NodeAdmission) error {
 		}
 		node = t.delta.Nodes[0]
 	}
-	t.result.Node = node.ID
+	t.result.Node, t.result.NodeNonce = node.ID, node.Nonce
 	return nil
 }
 
@@ -66,13 +69,32 @@ func (t *transaction) addPendingNode(spec controlapi.NodeSpec) error {
 		return other.Name == spec.Name || other.Address == spec.Address
 	})
 	if index < 0 {
+		spec.Nonce = t.command.MemberNonce
 		index, pending = len(pending), append(pending, spec)
 	} else if other := pending[index]; other.Name != spec.Name || other.Address != spec.Address {
 		return rpc.Errorf(rpc.CodeConflict, "node=%q has already joined with address=%q", other.Name, other.Address)
 	}
-	spec.ID = ring.NodeID(index + 1)
-	pending[index], t.persistent.PendingNodes, t.result.Node = spec, pending, spec.ID
+	spec.ID, spec.Nonce = ring.NodeID(index+1), pending[index].Nonce
+	pending[index], t.persistent.PendingNodes = spec, pending
+	t.result.Node, t.result.NodeNonce = spec.ID, spec.Nonce
 	return nil
+}
+
+// publishPendingNonces copies the nonces of the pending nodes to the first delta, and activates the cluster version that they need.
+func (t *transaction) publishPendingNonces() {
+	nonces := map[ring.NodeID]uint64{}
+	for _, spec := range t.persistent.PendingNodes {
+		nonces[spec.ID] = spec.Nonce
+		if spec.Nonce != 0 {
+			t.delta.ClusterVersion = uint8(rpc.GateMemberIdentity)
+		}
+	}
+	for _, node := range t.delta.Nodes {
+		node.Nonce = nonces[node.ID]
+	}
+	for _, device := range t.delta.Devices {
+		device.Nonce = nonces[device.Node]
+	}
 }
 
 func (e *membershipEditor) setRevoked(id ring.NodeID, isRevoked bool) {

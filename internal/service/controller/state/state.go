@@ -108,6 +108,7 @@ type Result struct {
 	Tenant        catalog.TenantID
 	Bucket        catalog.BucketID
 	Node          ring.NodeID
+	NodeNonce     uint64
 	LeaseToken    uint64
 	Started       []controlapi.StartedDevice
 }
