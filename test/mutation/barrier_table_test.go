@@ -18,6 +18,7 @@ var barrierGroups = []mutationGroup{
 		{"settlement-waits-for-key-locks", "replication/register", "runSettlement", "c.waitForKeyLocks()", "error(nil)"},
 		{"superseded-process-wins-no-ballot", "replication/register", "handlePrepare", "ring.List{request.Header.Ballot.Device}", "ring.List{}"},
 		{"move-copies-obsolete-ranges", "replication/register", "copyObsoleteRanges", "len(ranges) == 0", "true"},
+		{"settlement-keeps-earlier-ranges", "replication/register", "selectStorableRanges", "return nil", "return ranges"},
 		{"range-disproves-reproposal", "replication/register", "findOwnWrites", "c.hasObsoleteContents(key, record, record.Version)", "false"},
 		{"reproposal-needs-one-range", "replication/register", "hasObsoleteContents", ", through)", ", record.getContentVersion())"},
 		{"obsolete-reproposal-awaits-voter", "replication/register", "dropProposal", "c.mayRepeatObsolete(key, v.record, lower.record)", "false"},

@@ -117,3 +117,30 @@ func TestReproposalInSecondObsoleteRangeWaitsForVoterThatIsOut(t *testing.T) {
 	c.requireActive()
 	c.requireValue(firstKey, 1)
 }
+
+// Each ballot with a write adds a range, and node 1 prevents checkpoints.
+func TestSettlementWithTooManyRangesKeepsEarlierOnes(t *testing.T) {
+	for _, ballotCount := range []int{40, 70} {
+		t.Run(fmt.Sprint("ballot_count=", ballotCount), func(t *testing.T) {
+			c := newClusterWithoutChanges(t)
+			c.startUnsentWrite()
+			c.omitNodes(1)
+			c.dropRequests("")
+			c.completeRestriction()
+			for index := range ballotCount {
+				c.writeValue(catalog.MakeObjectKey(catalogtest.HotBucket, fmt.Sprint("key-", index)), 1)
+				c.writeValue(secondKey, 1)
+				c.Restart(5)
+				c.requireActive()
+			}
+			c.publishRestriction()
+			c.World.RunFor(time.Second)
+			c.requireNoError(c.runTask(c.gateway, func() error { return c.gateway.Records.SettlePartition(hotPartition) }))
+			c.omitNodes(2, 5)
+			c.Restart(1)
+			c.requireActive()
+			c.requireValue(firstKey, 1)
+			c.completeRestriction()
+		})
+	}
+}

@@ -123,7 +123,7 @@ func (c *coordinator) runSettlement() (*settlement, error) {
 		// A proposal in progress may predate m, or have hidden the chosen record of its key from the scan.
 		err = c.waitForRounds()
 	}
-	merged := mergeObsoleteRanges(c.replica.visible.Load().markers.CompleteThrough, c.getObsoleteRanges(), ranges)
+	merged := mergeObsoleteRanges(c.replica.visible.Load().markers.CompleteThrough, c.getObsoleteRanges(), selectStorableRanges(m, ranges))
 	if err == nil {
 		err = c.storeSettlement(settlementRequest{ObsoleteRanges: merged, SkippedKeys: skippedKeys})
 	}

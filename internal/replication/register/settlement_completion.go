@@ -19,6 +19,14 @@ const (
 	allBuckets catalog.BucketID = 0
 )
 
+// selectStorableRanges returns nil if ranges are too many for a complete settlement. They could displace one on which an earlier change relies.
+func selectStorableRanges(m *catalog.Map, ranges obsoleteRanges) obsoleteRanges {
+	if len(ranges) > maxNewRangeCount && !m.NeedsReadSettlement() {
+		return nil
+	}
+	return ranges
+}
+
 // listUnsettledKeys returns the uncertain keys whose proposals no range disproves.
 func (c *coordinator) listUnsettledKeys() []catalog.Key {
 	c.mutex.Lock()
