@@ -35,12 +35,12 @@ var restrictedNames = map[string][]string{
 	"OperationSetBlobHeader": {"storage/"},
 	// An Install replaces the records of a replica with those of a later checkpoint.
 	"removeRecordLocked": {
-		"replication/register/removal.go:ExecuteRecordRemoval", "replication/register/replica_checkpoint.go:switchPartLocked",
+		"replication/register/replica_removal.go:ExecuteRecordRemoval", "replication/register/replica_checkpoint.go:switchPartLocked",
 	},
 	// Only removeRecordLocked deletes a record. The others delete entries of their own indexes.
 	"Delete": {
 		"replication/register/replica.go:removeRecordLocked", "replication/register/replica.go:putRecordLocked",
-		"replication/register/replica_checkpoint.go:pruneChanges", "replication/register/retained_predecessors.go:prunePredecessorsLocked",
+		"replication/register/replica_checkpoint.go:pruneChanges", "replication/register/replica_predecessors.go:prunePredecessorsLocked",
 		"domain/repair/progress_store.go", "domain/removal/trash.go", "replication/blob/quarantine.go", "domain/removal/log_intent.go",
 		"domain/removal/log_trim.go", "storage/",
 	},

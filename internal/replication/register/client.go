@@ -3,6 +3,7 @@ package register
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -231,4 +232,95 @@ func (a *authorization) refresh(m *catalog.Map) error {
 		a.access, a.err = a.authorizer.Authorize(m)
 	}
 	return a.err
+}
+
+const (
+	// callTimeout bounds one round of requests.
+	callTimeout = 10 * time.Second
+	// operationRetry selects the failures after which a Client starts another attempt. An overload reaches its caller at once.
+	operationRetry = rpc.RetryNoReply | rpc.RetryUnreachable | rpc.RetryCatchUp | rpc.RetryNewLeader | rpc.RetryPartitionState
+)
+
+// newRound returns a round that calls all targets or, if that is nil, a quorum.
+func newRound[Request, Reply rpc.Message](
+	environment catalog.Environment, method *rpc.Method[Request, Reply], placement ring.Placement, targets ring.List,
+) *quorum.Round[Request, Reply] {
+	r := quorum.NewRound(environment, method, placement, environment.Runtime.Now().Add(callTimeout))
+	r.Targets = targets
+	return r
+}
+
+// retryState paces the attempts of one operation.
+type retryState struct {
+	runtime      sched.Runtime
+	deadline     time.Time
+	failureCount int
+	// unreachableSince is the start of the current run of failures to reach enough devices.
+	unreachableSince time.Time
+}
+
+func (c *Client) makeRetryState(timeout time.Duration) retryState {
+	return retryState{runtime: c.environment.Runtime, deadline: c.environment.Runtime.Now().Add(timeout)}
+}
+
+func (r *retryState) makeAttemptDeadline() time.Time {
+	return sched.Earliest(r.deadline, r.runtime.Now().Add(callTimeout))
+}
+
+// waitBeforeRetry reports whether another attempt may follow one that failed with err. The first retry has no delay.
+func (r *retryState) waitBeforeRetry(err error) bool {
+	if !operationRetry.Covers(err) {
+		return false
+	}
+	now := r.runtime.Now()
+	switch code := rpc.GetCode(err); {
+	case code != rpc.CodeUnreachable && code != rpc.CodeUnavailable:
+		r.unreachableSince = time.Time{}
+	case r.unreachableSince.IsZero():
+		r.unreachableSince = now
+	case now.Sub(r.unreachableSince) >= quorum.UnreachableTimeout:
+		return false
+	}
+	r.failureCount++
+	if r.failureCount == 1 {
+		return now.Before(r.deadline)
+	}
+	return quorum.RetryBackoff.SleepBefore(r.runtime, r.failureCount-2, r.deadline)
+}
+
+// firstOverdueDelay precedes the first lookup for an unanswered write. Each further delay is twice as long.
+const firstOverdueDelay = 400 * time.Millisecond
+
+// overdueWrite looks up the coordinator of a write whose device answers pings but not the write, which may wait for a
+// read from a hung disk. A lookup deposes no coordinator: it makes the device check its disk, and finds a successor.
+type overdueWrite struct {
+	client    *Client
+	placement ring.Placement
+	ballot    version.Ballot
+	lookupAt  time.Time
+	delay     time.Duration
+	// hasSuccessor is nil before the first lookup.
+	hasSuccessor *atomic.Bool
+}
+
+// isSuperseded reports whether another device has won a higher ballot, under which the write can be repeated. It never blocks.
+func (w *overdueWrite) isSuperseded() bool {
+	environment := w.client.environment
+	now := environment.Runtime.Now()
+	if w.lookupAt.IsZero() {
+		w.lookupAt, w.delay, w.hasSuccessor = now.Add(firstOverdueDelay), firstOverdueDelay, new(atomic.Bool)
+	}
+	if now.After(w.lookupAt) {
+		w.delay *= 2
+		w.lookupAt = now.Add(w.delay)
+		lookup := *w
+		environment.Runtime.Go(func() {
+			observed, err := lookup.client.observePrimaries(lookup.client.environment.Maps.Current(), lookup.placement,
+				observeRequest{HasOverdueWrite: true}, lookup.lookupAt)
+			if err == nil && lookup.ballot.Less(observed.Ballot) && observed.Ballot.Device != lookup.ballot.Device {
+				lookup.hasSuccessor.Store(true)
+			}
+		})
+	}
+	return w.hasSuccessor.Load()
 }

@@ -347,3 +347,67 @@ func findHeld(records []heldRecord, key catalog.Key) heldRecord {
 	}
 	return heldRecord{}
 }
+
+// planProbes returns the device to probe before the primaries, or 0, and the only device that must read
+// the blob, or 0 for all. Every quorum satisfies the read rules, so the plan affects only the number of remote calls.
+//
+// A local handoff replaces the last primary. It usually lacks the record, which then counts as chosen by the checkpoint
+// or by the mark of the coordinator. A retry probes the primaries, whose replies can prove that without a coordinator.
+func (a *readAttempt) planProbes() (first, source ring.DeviceID) {
+	c, policy := a.client, a.placement.Partition.Policy()
+	m, voters := c.environment.Maps.Current(), a.placement.Current[:policy.VoterCount()]
+	localIndex := slices.IndexFunc(voters, func(device ring.DeviceID) bool { return m.FindDevice(device).Node == c.blobs.LocalNode })
+	primaries := voters[:policy.QuorumSize()]
+	if localIndex >= len(primaries) && a.retry.failureCount == 0 && !a.placement.IsJoint() {
+		first, primaries = voters[localIndex], primaries[:len(primaries)-1]
+	}
+	if policy == ring.Hot || !a.options.WithBlob {
+		source = c.selectReplica(m, primaries, localIndex)
+	} else {
+		source = c.blobs.SelectPlainCopySource(a.placement)
+	}
+	// Without a single source, the reader needs the fragment of every primary.
+	if first == 0 || !slices.Contains(primaries, source) {
+		return source, source
+	}
+	return first, source
+}
+
+// selectReplica returns a reachable one of primaries, or 0. It prefers that at localIndex, and otherwise draws one.
+func (c *Client) selectReplica(m *catalog.Map, primaries ring.List, localIndex int) ring.DeviceID {
+	start := localIndex
+	if start < 0 || start >= len(primaries) {
+		start = int(c.environment.Runtime.Uint64() % uint64(len(primaries)))
+	}
+	if source := findFirstReachable(c.environment, m, primaries[start:]); source != 0 {
+		return source
+	}
+	return findFirstReachable(c.environment, m, primaries[:start])
+}
+
+// EstimateScan is Scan with one attempt at the first reachable primary, from lower to the end of the partition. Its result is no
+// evidence: records may be missing, outdated or not chosen.
+func (c *Client) EstimateScan(placement ring.Placement, lower catalog.Key, limit int) (entries []Entry, next catalog.Key, err error) {
+	m := c.environment.Maps.Current()
+	primary := findFirstReachable(c.environment, m, placement.Primaries())
+	if primary == 0 {
+		return nil, "", rpc.Errorf(rpc.CodeUnreachable, "no primary of partition=%v is reachable", placement.Partition)
+	}
+	request := &scanRequest{Header: header{Route: m.MakeRoute(placement, primary)}, Lower: lower, Limit: limit}
+	reply, err := quorum.CallDevice(c.environment, scanMethod, request.Header.Route, request, c.environment.Runtime.Now().Add(callTimeout))
+	if err != nil {
+		return nil, "", err
+	}
+	entries = make([]Entry, len(reply.Records))
+	for index, held := range reply.Records {
+		entries[index].Key = held.Key
+		entries[index].Record, err = held.decode()
+		if err != nil {
+			return nil, "", err
+		}
+	}
+	if reply.HasMore {
+		next = entries[len(entries)-1].Key.Next()
+	}
+	return entries, next, nil
+}

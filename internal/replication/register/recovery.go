@@ -2,7 +2,9 @@ package register
 
 import (
 	"log/slog"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -10,6 +12,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/register/rules"
+	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -279,4 +282,85 @@ func checkParticipants(d destination, statuses quorum.Votes[*statusReply]) error
 		return rpc.Errorf(rpc.CodeConflict, "devices=%v may hold the only copy of a record of partition=%v", awaited, d.partition)
 	}
 	return nil
+}
+
+const (
+	minRecoveryConcurrency = 2
+	// recoverySuccessCount is the number of successes that make up for one timeout.
+	recoverySuccessCount = 16
+)
+
+// recoveryWindow lowers the number of concurrent recoveries while they time out. After a power loss a
+// recovery needs every voter, so under overload most would fail after they have sent their requests.
+type recoveryWindow struct {
+	runtime sched.Runtime
+	permits *sched.Semaphore
+
+	mutex                       sync.Mutex
+	withheldCount, successCount int
+}
+
+func newRecoveryWindow(runtime sched.Runtime) *recoveryWindow {
+	return &recoveryWindow{runtime: runtime, permits: sched.NewSemaphore(runtime, backgroundConcurrency)}
+}
+
+// runRequest calls request, which reports whether the replica has recovered, under a permit.
+func (w *recoveryWindow) runRequest(request func() bool) {
+	w.permits.Acquire(1, time.Time{})
+	startedAt := w.runtime.Now()
+	hasRecovered := request()
+	if count := w.recordOutcome(hasRecovered, w.runtime.Now().Sub(startedAt)); count > 0 {
+		w.permits.Release(count)
+	}
+}
+
+// recordOutcome returns the number of permits to release. A prompt failure is no sign of overload.
+func (w *recoveryWindow) recordOutcome(hasRecovered bool, duration time.Duration) int64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !hasRecovered && duration >= quorum.UnreachableTimeout && w.withheldCount < backgroundConcurrency-minRecoveryConcurrency {
+		w.withheldCount++
+		return 0
+	}
+	if hasRecovered && w.withheldCount > 0 {
+		w.successCount++
+		if w.successCount%recoverySuccessCount == 0 {
+			w.withheldCount--
+			return 2
+		}
+	}
+	return 1
+}
+
+// An undecided key cannot be copied, but need not keep a voter from recovering. A voter that may have lost it stores a skippedKey.
+
+func (c *coordinator) mayHaveLostData(status quorum.Vote[*statusReply]) bool {
+	return !status.Reply.IsIntact || mayBeDiskImage(c.server.environment.Maps.Current(), status.Device, status.Reply)
+}
+
+// listBlockedKeys returns the undecided proposals that a recovery may skip.
+func (c *coordinator) listBlockedKeys() map[catalog.Key]version.Version {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return maps.Clone(c.undecided)
+}
+
+// synchronizeRecovering returns the undecided proposals without which targets may be activated.
+func (c *coordinator) synchronizeRecovering(promises, targets, voters quorum.Votes[*statusReply]) (map[catalog.Key]version.Version, error) {
+	var skippedKeys map[catalog.Key]version.Version
+	for {
+		err := c.synchronize(promises, targets, voters, skippedKeys)
+		blockedKeys := c.listBlockedKeys()
+		if err == nil || len(blockedKeys) <= len(skippedKeys) {
+			return skippedKeys, err
+		}
+		skippedKeys = blockedKeys
+	}
+}
+
+func makeSkippedKeys(undecided map[catalog.Key]version.Version, hasLostData bool) (keys []skippedKey) {
+	for _, key := range slices.Sorted(maps.Keys(undecided)) {
+		keys = append(keys, skippedKey{Key: key, Version: undecided[key], HasLostData: hasLostData})
+	}
+	return keys
 }

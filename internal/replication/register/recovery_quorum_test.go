@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/register/registertest"
+	"ringstore/internal/storage/memstore"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -246,4 +247,93 @@ func TestRestartsDoNotMakeAnImageTrusted(t *testing.T) {
 	c.restartProcesses(2)
 	c.requireActive()
 	c.requireValue(firstKey, 2)
+}
+
+// detachPrimaries kills the primaries, and returns a function that starts them on their present disks as returned ones.
+func (c *scriptedCluster) detachPrimaries() (returnDisks func()) {
+	before, images := c.Map(), map[ring.NodeID]*memstore.Snapshot{}
+	for id := ring.NodeID(1); id <= 3; id++ {
+		c.Kill(id)
+		images[id] = c.Node(id).Store.Snapshot()
+	}
+	return func() {
+		c.omitNodes(1, 2, 3)
+		for id := ring.NodeID(1); id <= 3; id++ {
+			c.RestartWithLoss(id, images[id])
+			c.Publisher.Publish(catalogtest.UpdateDevice(c.Map(), ring.DeviceID(id), func(device *catalog.Device) {
+				original := before.FindDevice(device.ID)
+				device.ReturnedDisk = &catalog.ReturnedDisk{
+					StartIncarnation: device.Incarnation, LastIncarnation: original.Incarnation, LostIncarnation: original.LostIncarnation,
+					Epoch: before.Epoch,
+				}
+			}))
+		}
+		c.World.RunFor(10 * time.Second)
+	}
+}
+
+func TestReturnedDisksRestoreTheQuorum(t *testing.T) {
+	c := newCheckpointedCluster(t)
+	c.writeValue(secondKey, 2)
+	returnDisks := c.detachPrimaries()
+	c.eraseNodes(1, 2, 3)
+	c.requireUnavailable(firstKey)
+	returnDisks()
+	c.requireActive()
+	c.requireValueOnEveryPrimary(firstKey, 1)
+	c.requireValueOnEveryPrimary(secondKey, 2)
+}
+
+func TestReturnedDisksDoNotCountAfterTheirReplacementsHaveVoted(t *testing.T) {
+	c := newCheckpointedCluster(t)
+	returnDisks := c.detachPrimaries()
+	c.restartNodes(1, 2, 3)
+	c.requireActive()
+	c.writeValue(firstKey, 2)
+	returnDisks()
+	c.requireUnavailable(firstKey)
+}
+
+func TestReturnedDisksDoNotCountInALaterPlacement(t *testing.T) {
+	c := newCheckpointedCluster(t)
+	returnDisks := c.detachPrimaries()
+	c.setPlacement(ring.List{2, 1, 3, 4, 5}, nil)
+	returnDisks()
+	c.requireUnavailable(firstKey)
+}
+
+func TestReturnedDisksThatWereNeverRefilledDoNotCount(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	c.eraseNodes(1, 2, 3)
+	c.World.RunFor(time.Second)
+	c.detachPrimaries()()
+	c.requireUnavailable(firstKey)
+}
+
+// A false suspicion sends a request to a second primary. If each preempted recovery then moved on to the next
+// primary, it would preempt another one, and the contention would outlast its cause.
+func TestPrimariesStopPreemptingEachOtherAfterPowerLoss(t *testing.T) {
+	const recoveryTimeout = 10 * time.Second
+	for seed := range uint64(20) {
+		c := &scriptedCluster{t: t, Cluster: registertest.NewCluster(registertest.Options{
+			Seed: seed, Machine: swapMachine{}, Catalog: catalogtest.Options{NodeCount: 12, PartitionCount: 1},
+		})}
+		c.gateway = c.NewClient(rpc.RoleGateway)
+		for index := range 20 {
+			c.writeValue(catalog.MakeObjectKey(catalogtest.ColdBucket, fmt.Sprint(index)), 1)
+		}
+		c.Network.MaxDelay, c.Network.FalseSuspicionRate = 100*time.Millisecond, 0.1
+		for _, node := range c.Nodes {
+			c.Restart(node.ID)
+		}
+		c.RestartWithLoss(3, nil)
+		c.RestartWithLoss(4, nil)
+		c.WaitUntilActive(time.Second)
+		c.Network.FalseSuspicionRate = 0
+		if !c.WaitUntilActive(recoveryTimeout) {
+			t.Errorf("seed=%d: replicas are still recovering after %v of simulated time", seed, recoveryTimeout)
+		}
+		c.Close()
+	}
 }

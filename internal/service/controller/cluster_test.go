@@ -14,10 +14,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hashicorp/raft"
+
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/service/controller/raftstore"
 	"ringstore/internal/service/controller/state/statetest"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/pki"
@@ -298,4 +301,27 @@ func (c *testCluster) requireNoLeader() {
 	c.t.Helper()
 	_, err := c.admin.WithTimeout(3 * omissionDelayFactor * testElectionTimeout).GetStatus()
 	requireCode(c.t, err, rpc.CodeUnavailable)
+}
+
+const (
+	logFileName             = "raft.log"
+	format1LogName          = "raft.db"
+	quarantineDirectoryName = "quarantine"
+)
+
+func openStore(options Options) *raftstore.Store {
+	return testutil.MustSucceed(options.openStore(new(writeTimer)))
+}
+
+func isPresent(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+func writeSnapshot(t *testing.T, store raft.SnapshotStore, term, index uint64, data []byte) {
+	_, transport := raft.NewInmemTransport("")
+	membership := raftstore.MakeConfiguration(3)
+	sink := testutil.MustSucceed(store.Create(raft.SnapshotVersionMax, index, term, membership, raftstore.BootstrapIndex, transport))
+	testutil.MustSucceed(sink.Write(data))
+	testutil.RequireNoError(t, sink.Close())
 }

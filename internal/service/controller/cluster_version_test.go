@@ -1,15 +1,25 @@
 package controller
 
 import (
+	"context"
+	"encoding/binary"
+	"hash/crc32"
+	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/hashicorp/raft"
+
 	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/service/controller/state"
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/pki"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -64,6 +74,206 @@ func TestClusterVersionIsActivatedAfterTheLastUpgrade(t *testing.T) {
 	for _, err := range []error{err, Run(t.Context(), options)} {
 		if err == nil || !strings.Contains(err.Error(), "is active: upgrade it") {
 			t.Errorf("error=%v, expected a refusal of the earlier release", err)
+		}
+	}
+}
+
+// encodeRestoreWithOpenOrder returns the Command.Restore of release b0d198e for backup with an added rebuild order.
+func encodeRestoreWithOpenOrder(t *testing.T, backup []byte) []byte {
+	s := testutil.MustSucceed(state.Decode(backup))
+	placement := s.Map().Rings[ring.Hot].Placement(0)
+	_, _, err := s.Apply(&state.Command{Administer: &controlapi.AdminChange{OrderRebuild: &controlapi.RebuildRequest{
+		Partitions: []controlapi.PartitionEpoch{{Partition: placement.Partition, Epoch: placement.Epoch}}, Reason: "test",
+	}}})
+	testutil.RequireNoError(t, err)
+	openOrders := s.Map().RebuildOrders
+	encoded := testutil.MustSucceed(state.PrepareRestore(s, s.Map()))
+	// An encoded state ends with its catalog and a checksum.
+	snapshot := s.Map().Snapshot()
+	encoded = encoded[:len(encoded)-len(snapshot.Append(nil))-crc32.Size]
+	snapshot.RebuildOrders, snapshot.SkippedEpochs = openOrders, nil
+	encoded = snapshot.Append(encoded)
+	return binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
+}
+
+// startWithRestoredOrder returns a controller whose log ends with the restore of encodeRestoreWithOpenOrder.
+func startWithRestoredOrder(t *testing.T) *testCluster {
+	c, backup, _ := startUpgradedEmptyController(t)
+	// This waits for a leader, whose first entry has the term of the restore.
+	c.connectOutdatedGateway().Close()
+	c.stopControllers(1)
+	store := openStore(c.makeOptions(1))
+	var last raft.Log
+	testutil.RequireNoError(t, store.GetLog(testutil.MustSucceed(store.LastIndex()), &last))
+	command := state.Command{Term: last.Term, Restore: encodeRestoreWithOpenOrder(t, backup)}
+	testutil.RequireNoError(t, store.StoreLog(&raft.Log{Index: last.Index + 1, Term: last.Term, Data: testutil.MustSucceed(command.Encode())}))
+	testutil.RequireNoError(t, store.Close())
+	c.configure = useShortTimeouts
+	c.startControllers(1)
+	return c
+}
+
+// activateMinClusterVersion connects an outdated console and the five nodes, and returns the first catalog after the activation.
+func (c *testCluster) activateMinClusterVersion(follower *controlapi.Follower) *catalog.Map {
+	console := c.newEndpoint(pki.NewIdentity(rpc.RoleAdmin))
+	console.SetClusterVersions(rpc.BaseClusterVersion, nil)
+	c.sendPoll(console, catalog.NewMap(), 0)
+	for id := range ring.NodeID(5) {
+		c.startFollower(rpc.NodePeer(id + 1))
+	}
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	defer cancel()
+	return testutil.MustSucceed(follower.WaitUntil(ctx, func(m *catalog.Map) bool { return m.ClusterVersion >= rpc.MinClusterVersion }))
+}
+
+func TestRestoredOrderEndsBeforeADeviceStarts(t *testing.T) {
+	t.Parallel()
+	c := startWithRestoredOrder(t)
+	follower := c.startFollower(rpc.NodePeer(1))
+	if order := follower.Current().RebuildOrders[0]; order.IsFinished {
+		t.Fatalf("order=%+v after the restore, expected an open one", order)
+	}
+	_, err := follower.Client().StartDevices(nil, controlapi.StartRequest{Devices: []controlapi.DevicePosition{{Device: 1}}})
+	requireCode(t, err, rpc.CodeConflict)
+	if order := c.activateMinClusterVersion(follower).RebuildOrders[0]; !order.IsFinished {
+		t.Errorf("order=%+v at the activation, expected a finished one", order)
+	}
+	c.startNode(1, controlapi.Position{})
+}
+
+func TestMovesAfterARestoreByAnEarlierReleaseWaitForTheActivationAndHeartbeats(t *testing.T) {
+	t.Parallel()
+	c := startWithRestoredOrder(t)
+	follower := c.startFollower(rpc.NodePeer(1))
+	restoredEpoch := follower.Current().Epoch
+	// The reply to a membership change follows the scheduler's pass over it.
+	requireNoMove := func(weight uint32) {
+		c.administer(controlapi.AdminChange{ChangeMembership: &controlapi.MembershipChange{
+			Reweight: []controlapi.DeviceWeight{{Selector: controlapi.DeviceSelector{Node: "node-1"}, Weight: weight}},
+		}})
+		c.syncFollower(follower)
+		if m := follower.Current(); m.Epoch != restoredEpoch {
+			t.Fatalf("epoch=%d at cluster_version=%d, expected %d", m.Epoch, m.ClusterVersion, restoredEpoch)
+		}
+	}
+	requireNoMove(10_000)
+	c.activateMinClusterVersion(follower)
+	requireNoMove(20_000)
+	c.startNodes(5)
+	testutil.WaitUntil(t, testTimeout, "a move started", func() bool { return follower.Current().Epoch > restoredEpoch })
+}
+
+func TestNewClusterServesWithoutOneController(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, useShortTimeouts)
+	c.makeLeader(1)
+	c.stopControllers(3)
+	c.initialize(5, 16)
+	testutil.RequireNoError(t, c.startFollower(rpc.Peer{Role: rpc.RoleAdmin}).Current().ClusterVersion.CheckMinimum())
+}
+
+// startUpgradedEmptyController returns a backup of cluster version 2, and its catalog. All nodes have started and stopped.
+func startUpgradedEmptyController(t *testing.T) (c *testCluster, backup []byte, held *catalog.Map) {
+	c = startCluster(t, 1, func(options *Options) {
+		useShortTimeouts(options)
+		options.supportedVersion = rpc.BaseClusterVersion
+	})
+	c.initialize(5, 16, "node-down-after=1h")
+	for _, node := range c.startNodes(5)[1:] {
+		node.Close()
+	}
+	backup = testutil.MustSucceed(c.admin.Backup())
+	c.eraseControllers(1)
+	c.configure = useShortTimeouts
+	c.startControllers(1)
+	return c, backup, testutil.MustSucceed(state.Decode(backup)).Map()
+}
+
+// connectOutdatedGateway returns a connected process of cluster version 2.
+func (c *testCluster) connectOutdatedGateway() *rpc.Endpoint {
+	endpoint := c.newEndpoint(rpc.Peer{Role: rpc.RoleGateway, ID: 7})
+	endpoint.SetClusterVersions(rpc.BaseClusterVersion, nil)
+	c.sendPoll(endpoint, catalog.NewMap(), 0)
+	return endpoint
+}
+
+// sendPoll returns once a leader without a catalog has received a poll for held. clusterTime is 0 for a process that waits to start.
+func (c *testCluster) sendPoll(endpoint *rpc.Endpoint, held *catalog.Map, clusterTime int64) {
+	request := &controlapi.PollRequest{
+		Revision: held.Revision, Hash: held.Hash(), Fingerprint: held.Fingerprint(), IsLinearizable: true, ClusterTime: clusterTime,
+	}
+	testutil.WaitUntil(c.t, testTimeout, "the leader received the poll", func() bool {
+		deadline := time.Now().Add(testTimeout)
+		_, err := controlapi.PollMethod.Call(sched.System{}, endpoint, controlapi.ControllerPeer(1), request, deadline)
+		return err == nil || strings.Contains(err.Error(), "not initialized")
+	})
+}
+
+func TestRestoreWithoutNodeCatalogsActivatesClusterVersion3(t *testing.T) {
+	t.Parallel()
+	c, backup, _ := startUpgradedEmptyController(t)
+	testutil.MustSucceed(c.admin.Restore(backup, true))
+	m := c.startFollower(rpc.Peer{Role: rpc.RoleAdmin}).Current()
+	if m.ClusterVersion != rpc.ClusterVersion3 || len(m.SkippedEpochs) != 1 || m.NodeIDFloor == 0 || m.LastDroppedBucket == 0 {
+		t.Errorf("cluster_version=%d skipped_epochs=%v node_id_floor=%d last_dropped_bucket=%d, expected version 3 and all gaps",
+			m.ClusterVersion, m.SkippedEpochs, m.NodeIDFloor, m.LastDroppedBucket)
+	}
+}
+
+func TestRestoreWithoutNodeCatalogsNamesOutdatedProcesses(t *testing.T) {
+	t.Parallel()
+	c, backup, _ := startUpgradedEmptyController(t)
+	gateway := c.connectOutdatedGateway()
+	_, err := c.admin.Restore(backup, true)
+	if rpc.GetCode(err) != rpc.CodeConflict || !strings.Contains(err.Error(), gateway.Peer().String()) {
+		t.Errorf("error=%v, expected a conflict that names %v", err, gateway.Peer())
+	}
+}
+
+func TestRestoreWithNodeCatalogsNeedsClusterVersion3(t *testing.T) {
+	t.Parallel()
+	c, backup, held := startUpgradedEmptyController(t)
+	gateway := c.connectOutdatedGateway()
+	for node := range held.AllNodes() {
+		c.sendPoll(c.newEndpoint(rpc.NodePeer(node.ID)), held, 1)
+	}
+	_, err := c.admin.Restore(backup, false)
+	if rpc.GetCode(err) != rpc.CodeConflict || !strings.Contains(err.Error(), gateway.Peer().String()) {
+		t.Errorf("error=%v, expected a conflict that names %v", err, gateway.Peer())
+	}
+	gateway.Close()
+	testutil.MustSucceed(c.admin.Restore(backup, false))
+	if m := c.startFollower(rpc.Peer{Role: rpc.RoleAdmin}).Current(); m.ClusterVersion < rpc.ClusterVersion3 || len(m.SkippedEpochs) != 1 {
+		t.Errorf("cluster_version=%d skipped_epochs=%v, expected version 3 and one range", m.ClusterVersion, m.SkippedEpochs)
+	}
+}
+
+// A release that stored such a reply would drop the fields that it does not know, and keep that catalog after its upgrade.
+func TestCatalogRequestThatAnActivationOvertakesIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 0, nil)
+	listener := testutil.MustSucceed(net.Listen("tcp", "127.0.0.1:0"))
+	c.addresses = []string{listener.Addr().String()}
+	server, node := c.newEndpoint(controlapi.ControllerPeer(1)), c.newEndpoint(rpc.NodePeer(1))
+	var active atomic.Uint32
+	server.SetClusterVersions(nextVersion, func() rpc.ClusterVersion { return rpc.ClusterVersion(active.Load()) })
+	mux := rpc.NewMux()
+	controlapi.PollMethod.Handle(mux, func(rpc.Peer, *controlapi.PollRequest) (*controlapi.PollReply, error) {
+		active.Store(uint32(nextVersion))
+		return new(controlapi.PollReply), nil
+	})
+	controlapi.FetchSnapshotMethod.Handle(mux, func(rpc.Peer, *controlapi.SnapshotRequest) (*controlapi.SnapshotReply, error) {
+		active.Store(uint32(nextVersion))
+		return new(controlapi.SnapshotReply), nil
+	})
+	server.Serve(listener, mux)
+	for _, method := range []*rpc.Descriptor{&controlapi.PollMethod.Descriptor, &controlapi.FetchSnapshotMethod.Descriptor} {
+		active.Store(uint32(rpc.SupportedClusterVersion))
+		result := make(chan error, 1)
+		node.Send(server.Peer(), method, method.NewRequest(), time.Now().Add(testTimeout), func(_ rpc.Message, err error) { result <- err })
+		requireCode(t, <-result, rpc.CodeForbidden)
+		if active.Load() != uint32(nextVersion) {
+			t.Errorf("method=%s was refused before the activation", method.Name)
 		}
 	}
 }

@@ -8,9 +8,17 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hashicorp/raft"
 
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/controller/monitor"
+	"ringstore/internal/service/controller/raftstore"
+	"ringstore/internal/service/controller/state/statetest"
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 func TestChangesSurviveFailoverAndPowerLoss(t *testing.T) {
@@ -174,4 +182,90 @@ func TestDecideElection(t *testing.T) {
 				testCase.expectedMayVote)
 		}
 	}
+}
+
+// newRaftTransport returns an ungated transport with the credentials of the stopped controller id, and the header of its requests.
+func (c *testCluster) newRaftTransport(id uint32, groupID uint64) (*raft.NetworkTransport, raft.RPCHeader) {
+	endpoint, getGroupID := c.newEndpoint(controlapi.ControllerPeer(id)), func() uint64 { return groupID }
+	transport := newGatedTransport(c.t.Context(), endpoint, &net.TCPAddr{}, getGroupID, raftstore.NewLogger(c.logger))
+	c.t.Cleanup(func() { _ = transport.Close() })
+	serverID := []byte(raftstore.FormatServerID(id))
+	return transport.NetworkTransport, raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: serverID, Addr: serverID}
+}
+
+// The target of a leadership transfer receives a heartbeat during its election, and the sender then stops.
+// The third controller has a longer log, so no leader can be elected without the target's vote.
+func TestCandidateVotesAfterHeartbeatOfStoppedLeader(t *testing.T) {
+	t.Parallel()
+	const targetID, voterID, leaderID = 1, 2, 3
+	c := startCluster(t, 3, useShortTimeouts)
+	c.waitForVoters(targetID, voterID, leaderID)
+	c.stopControllers(voterID, leaderID)
+	probeTarget := func() *probeReply {
+		return c.waitForProbe(voterID, targetID, func(reply *probeReply) bool { return !reply.IsLeader })
+	}
+	groupID, serverID := probeTarget().GroupID, raftstore.FormatServerID(targetID)
+	address := raft.ServerAddress(serverID)
+
+	transport, header := c.newRaftTransport(leaderID, groupID)
+	sendHeartbeat := func(term uint64) (isAccepted bool) {
+		request, response := &raft.AppendEntriesRequest{RPCHeader: header, Term: term}, &raft.AppendEntriesResponse{}
+		return transport.AppendEntries(serverID, address, request, response) == nil && response.Success
+	}
+	term := probeTarget().Term
+	testutil.WaitUntil(t, testTimeout, "the target started an election", func() bool {
+		// TimeoutNow starts an election only on a follower, which the heartbeat makes the target.
+		sendHeartbeat(term)
+		err := transport.TimeoutNow(serverID, address, &raft.TimeoutNowRequest{RPCHeader: header}, &raft.TimeoutNowResponse{})
+		return err == nil && probeTarget().Term > term
+	})
+	testutil.WaitUntil(t, testTimeout, "the target accepted a heartbeat", func() bool { return sendHeartbeat(probeTarget().Term) })
+
+	transport, header = c.newRaftTransport(voterID, groupID)
+	testutil.WaitUntil(t, testTimeout, "the target granted a pre-vote", func() bool {
+		probe, response := probeTarget(), &raft.RequestPreVoteResponse{}
+		request := &raft.RequestPreVoteRequest{
+			RPCHeader: header, Term: probe.Term + 1, LastLogTerm: probe.Log.Term, LastLogIndex: probe.Log.Index + 1,
+		}
+		return transport.RequestPreVote(serverID, address, request, response) == nil && response.Granted
+	})
+}
+
+// A snapshot would give the follower a second copy of every document, for as long as a request holds the earlier Map.
+func TestBurstOfLargeDocumentsNeedsNoSnapshot(t *testing.T) {
+	t.Parallel()
+	c, peer := startCluster(t, 1, keepWholeLog), rpc.NodePeer(1)
+	c.initialize(5, 16)
+	first := c.createBucket("first").Bucket
+	c.startFollower(peer).Close()
+	for index := range 10 {
+		change := makeBucketCreation(fmt.Sprintf("large-%d", index))
+		change.Create.Configurations = map[string][]byte{"lifecycle": make([]byte, 1<<20)}
+		testutil.MustSucceed(c.admin.ChangeBucket(change))
+	}
+	config := controlapi.FollowerConfig{ControllerAddresses: c.addresses, StateDirectory: c.getDirectory(peer), Logger: c.logger}
+	follower := testutil.MustSucceed(controlapi.NewFollower(config))
+	defer follower.Close()
+	before := follower.Current()
+	testutil.RequireNoError(t, follower.Start(t.Context(), c.newEndpoint(peer)))
+	if after := follower.Current(); after.FindBucketByName("large-9") == nil || after.FindBucket(first) != before.FindBucket(first) {
+		t.Error("the follower lacks the last bucket, or has copied an unchanged one")
+	}
+}
+
+func TestSuspendedLeaderGrantsNoCatalogLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bootTime := time.Now()
+		c := &controller{machine: &stateMachine{state: statetest.NewDriver(t, 5, 16).State}}
+		c.options.readBootClock = func() time.Time { return bootTime }
+		l := &leader{controller: c, monitor: monitor.New(time.Now()), leaseLimit: bootTime.Add(controlapi.CatalogLeaseDuration)}
+		l.monitor.ConfirmTick()
+		for _, expected := range []time.Duration{controlapi.CatalogLeaseDuration, 0} {
+			reply := testutil.MustSucceed(l.recordHeartbeat(rpc.NodePeer(1), new(controlapi.Heartbeat)))
+			if reply.CatalogLeaseDuration != expected {
+				t.Errorf("lease_duration=%v, expected %v", reply.CatalogLeaseDuration, expected)
+			}
+			bootTime = bootTime.Add(time.Minute)
+		}
+	})
 }

@@ -1,12 +1,15 @@
 package controller
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
@@ -94,5 +97,51 @@ func TestNodeKeepsCatalogThatRestoreOmitted(t *testing.T) {
 	defer preserved.Close()
 	if preserved.Current().FindBucketByName("omitted") == nil {
 		t.Error("the preserved catalog lacks the omitted bucket")
+	}
+}
+
+func TestRestoreSkipsTheRandomIDsOfALeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, useShortTimeouts)
+	c.initialize(5, 16)
+	// This state has the ID counters of a backup of c.
+	d := statetest.NewDriver(t, 5, 16)
+	d.SkipIssuedIDs(time.UnixMilli(d.ClusterTime()))
+	encoded := testutil.MustSucceed(state.PrepareRestore(d.State, d.Map()))
+	d.State = state.New()
+	d.Execute(state.Command{Restore: encoded}, 0)
+	nextTenant := d.CreateTenant("later")
+	for index := range 4 {
+		name := fmt.Sprint("lost-", index)
+		bucket, tenant := c.createBucket(name).Bucket, testutil.MustSucceed(c.admin.CreateTenant(name)).Tenant
+		if !d.Map().IsBucketDropped(bucket) || tenant >= nextTenant {
+			t.Errorf("the restore has not skipped both bucket_id=%d and tenant_id=%d", bucket, tenant)
+		}
+	}
+}
+
+// This test is not parallel, because it gathers the metrics of the whole process.
+func TestEmptyControllersReportTheCatalogOfANode(t *testing.T) {
+	c := startCluster(t, 1, useShortTimeouts)
+	c.startWaitingFollower(rpc.NodePeer(5))
+	if status := c.getStatus(); status.IsHalted() {
+		t.Fatalf("fork_evidence=%q, expected none before the initialization", status.ForkEvidence)
+	}
+	c.initialize(5, 16)
+	c.startNodes(4)
+	backup := testutil.MustSucceed(c.admin.Backup())
+	c.eraseControllers(1)
+	c.startControllers(1)
+	testutil.WaitUntil(t, testTimeout, "the loss was reported", func() bool { return c.getStatus().ForkEvidence != "" })
+	isHalted := false
+	for _, family := range testutil.MustSucceed(prometheus.DefaultGatherer.Gather()) {
+		isHalted = isHalted || family.GetName() == "ringstore_cluster_halted" && family.GetMetric()[0].GetGauge().GetValue() == 1
+	}
+	if !isHalted {
+		t.Error("ringstore_cluster_halted is absent or 0, expected 1")
+	}
+	testutil.MustSucceed(c.admin.Restore(backup, true))
+	if status := c.getStatus(); status.IsHalted() {
+		t.Errorf("fork_evidence=%q, expected none after the restore", status.ForkEvidence)
 	}
 }

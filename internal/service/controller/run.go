@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/keyring"
 	"ringstore/internal/service/controller/raftstore"
+	"ringstore/internal/transport/pki"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -169,4 +171,78 @@ func (c *controller) startRaft(ctx context.Context, address net.Addr) (err error
 	c.raft, err = raft.NewRaft(config, c.machine, c.store, c.store, c.store.Snapshots(), c.transport)
 	c.transport.owner.Store(c.raft)
 	return err
+}
+
+// Options configures one controller.
+type Options struct {
+	// Credentials names the cluster and the ID of the controller, from 1.
+	Credentials *pki.Credentials
+	// Authority signs the certificates of joins and renewals. Without it, the controller serves neither.
+	Authority *pki.Authority
+	// MasterKeyPath is where the controller keeps the master key. The file need not exist.
+	MasterKeyPath string
+	// ControllerAddresses holds the address of the controller with ID i at index i-1. Its length
+	// never changes; an address may.
+	ControllerAddresses []string
+	// ListenAddress defaults to the controller's entry of ControllerAddresses. One port serves both
+	// RPC and Raft.
+	ListenAddress string
+	// Listener, if set, is used in place of ListenAddress. Run closes it.
+	Listener      net.Listener
+	DataDirectory string
+	// AllowEmpty permits a DataDirectory without a Raft log, which is otherwise a missing mount.
+	AllowEmpty bool
+	// ElectionTimeout defaults to 1 s.
+	ElectionTimeout time.Duration
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+
+	// Raft takes a snapshot at most every snapshotInterval, after snapshotThreshold entries.
+	snapshotInterval  time.Duration
+	snapshotThreshold uint64
+	// followerTimeout defaults to followerTimeoutFactor times ElectionTimeout.
+	followerTimeout time.Duration
+	// transferTimeout defaults to transferTimeoutFactor times ElectionTimeout.
+	transferTimeout time.Duration
+	// stallTimeout defaults to defaultStallTimeout.
+	stallTimeout time.Duration
+	// syncFile, if set, replaces os.File.Sync for the Raft log.
+	syncFile func(*os.File) error
+	// nodeTransport, if set, replaces the endpoint for the requests to nodes.
+	nodeTransport rpc.Transport
+	// supportedVersion defaults to rpc.SupportedClusterVersion.
+	supportedVersion rpc.ClusterVersion
+	// readWallClock, if set, replaces time.Now in probe replies.
+	readWallClock func() time.Time
+	// readBootClock defaults to sched.System.BootNow.
+	readBootClock func() time.Time
+}
+
+const (
+	// maxLogGrowth bounds the log between snapshots, which Raft schedules by the number of entries alone.
+	maxLogGrowth = 64 << 20
+	// minTrailingEntryCount is what a log that has exceeded maxLogGrowth keeps for controllers that are behind.
+	minTrailingEntryCount = 8
+)
+
+// limitLogSize runs until ctx ends.
+func (c *controller) limitLogSize(ctx context.Context) {
+	for baseSize := int64(0); sched.SleepContext(ctx, c.options.ElectionTimeout); {
+		baseSize = min(baseSize, c.store.Size())
+		mustErase := c.machine.dueSnapshotCount.Load() > 0
+		if c.store.Size() < baseSize+maxLogGrowth && !mustErase || !c.isAdmitted.Load() {
+			continue
+		}
+		normal := c.raft.ReloadableConfig()
+		reduced := normal
+		reduced.TrailingLogs = minTrailingEntryCount
+		if mustErase {
+			reduced.TrailingLogs = 0
+			c.machine.dueSnapshotCount.Add(-1)
+		}
+		if err := cmp.Or(c.raft.ReloadConfig(reduced), c.raft.Snapshot().Error(), c.raft.ReloadConfig(normal)); err != nil {
+			c.logger.Warn("could not compact the Raft log", "size", c.store.Size(), "error", err)
+		}
+		baseSize = c.store.Size()
+	}
 }
