@@ -4,6 +4,8 @@ var witnessGroups = []mutationGroup{
 	{[]string{"internal/service/controller"}, []mutation{
 		{"confirmation-needs-witnesses", "service/controller", "runHistoryConfirmation",
 			"silentCount >= witnesses.MajoritySize()", "false"},
+		{"small-witness-set-drops-lost-nodes", "service/controller/state", "updateWitnesses", "== roleLost", "> roleActive"},
+		{"pending-node-has-nonce", "service/controller/state", "addPendingNode", "spec.Nonce = t.command.MemberNonce", ""},
 		{"confirmation-awaits-running-witnesses", "service/controller", "runHistoryConfirmation",
 			">= delay", ">= 0*delay"},
 		{"unconfirmed-leader-commits-nothing", "service/controller", "propose",

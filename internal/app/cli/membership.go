@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -76,10 +77,11 @@ func (in *invocation) commitNewNodes(change controlapi.AdminChange, specs []cont
 		return changeResult{}, err
 	}
 	result, err := in.commitChange(change)
-	if err != nil {
+	if err == nil {
+		err = in.client.FetchNonces(in.Context(), specs)
+	} else if !errors.Is(err, controlapi.ErrNotInForce) {
 		return result, err
 	}
-	err = in.client.FetchNonces(in.Context(), specs)
 	if err == nil {
 		result.Files, err = issuer.WriteNodeFiles(specs...)
 	}

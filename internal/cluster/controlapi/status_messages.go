@@ -26,6 +26,7 @@ type Status struct {
 	// ForkEvidence, unless it is empty, says which node holds a catalog that the controllers have lost.
 	ForkEvidence string `json:"fork_evidence,omitempty"`
 	// IsUnconfirmed means that the controllers may have been rolled back, and wait for MissingWitnessCount of SilentWitnesses.
+	// Otherwise SilentWitnesses is empty, unless so many witnesses are down that no change is acknowledged.
 	IsUnconfirmed       bool     `json:"catalog_unconfirmed,omitempty" msg:",omitempty"`
 	SilentWitnesses     []string `json:"silent_witnesses,omitempty" msg:",omitempty"`
 	MissingWitnessCount int      `json:"missing_witness_count,omitempty" msg:",omitempty"`

@@ -45,6 +45,10 @@ func (r *Report) assessRaftGroup() {
 	}
 	r.addNames(HealthAttention, "controllers_foreign", "controllers whose data directory belongs to another Raft group", foreign,
 		"start the nodes: these controllers rejoin once most nodes follow the leader")
+	if !r.IsHalted() {
+		r.addNames(HealthCritical, "witnesses_down", "nodes down without which changes fail, and moves and removals wait", r.SilentWitnesses,
+			"start them; if they will not return, run `ringstore node revoke NAME` for each, because `node remove` does not end the wait")
+	}
 	health, nextStep := HealthOK, "upgrade or start them; remove a node that will not return"
 	if rpc.ClusterVersion(r.ClusterVersion) < rpc.MinClusterVersion {
 		health, nextStep = HealthCritical, "upgraded nodes count as down until you upgrade or start these; revoke a node that will not return"

@@ -27,3 +27,11 @@ func TestEmptyControllersAreNotAskedForABackup(t *testing.T) {
 		t.Errorf("report=%+v error=%v, expected a critical finding that advises only the restore", report, err)
 	}
 }
+
+func TestBlockingWitnessesAreReported(t *testing.T) {
+	report := Report{Status: &controlapi.Status{Revision: 1, SilentWitnesses: []string{"a", "b", "c"}}}
+	report.assessRaftGroup()
+	if len(report.Findings) != 1 || report.Findings[0].Code != "witnesses_down" {
+		t.Errorf("findings=%+v, expected witnesses_down", report.Findings)
+	}
+}

@@ -95,10 +95,11 @@ func (l *leader) waitForWitnesses(revision catalog.Revision, timeout time.Durati
 	return rpc.Errorf(rpc.CodeUnavailable, "most nodes have not stored catalog revision=%d: start them, and try again", revision)
 }
 
-// describeWitnesses sets the fields of status that say what an unconfirmed leader waits for.
+// describeWitnesses sets the fields of status that say which witnesses the leader waits for.
 func (l *leader) describeWitnesses(status *controlapi.Status, s *state.State) {
 	status.IsUnconfirmed = l.isUnconfirmed() && status.ForkEvidence == ""
 	if !status.IsUnconfirmed {
+		status.SilentWitnesses = s.ListBlockingWitnesses()
 		return
 	}
 	witnesses := s.Witnesses().Current

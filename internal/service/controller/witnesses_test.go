@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -368,4 +369,42 @@ func TestRestartNeedsNoRevokedWitness(t *testing.T) {
 	c.stopControllers(1)
 	c.startControllers(1)
 	testutil.MustSucceed(c.admin.CreateTenant("studio"))
+}
+
+func TestStatusNamesDownWitnessesUntilChangesSucceed(t *testing.T) {
+	d := statetest.NewDriver(t, 10, 4)
+	requireCount := func(expected int) {
+		t.Helper()
+		if names := d.ListBlockingWitnesses(); len(names) != expected {
+			t.Errorf("blocking_witnesses=%v, expected %d", names, expected)
+		}
+	}
+	d.AdvanceTime(time.Second, 7, 8, 9, 10)
+	requireCount(0)
+	d.AdvanceTime(time.Second, 6, 7, 8, 9, 10)
+	requireCount(5)
+	// The former set must witness a removal.
+	d.Administer(makeNodeRemoval("node-10"), 0)
+	requireCount(5)
+	d.ChangeMembership(controlapi.MembershipChange{Revoke: []string{"node-7", "node-8", "node-9", "node-10"}}, 0)
+	requireCount(1)
+	d.ChangeMembership(controlapi.MembershipChange{Revoke: []string{"node-6"}}, 0)
+	requireCount(0)
+}
+
+func TestForkOutlastsTheLeader(t *testing.T) {
+	t.Parallel()
+	c := rollbackCases[1].startCluster(t)
+	witness := c.startWaitingFollower(rpc.NodePeer(1))
+	footage := witness.Current().FindBucketByName("footage")
+	c.waitForStatus("the fork was found", func(status *controlapi.Status) bool { return status.ForkEvidence != "" })
+	c.stopControllers(c.getStatus().LeaderID)
+	if evidence := c.getStatus().ForkEvidence; !strings.Contains(evidence, "node-1") {
+		t.Errorf("fork_evidence=%q, expected the name of the witness", evidence)
+	}
+	c.startWaitingNodes(2, 3, 4, 5)
+	c.restoreOwnBackup(false)
+	if id := c.createBucket("scratch").Bucket; id <= footage.ID || witness.Current().FindBucket(footage.ID) == nil {
+		t.Errorf("bucket_id=%d after the restore, expected one above the retained bucket_id=%d", id, footage.ID)
+	}
 }

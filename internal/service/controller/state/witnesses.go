@@ -83,6 +83,23 @@ func (s *State) FindWitnessedRevision(held HeldRevisions) catalog.Revision {
 	return min(s.current.Revision, witnesses.Current.findWitnessedRevision(held, roles))
 }
 
+// ListBlockingWitnesses returns the names of the witnesses that are down, if the other nodes cannot witness the current revision.
+func (s *State) ListBlockingWitnesses() (names []string) {
+	w, roles, held := s.persistent.Witnesses, listWitnessRoles(s.current, nil), HeldRevisions{}
+	for node := range s.current.AllNodes() {
+		hasNode := func(former formerWitnessSet) bool { return slices.Contains(former.Nodes, node.ID) }
+		if !node.IsDown {
+			held[node.ID] = s.current.Revision
+		} else if roles[node.ID] != roleLost && (slices.Contains(w.Current, node.ID) || slices.ContainsFunc(w.Former, hasNode)) {
+			names = append(names, node.Name)
+		}
+	}
+	if s.FindWitnessedRevision(held) == s.current.Revision {
+		return nil
+	}
+	return names
+}
+
 // witnessRole says how a node takes part in a WitnessSet. A node has the highest role of its devices.
 type witnessRole uint8
 
