@@ -54,6 +54,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [What goes through the Raft log](controller/controller-volatile-state.md)
 - [A delayed start request ended the next process](controller/delayed-start-request.md)
 - [Deleted buckets used up `tenant-catalog-bytes`](controller/deleted-buckets-fill-catalog.md)
+- [Every encryption key derives from one recovery key](controller/derived-encryption-keys.md)
 - [A disk that was emptied after a discarded move voted as intact](controller/discarded-disk-losses.md)
 - [Moves that waited for a rebuild order used up the move limits](controller/discarded-moves-used-limits.md)
 - [A node with a failed state directory kept its partitions](controller/failed-state-directory.md)
@@ -68,8 +69,10 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A restore hid the loss of a disk whose start was interrupted](controller/interrupted-start-hid-loss.md)
 - [A stopping leader abandoned a late transfer](controller/late-leadership-transfer.md)
 - [Controllers and nodes wrote their state into a bare mount point](controller/lazily-unmounted-state.md)
+- [A random nonce binds certificates and disks to their member](controller/member-nonces.md)
 - [A move let the voters of a discarded placement serve old objects](controller/move-after-discarded-placement.md)
 - [Finding nodes that run but cannot be reached](controller/node-reachability.md)
+- [The nodes are witnesses of the controllers' history](controller/nodes-as-witnesses.md)
 - [Original disks restore no quorum after a restore of the controllers](controller/original-disks-after-restore.md)
 - [A pending bucket creation was never confirmed](controller/pending-creation-was-never-confirmed.md)
 - [Concurrent heartbeats could lower the Raft term](controller/raft-heartbeat-term-race.md)
@@ -135,6 +138,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [One tenant's downloads excluded other tenants' public downloads](gateway/unsigned-minimum-share.md)
 - [Public downloads of one tenant excluded those of others](gateway/unsigned-request-accounts.md)
 - [Unsigned downloads excluded every signed tenant](gateway/unsigned-requests-sum.md)
+- [A write is refused if one that arrived 600 ms later has overtaken it](gateway/writes-ordered-by-arrival.md)
 
 ## listing
 
@@ -143,6 +147,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The eviction of an ended session discarded acknowledged updates](listing/evicted-session-lost-updates.md)
 - [Evicting an ended session hid acknowledged keys](listing/eviction-dropped-handover.md)
 - [A failed hint let a much later write skip its listing wait](listing/failed-hint-skipped-listing-wait.md)
+- [A primary flushes its listing sessions before a move removes it](listing/flush-before-shard-move.md)
 - [A former primary was forgotten before its listing handover](listing/former-primary-forgotten-before-handover.md)
 - [A shard on full disks forgot changes that pages had shown](listing/full-shard-forgot-listed-changes.md)
 - [A listing shard on full disks refused deletes](listing/full-shard-refused-deletes.md)
@@ -189,6 +194,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Scaling figures of the first release](measurements/first-release-scaling.md)
 - [Latency, repair and slow disks on separate machines](measurements/measurements-on-machines.md)
 - [Bottlenecks on 30 to 1,000 nodes](measurements/scale-bottlenecks.md)
+- [Figures of the second and third releases, against the first](measurements/second-and-third-release-figures.md)
 - [Measuring the second release](measurements/second-release-measurements.md)
 - [Review of the second speed pass](measurements/second-speed-review.md)
 - [Review of the speed changes](measurements/speed-review.md)
@@ -200,6 +206,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 - [A small cold PUT became visible without all data fragments](objects/cold-put-visible-without-data-fragment.md)
 - [Tagging old versions wrote a quadratic amount of data](objects/edited-page-growth.md)
+- [An encrypted blob has blocks that are 16 bytes longer](objects/encrypted-blocks.md)
 - [A failed PUT was completed after its fragments were gone](objects/late-put-without-blob.md)
 - [A lost page of versions could never be removed](objects/lost-pages.md)
 - [A lost page blocked the writes to a key with many pages](objects/merge-of-lost-page.md)
@@ -225,6 +232,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The console's data and sessions](operations/console-and-monitoring.md)
 - [The console showed an old pause state and dropped login links](operations/console-pause-and-login.md)
 - [A readable object counted as lost, and was never repaired](operations/corrupt-copies-counted-as-lost.md)
+- [A declared loss is a start on an empty disk that no process receives](operations/declared-loss.md)
 - [Replacing a disk without restarting its node](operations/disk-replacement.md)
 - [A drain counted copies on a node that had died since](operations/drain-counts-failed-holder.md)
 - [A drain counted handoff copies that had been removed since](operations/drain-counts-removed-handoff-copies.md)
@@ -236,6 +244,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Health as positive evidence](operations/health-evidence.md)
 - [The metric of hedged requests was absent until the first hedge](operations/hedge-metric-absent.md)
 - [`locate` said that a GET answers 503 while that GET succeeded](operations/locate-gave-up-on-slow-nodes.md)
+- [Processes serve only from cluster version 3](operations/minimum-cluster-version.md)
 - [The quorum alert was silent while the voters ran with empty disks](operations/quorum-metric-empty-disks.md)
 - [A reload directly after `device add` failed](operations/reload-with-cached-catalog.md)
 - [A device whose name was reused could not be opened again](operations/reused-device-name.md)
@@ -250,6 +259,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [`verify` reported overwritten multipart objects as unavailable](operations/verify-of-replaced-manifests.md)
 - [Verification stalled on a full filesystem](operations/verify-on-full-filesystem.md)
 - [`verify` overwrote a report that appeared while it ran](operations/verify-overwrote-late-report.md)
+- [Status derives what a layout survives from its device lists](operations/zone-verdict.md)
 
 ## performance
 
@@ -287,6 +297,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Freeing the blob of a failed write](protocol/failed-writes.md)
 - [A forgotten write was dropped while its only intact copy was on a device that was down](protocol/forgotten-write-down-holder.md)
 - [A revoked key's PUT replaced a version after the revocation](protocol/late-write-after-revocation.md)
+- [Replicas store what is chosen, fed and accepted, so that work after an outage omits it](protocol/long-outages.md)
 - [One lost blob voided all votes of its device](protocol/lost-blobs-keep-votes.md)
 - [One lost small object made its partition unavailable](protocol/lost-inline-blob.md)
 - [An obsolete write was completed while its predecessor was on a stopped node](protocol/obsolete-write-completed-too-early.md)
@@ -304,14 +315,17 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A request panicked if a restore dropped its bucket](protocol/request-to-dropped-bucket.md)
 - [Retried writes kept a returned disk from recovering](protocol/retried-writes-starved-recovery.md)
 - [Original disks that returned after a start on empty ones restored no quorum](protocol/returned-original-disks.md)
+- [A restricting change settles all earlier proposals before it returns](protocol/settlement-barrier.md)
 - [A replica with a silently older record was not outvoted](protocol/silently-older-records.md)
 - [Skipped keys could exceed the size of a reply](protocol/skipped-keys-exceeded-a-reply.md)
 - [A slow process is not a failed one](protocol/slow-is-not-failed.md)
+- [A disk that may be an image waits for absent voters, unless the host's memory shows it current](protocol/trusted-quorum.md)
+- [A node reads its uncertain tombstones before it rules out a bucket](protocol/unchosen-tombstone-emptied-bucket.md)
 - [A PUT got 503 just after two paused nodes resumed](protocol/unknown-outcome-after-resume.md)
 - [One skipped key let the failed write of another take effect](protocol/unproven-range-completed-a-failed-write.md)
 - [An emptied disk whose partitions left before it recovered voted as intact after a restore](protocol/unrecovered-disk-losses.md)
 - [Work that can wait between its check and its effect](protocol/work-that-waits.md)
-- [Open: a write in progress can take effect after a revocation](protocol/write-in-progress-outlives-revocation.md)
+- [A write in progress could take effect after a revocation](protocol/write-in-progress-outlives-revocation.md)
 - [A write built on the coordinator's silently older record](protocol/write-on-older-record.md)
 - [A write started after its deadline](protocol/write-started-after-its-deadline.md)
 
@@ -401,6 +415,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [ListObjects left its Prefix unencoded](s3/list-objects-prefix-encoding.md)
 - [aws s3 sync --exact-timestamps downloaded everything in every run](s3/listed-milliseconds.md)
 - [Open: a long copy has no version ID header](s3/long-copy-lacks-version-header.md)
+- [A long copy reserves its version ID when its headers leave](s3/long-copy-reserves-version-id.md)
 - [`mc mv` took a failed long copy for a success](s3/mc-took-copy-error-for-success.md)
 - [Serving ordinary clients](s3/ordinary-clients.md)
 - [GetObjectAttributes and partNumber numbered parts differently](s3/part-number-gaps.md)
@@ -462,6 +477,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 ## testing
 
+- [An obsolete range must outlive moves, re-proposals and later settlements](testing/barrier-and-backlog-review.md)
 - [`bench` exited with 0 when its bucket was missing](testing/bench-missing-bucket.md)
 - [Load generator: verifying every answer cheaply](testing/bench-verification.md)
 - [Bugs found, and what found them](testing/bugs-found.md)

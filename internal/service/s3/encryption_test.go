@@ -59,7 +59,7 @@ func testCustomerKeys(f *fixture) {
 	f.send("PUT", "/key?tagging", "<Tagging><TagSet/></Tagging>").expect("200")
 	f.send("GET", "", "").expect("200", "<Size>7<")
 
-	copyHeaders := slices.Concat(otherKey, []string{copySourceHeader+": "+f.bucket+"/key"})
+	copyHeaders := slices.Concat(otherKey, []string{copySourceHeader + ": " + f.bucket + "/key"})
 	f.send("PUT", "/key", "", copyHeaders...).expect("400 InvalidRequest")
 	f.send("PUT", "/key", "", slices.Concat(copyHeaders, sourceKeyHeaders.formatKey(secret))...).expect("200")
 	f.send("GET", "/key", "", otherKey...).expect("200", "content")
