@@ -6,7 +6,7 @@
 
 **Cause.** The blob was unreadable, so the record was undecided, and a settlement declared it obsolete. That outlasted the outage. A repair scan failed its whole page for that key.
 
-**Fix.** A settlement stores the key as [skipped](../../docs/protocol.md#skipped-keys) instead. No read can then return an older record without superseding the proposal, so that may be completed
+**Fix.** A settlement stores the key as [skipped](../../docs/unchosen-proposals.md#skipped-keys) instead. No read can then return an older record without superseding the proposal, so that may be completed
 as soon as its blob is readable. A daemon's scan counts an undecided key as degraded, and continues.
 
 **Cost.** If the skipped write had failed, it can take effect once its blob is readable while the voters that could disprove it are silent.

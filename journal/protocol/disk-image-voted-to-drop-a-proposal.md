@@ -13,7 +13,7 @@ the proposal, and that quorum's record was proposed again. A recovery that skipp
 - It took the last write for the proposal's own, although a fence, a retry and a re-proposal add none.
 - An image could outvote the proposal itself while the holders of its blob were merely silent. A settlement could also declare that proposal obsolete without proof.
 
-**Fix.** An unclean voter never completes the quorum that disproves a proposal by itself. The [second rule](../../docs/protocol.md#unchosen-proposals) needs other evidence, and the exact predecessor.
+**Fix.** An unclean voter never completes the quorum that disproves a proposal by itself. The [second rule](../../docs/unchosen-proposals.md) needs other evidence, and the exact predecessor.
 That makes proven ranges safety-critical, so a settlement now fails if a checkpoint prunes the change index during its scan.
 
 **Cost.** A re-proposal, or a proposal in an unproven range, is completed late if crashed voters are needed for its quorum.

@@ -3,7 +3,7 @@
 **Found** by a model tester, on five real nodes. A failed PUT was proven obsolete, one primary was stopped, and the disks of another and of a handoff were replaced.
 The PUT then replaced an acknowledged null version.
 
-**Cause.** `dropProposal` waited only if the silent voters could complete a quorum. A disproved proposal needs only [one voter with its predecessor](../../docs/protocol.md#unchosen-proposals).
+**Cause.** `dropProposal` waited only if the silent voters could complete a quorum. A disproved proposal needs only [one voter with its predecessor](../../docs/unchosen-proposals.md).
 
 **Fix.** A disproved proposal waits for any silent voter. The conditions for dropping one are unchanged.
 

@@ -6,7 +6,7 @@ a third voter restarted, and the whole partition answered 503.
 **Cause.** A recovery resolves every key that its targets may lack. One key had an obsolete proposal that [only the silent primary could decide](one-key-blocked-its-partition.md),
 so the recovery activated no voter.
 
-**Fix.** The recovery is repeated without such keys. A voter that may have lost one stores it as [skipped](../../docs/protocol.md#skipped-keys), and completes no quorum for it.
+**Fix.** The recovery is repeated without such keys. A voter that may have lost one stores it as [skipped](../../docs/unchosen-proposals.md#skipped-keys), and completes no quorum for it.
 
 | Failed attempt | Result |
 |---|---|

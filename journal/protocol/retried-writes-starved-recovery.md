@@ -13,6 +13,6 @@ So a recovery without an active quorum now also reserves the next election. It s
 
 **Cost.** While a voter recovers, a transient refusal by others can cost a write one more attempt.
 
-**No bug.** A first test did not mark the two offline devices, and never recovered. That is [the rule](../../docs/protocol.md#restarts): such a recovery needs every voter that is not marked down.
+**No bug.** A first test did not mark the two offline devices, and never recovered. That is [the rule](../../docs/recovery.md#restarts): such a recovery needs every voter that is not marked down.
 
 **Test.** `TestRetriedWritesDoNotStarveRecoveryBesideOfflineDevices` fails without either change.

@@ -6,7 +6,7 @@ Every partition still answered 503, and only a rebuild ended that.
 **Cause.** The empty disk confirms a new incarnation, so the original is below the recorded position, and counted as old in every partition.
 
 **Fix.** The controllers remember the last four replaced disks of a device, and describe a returning one in the catalog. The recovery decides
-[for each partition](../../docs/protocol.md#restarts), because in a large cluster the empty disk has voted in most. A replacement votes only after a quorum
+[for each partition](../../docs/recovery.md#restarts), because in a large cluster the empty disk has voted in most. A replacement votes only after a quorum
 has stored its incarnation, or after a change of the list, so the absence of both proves that it has not.
 
 **Cost.** A field in the catalog, the controller state and the status reply. The first two need cluster version 3, also at the start on the empty disk.

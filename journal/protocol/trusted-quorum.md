@@ -4,7 +4,7 @@
 [Reinstatement](recent-disk-image.md) repaired some of that afterwards. That entry proves the rest impossible, but assumes that
 surviving two lost nodes means serving without an operator. The promise is durability, so this design drops the assumption.
 
-**Decision.** A recovery omits a voter only if a quorum of each list is [trusted](../../docs/protocol.md#trusted-voters), or that voter is declared lost.
+**Decision.** A recovery omits a voter only if a quorum of each list is [trusted](../../docs/recovery.md#trusted-voters), or that voter is declared lost.
 
 | `TestFaultAssignmentsKeepAcknowledgedWrite` | Cases | Fail without the rule | Fail with it |
 |---|---|---|---|

@@ -13,7 +13,7 @@ The [barrier](settlement-barrier.md) has since fixed this.
 
 In both, A crashes before any reply arrives, the revocation returns, and D and E are destroyed. A, B and C have the same disks and have received the same messages.
 In run 1, linearizability and the survival of two lost nodes demand the new object, and exclude a permanent 503. So run 2 returns it too.
-A [skipped key](../../docs/protocol.md#skipped-keys) whose blob returns first is the same pair, with 503 for the reads in between.
+A [skipped key](../../docs/unchosen-proposals.md#skipped-keys) whose blob returns first is the same pair, with 503 for the reads in between.
 
 The proof assumes that a revocation returns without settling every partition. Otherwise one partition without a quorum would block all revocations.
 In run 2 no client has read the older object since the proposal, so its answers equal those of a write that was chosen before the revocation and lost its reply.
