@@ -110,12 +110,15 @@ var gatewayGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/s3/http1"}, []mutation{
 		{"arrival-includes-handshake", "service/s3/http1", "run", "c.socket.readReceiptTime()", "time.Now()"},
+		{"work-excludes-pauses", "service/s3/http1", "sumPauses", "gap > maxWorkSampleGap", "gap < 0"},
+		{"work-has-limit", "service/s3/http1", "StartWork", "0), maxDuration)", "0), time.Hour)"},
 		{"arrival-of-ffmpeg-is-certain", "service/s3/http1", "MeasureAge", "e.IsResponseOptional", "false"},
 	}},
 	{[]string{"internal/service/s3"}, []mutation{
 		{"arrival-orders-bucket-changes", "service/s3", "checkArrivalOrder", "changedAt > t.initialRevision", "changedAt < 0"},
 	}},
 	{[]string{"internal/domain/object"}, []mutation{
+		{"work-limit-is-per-segment", "domain/object", "finishSegment", "min(r.byteCount, workSegmentSize)", "r.byteCount"},
 		{"reserved-id-is-newest", "domain/object/machine", "checkReservedID", "reserved.Timestamp <= u.value.LastTimestamp", "false"},
 		{"reserved-id-precedes-commit", "domain/object", "ReserveVersionID", "r.isCommitting && !selector.IsNull", "false"},
 	}},

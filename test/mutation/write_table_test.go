@@ -23,7 +23,7 @@ var writeGroups = []mutationGroup{
 	}},
 	{[]string{"internal/replication/blob", "internal/domain/object"}, []mutation{
 		{"receipts-confirmed-before-commit", "replication/register", "runAttempts",
-			"c.blobs.RefreshReceipts(&w.copies, retry.deadline)", "error(nil)"},
+			"c.confirmCopies(w, change.Referenced, retry.deadline)", "error(nil)"},
 		{"receipts-confirmed-before-reply", "replication/register", "Commit",
 			"c.blobs.RefreshReceipts(&w.copies, c.environment.Runtime.Now().Add(writeTimeout))", "nil"},
 		{"receipts-count-suspension", "replication/blob", "isRecent", "BootNow().Sub(", "Now().Sub("},

@@ -22,6 +22,9 @@ func (o timedOperation) MeasureAge() register.RequestAge {
 	return register.RequestAge{SinceFirstByte: age, SinceLastByte: age}
 }
 
+// StartWork implements register.TimedRequest. The objects of the simulation are too small for their work to count.
+func (timedOperation) StartWork() func(time.Duration) { return func(time.Duration) {} }
+
 // The model requires that an overtaken write has no effect, also after an attempt with an unknown outcome.
 func TestSimulationWithRequestAges(t *testing.T) {
 	simtest.RunSeeds(t, 64, func(seed uint64) (map[string]int, error) {

@@ -38,12 +38,17 @@ type Cancelable interface {
 	CheckCanceled() error
 }
 
+// getRequestAuthorizer returns the Authorizer that represents the client's request.
+func (h *objectRequest) getRequestAuthorizer() register.Authorizer {
+	if joint, isJoint := h.authorizer.(jointAuthorizer); isJoint {
+		return joint[0].Input.Authorizer
+	}
+	return h.authorizer
+}
+
 // guardAgainstAbandonment keeps change, which holds command, from undoing what a client has written after it abandoned the request.
 func (h *objectRequest) guardAgainstAbandonment(change *register.Change, command *machine.Command) {
-	authorizer := h.authorizer
-	if joint, isJoint := authorizer.(jointAuthorizer); isJoint {
-		authorizer = joint[0].Input.Authorizer
-	}
+	authorizer := h.getRequestAuthorizer()
 	if cancelable, found := authorizer.(Cancelable); found {
 		change.CheckCanceled = cancelable.CheckCanceled
 	}

@@ -128,7 +128,9 @@ func (h *objectRequest) completeOpenUpload(upload *machine.OpenUpload, input *Co
 			return PutOutput{}, convertUploadKeyError(err)
 		}
 	}
+	finishWork := h.startWork()
 	parts, err := h.readRequestedParts(upload.ID, input.Parts)
+	finishWork(register.ComputeMaxCheckDuration(listPartBlobs(parts)))
 	if err != nil {
 		return PutOutput{}, err
 	}

@@ -98,9 +98,10 @@ func (h *objectRequest) commitStreamed(m *mutation, payload *Payload, prefix []b
 		return machine.Result{}, err
 	}
 	hasher := startStreamHasher(h.runtime, payload.Checksum.Algorithm)
-	upload, uploadErr := h.uploadBlob(write, m,
-		io.TeeReader(io.MultiReader(bytes.NewReader(prefix), &reader), hasher), payload.Size, h.throttle)
+	transfer := h.startTransfer(io.MultiReader(bytes.NewReader(prefix), &reader))
+	upload, uploadErr := h.uploadBlob(write, m, io.TeeReader(transfer, hasher), payload.Size, h.throttle)
 	computed := hasher.finishDigests(h.runtime)
+	transfer.finishSegment()
 	err = cmp.Or(reader.getFailure(), convertError(uploadErr, CodeSlowDown))
 	if err == nil {
 		// The source reports a bad signature or trailer in place of io.EOF.

@@ -47,3 +47,31 @@ func TestNoVersionIDIsReservedAfterTheCommitHasBegun(t *testing.T) {
 		}
 	})
 }
+
+func TestReservedVersionKeepsOrderOfCommits(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		f.updateBucket(setVersioning(VersioningEnabled))
+		data := f.makeData(100)
+		model := []modelVersion{{id: f.putObject(data).VersionID, data: data}}
+		for len(f.readValue().Pages) < 2 {
+			input := CopyInput{Target: f.target, Source: CopySource{Target: f.target}, ReplacesHeaders: true, Reservation: &VersionReservation{}}
+			id, _ := f.gateway.ReserveVersionID(&input)
+			f.runtime.Sleep(time.Second)
+			testutil.MustSucceed(f.gateway.Copy(input))
+			model = append([]modelVersion{{id: f.putObject(data).VersionID, data: data}, {id: id, data: data}}, model...)
+		}
+		f.checkModel(model)
+	})
+}
+
+func TestLongCopyOntoKeyThatReceivesVersions(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		f.updateBucket(setVersioning(VersioningEnabled))
+		input := f.makeReservedCopy()
+		f.gateway.ReserveVersionID(&input)
+		f.runtime.Sleep(time.Second)
+		f.putObject(f.makeData(100))
+		_, err := f.gateway.Copy(input)
+		testutil.ExpectFailure(t, "a long copy is refused whenever its key receives another version", GetCode(err) == CodeSlowDown)
+	})
+}

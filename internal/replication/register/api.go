@@ -140,6 +140,9 @@ type Change struct {
 type TimedRequest interface {
 	// MeasureAge is called after the whole request has been read. It is safe for concurrent use.
 	MeasureAge() RequestAge
+	// StartWork begins work that grows with the size of the object, and so is no delay. finishWork, which is called once, subtracts
+	// its duration, up to maxDuration, from RequestAge.SinceLastByte. Neither runs concurrently with another use of the request.
+	StartWork() (finishWork func(maxDuration time.Duration))
 }
 
 // ErrBlobFenced means that the write had no effect because the upload of its blob started below the record's

@@ -5,6 +5,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -52,6 +53,24 @@ func (c *Client) recordClock(device ring.DeviceID, sample clockSample) {
 	if isOld || known.ClockID != sample.reading.ClockID || sample.reading.Time <= known.Time {
 		node.clock = sample
 	}
+}
+
+// ComputeMaxCheckDuration returns the time for which a check of the metadata of refs counts as work: 1 ms for each MiB.
+func ComputeMaxCheckDuration(refs []blob.Ref) time.Duration {
+	var size uint64
+	for index := range refs {
+		size += refs[index].Size
+	}
+	return time.Duration(size>>20) * time.Millisecond
+}
+
+// confirmCopies precedes each attempt of w. The first survey of referenced, which is Change.Referenced, is work of its request.
+func (c *Client) confirmCopies(w *writeState, referenced []blob.Ref, deadline time.Time) error {
+	if w.request != nil && len(referenced) > 0 && w.template.Deadline == 0 {
+		finishWork := w.request.StartWork()
+		defer finishWork(ComputeMaxCheckDuration(referenced))
+	}
+	return c.blobs.RefreshReceipts(&w.copies, deadline)
 }
 
 // makeTiming returns nil for a write that has no client request. now is the local BootNow.

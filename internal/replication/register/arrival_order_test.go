@@ -26,6 +26,8 @@ func (r timedRequest) MeasureAge() register.RequestAge {
 	return register.RequestAge{SinceFirstByte: r.world.Now().Sub(r.startedAt), SinceLastByte: r.world.Now().Sub(r.completedAt)}
 }
 
+func (timedRequest) StartWork() func(time.Duration) { return func(time.Duration) {} }
+
 // receiveRequest returns a request that arrives now.
 func (c *scriptedCluster) receiveRequest() timedRequest {
 	return timedRequest{c.World, c.World.Now(), c.World.Now()}

@@ -102,7 +102,7 @@ func (c *Client) runAttempts(w *writeState, change Change) ([]byte, error) {
 		w.template.Inline, w.template.Payload = detachPayload(upload.Inline)
 	}
 	for {
-		if err := c.blobs.RefreshReceipts(&w.copies, retry.deadline); err != nil {
+		if err := c.confirmCopies(w, change.Referenced, retry.deadline); err != nil {
 			w.err = fmt.Errorf("%w: %w", ErrMissingCopies, toOverloaded(err))
 			return nil, w.err
 		}

@@ -35,6 +35,9 @@ func (a *authorizer) MeasureAge() (age register.RequestAge) {
 	return age
 }
 
+// StartWork implements register.TimedRequest.
+func (a *authorizer) StartWork() func(time.Duration) { return a.requester.request.exchange.StartWork() }
+
 // CheckCanceled implements object.Cancelable.
 func (a *authorizer) CheckCanceled() error { return a.requester.request.checkCanceled() }
 

@@ -70,7 +70,7 @@ func (e *Exchange) MeasureAge() (sinceFirstByte, sinceLastByte time.Duration) {
 	completedAt := c.socket.clock.arrivedAt
 	if e.IsResponseOptional {
 		// This client repeats no refused request, so only a certain delay counts.
-		completedAt = c.socket.readReceiptTime()
+		completedAt = completedAt.Add(max(c.socket.readReceiptTime().Sub(completedAt), 0))
 	}
 	now := time.Now().Add(c.measureSuspensions())
 	return max(now.Sub(e.headReceivedAt), now.Sub(completedAt)), now.Sub(completedAt)
