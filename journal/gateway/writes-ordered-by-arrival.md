@@ -29,7 +29,7 @@ afterwards. So the gateway starts from the first receipt, and advances only by i
   The kernel's last receipt of the large ones was about 220 ms later, which matches TCP's first window probe.
 - Bucket changes first compared only revisions. A request that had waited for an abandoned DeleteBucket, and canceled it, then refused itself.
 
-**Limits.** A long copy onto a key that others keep overwriting is refused each time, because it cannot be told from an abandoned one.
+**Limits.** A long copy onto a key that others keep overwriting was refused each time, [until its work stopped counting](work-is-no-delay.md).
 ffmpeg's uploads use the kernel's last receipt, so one above the receive buffer is stored late, and never discarded wrongly.
 
 **Cost.** A few clock readings and small allocations for each write, one `TCP_INFO` for each connection and each wait of over 20 ms for input, and about 25 bytes in each record.
