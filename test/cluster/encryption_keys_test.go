@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -20,7 +21,9 @@ import (
 
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/keyring"
 	"ringstore/internal/service/admin"
+	"ringstore/internal/testing/testutil"
 	"ringstore/internal/tools/devcluster"
 	"ringstore/internal/tools/devcluster/devclustertest"
 )
@@ -195,9 +198,6 @@ func TestMissingMasterKeyRefusesRequestsUntilItIsRecovered(t *testing.T) {
 
 	h.keepOnlyDevices()
 	h.restoreAndStartNodes(backupPath)
-	isKeyError := func(err error) bool {
-		return err != nil && strings.Contains(err.Error(), "StatusCode: 503") && strings.Contains(err.Error(), "master_key_id=")
-	}
 	h.waitUntil("a GET names the missing key", func() bool { return isKeyError(h.readObjects()) })
 	if _, err := h.tryPut("refused", "contents"); !isKeyError(err) {
 		t.Errorf("PUT: error=%v, expected 503 with the missing key", err)
@@ -205,7 +205,9 @@ func TestMissingMasterKeyRefusesRequestsUntilItIsRecovered(t *testing.T) {
 	h.runCommand("status --check", 1, "the controllers lack master key")
 	h.runCommand("tenant create other", 1, "master_key_id=")
 
-	h.runCommand("encryption rotate "+recoveryPath, 0, "New writes use")
+	// The disks name the second recovery key, although the backup precedes it.
+	h.runCommand("encryption rotate "+recoveryPath, 1, "fingerprint")
+	h.runCommand("encryption rotate --new-recovery-key "+recoveryPath, 0, "New writes use")
 	h.requireNoError(h.WaitUntilReady(t.Context()))
 	if err := h.readObjects(); !isKeyError(err) {
 		t.Errorf("GET without the second recovery key: error=%v, expected 503 with the missing key", err)
@@ -213,6 +215,38 @@ func TestMissingMasterKeyRefusesRequestsUntilItIsRecovered(t *testing.T) {
 	h.runCommand("encryption rotate --new-recovery-key "+secondPath, 0, "New writes use")
 	h.requireNoError(h.readObjects())
 	h.runCommand("verify --json", 0, `"degraded_objects": 0`)
+}
+
+func isKeyError(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "StatusCode: 503") && strings.Contains(err.Error(), "master_key_id=")
+}
+
+func TestDisksNameMasterKeyThatRestoreHasLost(t *testing.T) {
+	t.Parallel()
+	h := startKeyHarness(t, true)
+	backupPath, recoveryPath := filepath.Join(h.directory, "backup"), filepath.Join(h.directory, "offline.key")
+	h.runCommand("status --wait 90s", 0, "off; run `ringstore encryption enable")
+	h.runCommand("controller backup "+backupPath, 0, "Wrote")
+	// This is `encryption enable` with clocks that are one day ahead.
+	clusterID := testutil.MustSucceed(h.Admin.FetchMap(t.Context())).ClusterID
+	key := testutil.MustSucceed(keyring.CreateRecoveryKey(recoveryPath, clusterID)).DeriveMasterKey(uint32(time.Now().Add(24 * time.Hour).Unix()))
+	testutil.MustSucceed(h.Admin.InstallMasterKey(key.Encode(clusterID)))
+	h.putObjects(types.ServerSideEncryptionAes256)
+
+	h.keepOnlyDevices()
+	h.restoreAndStartNodes(backupPath)
+	h.waitUntil("a PUT names the missing key", func() bool {
+		output, err := h.tryPut("refused", "contents")
+		if err == nil {
+			t.Fatalf("PUT succeeded with encryption=%q, expected 503 with the missing key", output.ServerSideEncryption)
+		}
+		return isKeyError(err)
+	})
+	h.runCommand("status --check", 1, "the controllers lack master key "+key.ID().String())
+	h.runCommand("encryption rotate "+recoveryPath, 0, "New writes use")
+	h.requireNoError(h.WaitUntilReady(t.Context()))
+	h.putObjects(types.ServerSideEncryptionAes256)
+	h.requireNoError(h.readObjects())
 }
 
 func TestRotationWaitsUntilMostControllersStoreTheKey(t *testing.T) {

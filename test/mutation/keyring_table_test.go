@@ -16,4 +16,7 @@ var keyringGroups = []mutationGroup{
 		{"rotation-never-goes-back", "service/controller/state", "rotateMasterKey", "rotation.MasterKey < t.current.MasterKey", "false"},
 		{"restore-is-sealed", "service/controller/state", "SealRestore", "rotation == nil", "true"},
 	}},
+	{[]string{"test/cluster"}, []mutation{
+		{"start-raises-master-key-id", "service/controller", "startDevices", "catalog.MasterKeyID(request.MasterKey)", "catalog.MasterKeyID(0)"},
+	}},
 }

@@ -23,8 +23,6 @@ func newEncryptionCommand() *cobra.Command {
 		})
 	rotate.Flags().BoolVar(&options.IsNewRecoveryKey, "new-recovery-key", false,
 		"change to another recovery key, and create its file if it is missing; keep the earlier ones too")
-	rotate.Flags().Uint32Var(&options.MinGeneration, "min-generation", 0,
-		"lowest `generation` of the new key (default the controllers' time in Unix seconds)")
 	return newGroupCommand("encryption", "Enable encryption at rest, and rotate or recover its keys", enable, rotate)
 }
 

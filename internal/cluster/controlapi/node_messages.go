@@ -41,6 +41,8 @@ type StartRequest struct {
 	Damaged []ring.DeviceID
 	// Witnessed is as in a Heartbeat.
 	Witnessed []DevicePosition
+	// MasterKey is the highest catalog.MasterKeyID on the disks. It is 0 unless rpc.GateEncryption has been active.
+	MasterKey uint64 `msg:",omitempty"`
 }
 
 // PositionAnnouncement gives another node the durable positions of the caller's devices.

@@ -2222,62 +2222,80 @@ func (z *StartReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StartRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "ID"
-	o = append(o, 0x86, 0xa2, 0x49, 0x44)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.MasterKey == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
-	// string "Devices"
-	o = append(o, 0xa7, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
-	for za0001 := range z.Devices {
-		o, err = z.Devices[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Devices", za0001)
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-	}
-	// string "Known"
-	o = append(o, 0xa5, 0x4b, 0x6e, 0x6f, 0x77, 0x6e)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Known)))
-	for za0002 := range z.Known {
-		o, err = z.Known[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Known", za0002)
-			return
+		// string "Devices"
+		o = append(o, 0xa7, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
+		for za0001 := range z.Devices {
+			o, err = z.Devices[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Devices", za0001)
+				return
+			}
 		}
-	}
-	// string "Stopped"
-	o = append(o, 0xa7, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Stopped)))
-	for za0003 := range z.Stopped {
-		o, err = z.Stopped[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Stopped", za0003)
-			return
+		// string "Known"
+		o = append(o, 0xa5, 0x4b, 0x6e, 0x6f, 0x77, 0x6e)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Known)))
+		for za0002 := range z.Known {
+			o, err = z.Known[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Known", za0002)
+				return
+			}
 		}
-	}
-	// string "Damaged"
-	o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Damaged)))
-	for za0004 := range z.Damaged {
-		o, err = z.Damaged[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Damaged", za0004)
-			return
+		// string "Stopped"
+		o = append(o, 0xa7, 0x53, 0x74, 0x6f, 0x70, 0x70, 0x65, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Stopped)))
+		for za0003 := range z.Stopped {
+			o, err = z.Stopped[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Stopped", za0003)
+				return
+			}
 		}
-	}
-	// string "Witnessed"
-	o = append(o, 0xa9, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Witnessed)))
-	for za0005 := range z.Witnessed {
-		o, err = z.Witnessed[za0005].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Witnessed", za0005)
-			return
+		// string "Damaged"
+		o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Damaged)))
+		for za0004 := range z.Damaged {
+			o, err = z.Damaged[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Damaged", za0004)
+				return
+			}
+		}
+		// string "Witnessed"
+		o = append(o, 0xa9, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x65, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Witnessed)))
+		for za0005 := range z.Witnessed {
+			o, err = z.Witnessed[za0005].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Witnessed", za0005)
+				return
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "MasterKey"
+			o = append(o, 0xa9, 0x4d, 0x61, 0x73, 0x74, 0x65, 0x72, 0x4b, 0x65, 0x79)
+			o = msgp.AppendUint64(o, z.MasterKey)
 		}
 	}
 	return
@@ -2426,6 +2444,12 @@ func (z *StartRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "MasterKey":
+			z.MasterKey, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MasterKey")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2460,6 +2484,7 @@ func (z *StartRequest) Msgsize() (s int) {
 	for za0005 := range z.Witnessed {
 		s += z.Witnessed[za0005].Msgsize()
 	}
+	s += 10 + msgp.Uint64Size
 	return
 }
 

@@ -49,8 +49,6 @@ type RotationOptions struct {
 	RecoveryKeyPath string
 	// IsNewRecoveryKey permits another recovery key than the current one, and creates a missing file.
 	IsNewRecoveryKey bool
-	// MinGeneration is for objects whose generation is ahead of the controllers' clocks.
-	MinGeneration uint32
 }
 
 // fetchEncryptionState returns an empty Map if the controllers await their initialization or restore.
@@ -86,7 +84,7 @@ func (c *Client) RotateMasterKey(ctx context.Context, options RotationOptions) (
 	if err != nil {
 		return 0, err
 	}
-	generation := max(status.ReferenceTime/time.Second.Milliseconds(), int64(m.MasterKey.Generation())+1, int64(options.MinGeneration))
+	generation := max(status.ReferenceTime/time.Second.Milliseconds(), int64(m.MasterKey.Generation())+1)
 	if generation >= math.MaxUint32 {
 		return 0, fmt.Errorf("generation=%d would leave no later one", generation)
 	}

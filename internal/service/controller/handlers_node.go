@@ -3,6 +3,7 @@ package controller
 import (
 	"time"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/service/controller/monitor"
@@ -12,6 +13,9 @@ import (
 
 func (l *leader) startDevices(caller rpc.Peer, request *controlapi.StartRequest) (*controlapi.StartReply, error) {
 	if err := l.checkMinClusterVersion(l.machine.getMap()); err != nil {
+		return nil, err
+	}
+	if err := l.adoptMasterKeyID(catalog.MasterKeyID(request.MasterKey)); err != nil {
 		return nil, err
 	}
 	node := ring.NodeID(caller.ID)

@@ -128,6 +128,28 @@ func (l *leader) publishMasterKey() error {
 	}
 }
 
+// adoptMasterKeyID makes id, which a starting disk holds, current if a restore has lost it. Otherwise new writes would be
+// plaintext, or would use a key that a rotation has replaced.
+func (l *leader) adoptMasterKeyID(id catalog.MasterKeyID) error {
+	if id <= l.machine.getMap().MasterKey {
+		return nil
+	}
+	if l.hasOutdatedController() {
+		return rpc.Errorf(rpc.CodeUnavailable, "a disk holds master_key_id=%v: upgrade every controller to cluster_version=%d", id, rpc.GateEncryption)
+	}
+	l.sealingMutex.Lock()
+	defer l.sealingMutex.Unlock()
+	if id <= l.machine.getMap().MasterKey {
+		return nil
+	}
+	_, err := l.propose(state.Command{ActivateVersion: uint8(rpc.GateEncryption)})
+	if err == nil {
+		_, err = l.propose(state.Command{Rotate: &state.Rotation{MasterKey: id}})
+	}
+	l.logger.Warn("a disk names a later master key than the catalog", "master_key_id", id.String(), "error", err)
+	return err
+}
+
 // checkMayInstallKey permits an installation before a restore, whose first revision then names the key.
 func (l *leader) checkMayInstallKey(caller rpc.Peer, authorityProof []byte) error {
 	if l.machine.getMap().Revision == 0 {

@@ -76,6 +76,7 @@ type foundDisk struct {
 	// hasCorruptCopies means that the quarantine of the disk is not empty.
 	hasCorruptCopies bool
 	witnessed        []controlapi.DevicePosition
+	masterKey        catalog.MasterKeyID
 }
 
 // StartDisks obtains a new incarnation for each of opened, which need only ID, Store and Continuity. It omits a disk that
@@ -117,6 +118,9 @@ func (s *DiskSet) obtainIncarnations(controller *controlapi.Client, opened []reg
 	found, err := mapDisks(environment.Runtime, opened, func(disk register.Disk) (foundDisk, error) {
 		found, err := readDisk(disk)
 		if err == nil {
+			found.masterKey, err = readMasterKeyID(disk.Store)
+		}
+		if err == nil {
 			found.hasCorruptCopies, err = findCorruptCopies(environment.Runtime, disk)
 		}
 		return found, err
@@ -129,6 +133,7 @@ func (s *DiskSet) obtainIncarnations(controller *controlapi.Client, opened []reg
 		disks = append(disks, disk.Disk)
 		s.owned.RemoveValue(disk.ID)
 		s.witness.addPositions(disk.witnessed)
+		request.MasterKey = max(request.MasterKey, uint64(disk.masterKey))
 		// Missing and corrupt copies need a survey, as after a crash. Only lost records void the votes of a device.
 		status := disk.Store.Status()
 		if disk.isStopped && !disk.hasCorruptCopies && !status.HasLostData {
@@ -158,7 +163,9 @@ func (s *DiskSet) obtainIncarnations(controller *controlapi.Client, opened []reg
 			slog.Warn("the disk is empty, old or damaged, and will be repaired from other nodes", "device", disk.ID)
 		}
 	}
-	return s.commitToDisks(disks, func(disk register.Disk) *storage.Batch { return makeIncarnationBatch(disk, incarnationKey) })
+	return s.commitToDisks(disks, func(disk register.Disk) *storage.Batch {
+		return s.addMasterKeyID(makeIncarnationBatch(disk, incarnationKey), disk.Store)
+	})
 }
 
 func waitForRevision(environment catalog.Environment, revision catalog.Revision) error {

@@ -115,6 +115,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 	defer resign()
 	defer context.AfterFunc(ctx, resign)()
 	go reportFinishedRebuilds(ctx, connection)
+	go disks.recordRotations(ctx, connection.Follower)
 	go limitHeapGrowth(ctx)
 	go devices.closeFailedDevices(ctx)
 	go devices.reloadOnSignals(ctx, reloads)
