@@ -38,7 +38,7 @@ type Node struct {
 	// IsRevoked means that no process accepts the credentials of the node or of its daemon.
 	IsRevoked bool
 	// Nonce is random, and is in the certificates of the node and of its daemon. It distinguishes the nodes to which restored controllers
-	// have issued one ID. It is 0 for the nodes that the initialization names, and for those from before rpc.GateMemberIdentity.
+	// have issued one ID. It is 0 for the initial nodes of a development cluster, and for those from before rpc.GateMemberIdentity.
 	Nonce uint64 `msg:",omitempty"`
 }
 

@@ -61,6 +61,8 @@ type ClusterSpec struct {
 	Nodes []NodeSpec
 	// ExcludedNodes names nodes that have joined by mistake. They are revoked.
 	ExcludedNodes []string
+	// NeedsNonce gives Nodes a catalog.Node.Nonce. Their certificates must then be issued after the initialization.
+	NeedsNonce bool `msg:",omitempty"`
 }
 
 // NodeAdmission is the join of a host that has shown a valid token.

@@ -1181,34 +1181,52 @@ func (z *BreakerReset) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ClusterSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Region"
-	o = append(o, 0x85, 0xa6, 0x52, 0x65, 0x67, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendString(o, z.Region)
-	// string "PartitionCount"
-	o = append(o, 0xae, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.PartitionCount)
-	// string "Settings"
-	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Settings)))
-	for za0001 := range z.Settings {
-		o = msgp.AppendString(o, z.Settings[za0001])
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.NeedsNonce == false {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "Nodes"
-	o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-	for za0002 := range z.Nodes {
-		o, err = z.Nodes[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Nodes", za0002)
-			return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Region"
+		o = append(o, 0xa6, 0x52, 0x65, 0x67, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendString(o, z.Region)
+		// string "PartitionCount"
+		o = append(o, 0xae, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.PartitionCount)
+		// string "Settings"
+		o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Settings)))
+		for za0001 := range z.Settings {
+			o = msgp.AppendString(o, z.Settings[za0001])
 		}
-	}
-	// string "ExcludedNodes"
-	o = append(o, 0xad, 0x45, 0x78, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x64, 0x4e, 0x6f, 0x64, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.ExcludedNodes)))
-	for za0003 := range z.ExcludedNodes {
-		o = msgp.AppendString(o, z.ExcludedNodes[za0003])
+		// string "Nodes"
+		o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
+		for za0002 := range z.Nodes {
+			o, err = z.Nodes[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Nodes", za0002)
+				return
+			}
+		}
+		// string "ExcludedNodes"
+		o = append(o, 0xad, 0x45, 0x78, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x64, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.ExcludedNodes)))
+		for za0003 := range z.ExcludedNodes {
+			o = msgp.AppendString(o, z.ExcludedNodes[za0003])
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "NeedsNonce"
+			o = append(o, 0xaa, 0x4e, 0x65, 0x65, 0x64, 0x73, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
+			o = msgp.AppendBool(o, z.NeedsNonce)
+		}
 	}
 	return
 }
@@ -1316,6 +1334,12 @@ func (z *ClusterSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "NeedsNonce":
+			z.NeedsNonce, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NeedsNonce")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1342,6 +1366,7 @@ func (z *ClusterSpec) Msgsize() (s int) {
 	for za0003 := range z.ExcludedNodes {
 		s += msgp.StringPrefixSize + len(z.ExcludedNodes[za0003])
 	}
+	s += 11 + msgp.BoolSize
 	return
 }
 

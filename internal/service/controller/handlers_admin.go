@@ -48,6 +48,9 @@ func (l *leader) administer(caller rpc.Peer, change *controlapi.AdminChange) (*c
 			binary.Read(rand.Reader, binary.LittleEndian, &command.Initialize.HashSecret)); err != nil {
 			return nil, err
 		}
+		if change.Initialize.NeedsNonce {
+			command.MemberNonce = l.drawMemberNonce()
+		}
 		propose = l.proposeCatalog
 	} else if change.CreateTenant != nil || change.CreateAccessKey != nil {
 		propose = l.proposeAccessKey

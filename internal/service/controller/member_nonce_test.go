@@ -82,3 +82,30 @@ func TestNodeThatJoinsEmptyControllersIsRefusedAfterARestore(t *testing.T) {
 		requireCode(t, c.renewCredentials(credentials), rpc.CodeForbidden)
 	}
 }
+
+func TestNodeOfASecondInitializationIsRefusedAfterARestore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, useShortTimeouts)
+	c.configure = func(options *Options) {
+		useShortTimeouts(options)
+		options.Authority = c.authority
+	}
+	c.admin = c.admin.WithAuthorityProof(c.authority.ProvePossession(rpc.Peer{Role: rpc.RoleAdmin}))
+	spec, peer := statetest.MakeClusterSpec(5, 16), rpc.NodePeer(1)
+	spec.NeedsNonce = true
+	initializeAndIssue := func() *pki.Credentials {
+		c.eraseControllers(1)
+		c.startControllers(1)
+		c.administer(controlapi.AdminChange{Initialize: &spec})
+		m := testutil.MustSucceed(controlapi.FetchMap(c.newEndpoint(rpc.Peer{Role: rpc.RoleAdmin}), c.addresses))
+		return testutil.MustSucceed(c.authority.WithNonce(m.Nodes[1].Nonce).Issue(peer))
+	}
+	original := initializeAndIssue()
+	backup := testutil.MustSucceed(c.admin.Backup())
+	dropped := initializeAndIssue()
+	c.eraseControllers(1)
+	c.startControllers(1)
+	testutil.MustSucceed(c.admin.Restore(backup, true))
+	requireCode(t, c.renewCredentials(dropped), rpc.CodeForbidden)
+	testutil.RequireNoError(t, c.renewCredentials(original))
+}

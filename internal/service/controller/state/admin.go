@@ -30,7 +30,7 @@ func (t *transaction) initialize(initialization *Initialization) error {
 	if err := cmp.Or(checkName("region", region), t.changeSettings(spec.Settings), t.changeMembership(members)); err != nil {
 		return err
 	}
-	t.publishPendingNonces()
+	t.publishInitialNonces()
 	t.persistent.PendingNodes = nil
 	t.persistent.PartitionCount, t.persistent.ClusterTime = spec.PartitionCount, t.command.ReferenceTime
 	for _, node := range t.delta.Nodes {

@@ -80,17 +80,17 @@ func (t *transaction) addPendingNode(spec controlapi.NodeSpec) error {
 	return nil
 }
 
-// publishPendingNonces copies the nonces of the pending nodes to the first delta, and activates the cluster version that they need.
-func (t *transaction) publishPendingNonces() {
+// publishInitialNonces copies the nonces of the pending nodes to the first delta, and activates the cluster version that any nonce needs.
+func (t *transaction) publishInitialNonces() {
 	nonces := map[ring.NodeID]uint64{}
-	for _, spec := range t.persistent.PendingNodes {
-		nonces[spec.ID] = spec.Nonce
-		if spec.Nonce != 0 {
+	for _, node := range t.delta.Nodes {
+		if pending := t.persistent.PendingNodes; int(node.ID) <= len(pending) {
+			node.Nonce = pending[node.ID-1].Nonce
+		}
+		if node.Nonce != 0 {
 			t.delta.ClusterVersion = uint8(rpc.GateMemberIdentity)
 		}
-	}
-	for _, node := range t.delta.Nodes {
-		node.Nonce = nonces[node.ID]
+		nonces[node.ID] = node.Nonce
 	}
 	for _, device := range t.delta.Devices {
 		device.Nonce = nonces[device.Node]
