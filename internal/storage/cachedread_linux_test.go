@@ -29,8 +29,8 @@ func TestCachedReadNotifiesScheduler(t *testing.T) {
 	testutil.RequireNoError(t, trace.Start(&events))
 	isCached := handle.tryCachedRead(make([]byte, 1), 0)
 	trace.Stop()
-	if isCached && !bytes.Contains(events.Bytes(), []byte("storage.readCached")) {
-		t.Error("the trace has no system call of readCached, so a hung preadv2 would stop the garbage collector")
+	if isCached && !bytes.Contains(events.Bytes(), []byte("directio.ReadCached")) {
+		t.Error("the trace has no system call of ReadCached, so a hung preadv2 would stop the garbage collector")
 	}
 }
 
