@@ -28,7 +28,7 @@ var healthGroups = []mutationGroup{
 		{"inline-blob-on-every-primary", "replication/register", "isComplete", "return !hasVoted(device)", "return false"},
 		{"confirmation-covers-previous", "replication/register", "recordChosenLocked", "!c.isConfirmedLocked(evidence.previous)", "false"},
 		{"confirmation-has-generation", "replication/register", "omitConfirmed",
-			"if generation != c.confirmations.generation {", "if generation == 0 {"},
+			"if generation != c.replicationStatus.generation {", "if generation == 0 {"},
 		{"generation-voids-confirmations", "replication/register", "recordChosenLocked",
 			"= generation, nil", "= generation, known.sequences"},
 		{"seal-checks-generation", "replication/register", "checkGeneration", " || generation < ComputeGeneration(d.m, d.placement)", ""},

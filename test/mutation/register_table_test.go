@@ -2,8 +2,8 @@ package mutation_test
 
 var registerGroups = []mutationGroup{
 	{[]string{"internal/replication/register"}, []mutation{
-		{"read-rule-1", "replication/register", "checkFloor", "if highest.CompleteThrough.Less(highest.Floor) {", "if false {"},
-		{"read-rule-2", "replication/register", "evaluateKey", "&& isVoid {", "&& isVoid && false {"},
+		{"read-rule-1", "replication/register/rules", "CheckFloor", "if highest.CompleteThrough.Less(highest.Floor) {", "if false {"},
+		{"read-rule-2", "replication/register/rules", "SelectVote", "&& isVoid {", "&& isVoid && false {"},
 		{"rewrite-follows-majority", "replication/register", "selectMajority", "2*holderCount > len(records)", "holderCount > 0"},
 		{"write-outvotes-older-record", "replication/register", "applyUpdates",
 			"c.loadForUpdate(key)", "c.loadChosen([]change{{Key: key}})"},
@@ -145,7 +145,7 @@ var registerGroups = []mutationGroup{
 		{"rebuild-own-checkpoint", "replication/register", "rebuildPartition",
 			"checkpoint := c.observeVersion()", "checkpoint := surveyed.floor"},
 		{"rebuild-keeps-changes", "replication/register", "proposeSurvivors",
-			"c.proposeAll(proposals, true, false)", "c.proposeAll(proposals[:0], true, false)"},
+			"c.proposeAll(proposals, proposeOptions{usesReserve: true})", "c.proposeAll(proposals[:0], true, false)"},
 		{"rebuild-raises-floors", "replication/register", "handleRaiseFloor", "err = d.raiseFloor(request.Through)", "_ = d"},
 		{"rebuild-selects-source", "replication/register", "selectRebuildSource", "if isMoreComplete &&", "if false && isMoreComplete &&"},
 		{"rebuild-permits-one-loss", "replication/register", "rebuildPartition", "surveyed.floor.Ballot.Epoch == c.ballot.Epoch", "false"},

@@ -41,7 +41,7 @@ var removalGroups = []mutationGroup{
 			"m.TimeGaps.Subtract(clusterTime, retention)", "clusterTime.Add(-retention)"},
 		{"tombstone-age-excludes-gaps", "replication/register", "makeReclaimCutoff",
 			"m.TimeGaps.Subtract(clusterTime, retention)", "clusterTime.Add(-retention)"},
-		{"orphan-age-excludes-gaps", "domain/removal", "judgeBlob", "+i.m.TimeGaps.SumSince(time.UnixMilli(origin.CreatedAt))", ""},
+		{"orphan-age-excludes-gaps", "domain/removal", "classifyBlob", "+i.m.TimeGaps.SumSince(time.UnixMilli(origin.CreatedAt))", ""},
 		{"backlog-is-not-scheduled", "domain/removal", "classifyRemoval", ">= scheduledDayCount*", ">= 1000*scheduledDayCount*"},
 		{"record-is-logged-in-its-batch", "domain/removal", "commitRecordRemoval",
 			"d.appendLog(batch, entries)", "r.entries = append(r.entries, entries...)"},

@@ -51,6 +51,7 @@ var restoreGroups = []mutationGroup{
 		{"leader-draws-nonce", "service/controller", "drawMemberNonce", "max(1, ", "min(1, "},
 	}},
 	{[]string{"internal/replication/register"}, []mutation{
-		{"lost-predecessor-needs-order", "replication/register", "dropProposal", "!c.mayLosePredecessor(v.record)", "false"},
+		{"lost-predecessor-needs-order", "replication/register", "dropProposal",
+			"c.mayLosePredecessor(v.record)", "true"},
 	}},
 }

@@ -28,10 +28,10 @@ var startGroups = []mutationGroup{
 	}},
 	{packages: []string{"internal/replication/register"}, mutations: []mutation{
 		{"reproposal-keeps-content-version", "replication/register", "repropose", "c.markRepeated(proposals[position].Record)", ""},
-		{"reinstated-record-descends", "replication/register", "reinstateKey", " || !record.descendsFrom(&current)", ""},
+		{"reinstated-record-descends", "replication/register", "reinstateKey", " || !record.DescendsFrom(&current)", ""},
 		{"reinstated-write-has-authority", "replication/register", "selectForgotten", " || predatesRestriction(m, key, record)", ""},
-		{"reinstated-record-has-same-attempt", "replication/register", "descendsFrom", "own.Version != write.Version", "false"},
-		{"reinstated-record-has-fences", "replication/register", "descendsFrom", "!other.getContentVersion().IsZero()", "false"},
+		{"reinstated-record-has-same-attempt", "replication/register/record", "DescendsFrom", "own.Version != write.Version", "false"},
+		{"reinstated-record-has-fences", "replication/register/record", "DescendsFrom", "!other.GetContentVersion().IsZero()", "false"},
 		{"reinstatement-rechecks-authority", "replication/register", "reinstateKey",
 			" || predatesRestriction(c.server.environment.Maps.Current(), key, &record)", ""},
 		{"reinstated-blob-meets-write-rule", "replication/register", "collectAddedBlobs", "len(degraded) > 0", "false"},

@@ -160,13 +160,13 @@ func (i *inspection) findExcludedBlobs(candidates []*candidate) {
 			// After an error, as without a record, references classifies no blob as garbage.
 			references, _ = i.Objects.ListReferences(c.Owner, records[c.Owner])
 		}
-		if isGarbage(i.judgeBlob(c.ID, c.headers[0].Origin, &references)) {
+		if isGarbage(i.classifyBlob(c.ID, c.headers[0].Origin, &references)) {
 			c.finding, c.reason, c.recordVersion = findingRemove, selectGarbageReason(records[c.Owner], c.ID), records[c.Owner].GetVersion()
 		}
 	}
 }
 
-func (i *inspection) judgeBlob(id blob.ID, origin blob.Origin, references *object.References) object.Verdict {
+func (i *inspection) classifyBlob(id blob.ID, origin blob.Origin, references *object.References) object.Verdict {
 	return references.Classify(id, origin, i.clusterTime, i.m.Settings.OrphanAge+i.m.TimeGaps.SumSince(time.UnixMilli(origin.CreatedAt)))
 }
 
@@ -208,7 +208,7 @@ func (i *inspection) classifyCandidates(candidates []*candidate) {
 
 func (i *inspection) classifyCandidate(c *candidate, record *register.Record, references *object.References) {
 	header := &c.headers[0]
-	verdict := i.judgeBlob(c.ID, header.Origin, references)
+	verdict := i.classifyBlob(c.ID, header.Origin, references)
 	_, isRetired := i.retired[c.ID]
 	isPart := header.Origin.Upload != nil
 	isLostPart := isPart && (record == nil || isGarbage(verdict)) && !isRetired && i.mayHaveLostUpload(c)

@@ -21,5 +21,5 @@ func (i *inspection) judgeLostPart(c *candidate, record *register.Record, refere
 		origin.UploadStartVersion = record.History.BlobFences[origin.Class]
 		c.isAlwaysCharged = i.placement.BlobPrimaries()[0] == i.device.ID
 	}
-	return i.judgeBlob(c.ID, origin, references)
+	return i.classifyBlob(c.ID, origin, references)
 }

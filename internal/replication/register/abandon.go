@@ -1,7 +1,6 @@
 package register
 
 import (
-	"bytes"
 	"sync"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -21,19 +21,6 @@ const (
 	abandonTimeout    = 10 * time.Minute
 	abandonRetryDelay = 2 * time.Second
 )
-
-// abandonedResult is the AppliedWrite.Result of an abandoned write. MessagePack never uses this byte.
-var abandonedResult = []byte{0xc1}
-
-// IsAbandoned reports whether the chosen record r, which may be nil, shows that the write id has never been
-// applied and never will be. The record of an object key also shows that for its parts.
-func (r *Record) IsAbandoned(id blob.ID) bool {
-	if r == nil || r.History == nil {
-		return false
-	}
-	write := r.History.findWrite(id)
-	return write != nil && bytes.Equal(write.Result, abandonedResult)
-}
 
 type abandonedWrite struct {
 	Write
@@ -153,8 +140,8 @@ func (c *coordinator) recordAbandoned(key catalog.Key, request *abandonRequest) 
 		if err != nil {
 			return err
 		}
-		history := p.Record.History.clone()
-		if history.findWrite(request.ID) != nil {
+		history := p.Record.History.Clone()
+		if history.FindWrite(request.ID) != nil {
 			isAbandoned = p.Record.IsAbandoned(request.ID)
 			return nil
 		}
@@ -167,9 +154,9 @@ func (c *coordinator) recordAbandoned(key catalog.Key, request *abandonRequest) 
 			// The evidence must outlive the blob.
 			p.Record.WrittenAt = environment.GetStampTime()
 		}
-		history.addWrite(AppliedWrite{
+		history.AddWrite(AppliedWrite{
 			ID: request.ID, Version: version.Version{Ballot: c.ballot, Sequence: c.server.sequence.Add(1)},
-			AppliedAt: uint32(environment.Maps.ReferenceTime().Unix()), Class: request.Origin.Class, Result: abandonedResult,
+			AppliedAt: uint32(environment.Maps.ReferenceTime().Unix()), Class: request.Origin.Class, Result: record.AbandonedResult,
 		}, environment.Maps.Current().Settings.OrphanAge)
 		p.Record.History, p.Record.ContentVersion, isAbandoned = history, nil, true
 		p.Predecessor = c.makePredecessorVersion(views[0].record)
@@ -217,9 +204,9 @@ func (c *coordinator) proposeAbandonment(p proposal, previous view, class blob.C
 		c.scheduleFeedCheck(feedCheckInterval)
 		return c.makeUnfedError()
 	}
-	err := c.proposeAll([]proposal{p}, false, isFed)
+	err := c.proposeAll([]proposal{p}, proposeOptions{publishesToFeed: isFed})
 	if rpc.GetCode(err) == rpc.CodeNoSpace && s.fullDevices.abandonments.tryCharge(s.environment.Runtime.Now(), class, p.Msgsize()+len(p.Key)) {
-		err = c.proposeAll([]proposal{p}, true, isFed)
+		err = c.proposeAll([]proposal{p}, proposeOptions{usesReserve: true, publishesToFeed: isFed})
 	}
 	return err
 }

@@ -1,18 +1,7 @@
 package register
 
-import "ringstore/internal/replication/version"
-
 //go:generate go tool msgp -file arrival_messages.go -io=false -tests=false -unexported
-//msgp:vartuple Arrival clockReading requestTiming
-
-// Arrival is the time at which the request of a client write began to arrive at its gateway.
-type Arrival struct {
-	// CoordinatorTime is a clockReading.Time of the process that held Ballot.
-	Ballot          version.Ballot
-	CoordinatorTime int64
-	// ReferenceTime, in Unix milliseconds, is for the coordinators of later ballots.
-	ReferenceTime int64
-}
+//msgp:vartuple clockReading requestTiming
 
 // clockReading is a time on the monotonic clock of one node process. The zero value is an unknown time.
 type clockReading struct {

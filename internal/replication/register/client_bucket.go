@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -158,7 +159,7 @@ func (d *device) findBucketPartitions(
 		defer r.mutex.Unlock()
 		checkpoints[r.partition], progresses[r.partition] = r.visible.Load().markers.CompleteThrough, r.progress.clone()
 		return r.isRecovering.Load() ||
-			slices.ContainsFunc(r.state.SkippedKeys, func(skipped skippedKey) bool { return skipped.Key.Bucket() == bucket.ID })
+			slices.ContainsFunc(r.state.SkippedKeys, func(skipped record.SkippedKey) bool { return skipped.Key.Bucket() == bucket.ID })
 	}) {
 		partitions = append(partitions, r.partition)
 	}

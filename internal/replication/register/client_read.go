@@ -133,7 +133,7 @@ func (a *readAttempt) resolveViews(keys []catalog.Key, views []view, replies quo
 		if v.isUndecided {
 			continue
 		}
-		if !v.isChosen || v.record.isIntent() || !findSkippedVersion(replies, keys[index], v).IsZero() {
+		if !v.isChosen || v.record.IsIntent() || !findSkippedVersion(replies, keys[index], v).IsZero() {
 			unresolved = append(unresolved, index)
 		}
 	}

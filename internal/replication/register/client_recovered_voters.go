@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/register/record"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -85,7 +86,7 @@ func checkNoneSuperseded(before, current *catalog.Map, replies quorum.Votes[*rea
 }
 
 // findRecoveryMark returns nil once the floor of the replica makes read rule 1 cover its recovery.
-func (r *replica) findRecoveryMark(snapshot markers) *recoveryMark {
+func (r *replica) findRecoveryMark(snapshot record.Markers) *recoveryMark {
 	if mark := r.recovery.Load(); mark != nil && snapshot.Floor.Less(mark.Through) {
 		return mark
 	}

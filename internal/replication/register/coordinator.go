@@ -1,6 +1,7 @@
 package register
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,8 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/register/record"
+	"ringstore/internal/replication/register/rules"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -35,7 +38,7 @@ type coordinator struct {
 	handBackAt time.Time
 	startedAt  time.Time
 	// obsoleteRanges holds those of the promises.
-	obsoleteRanges obsoleteRanges
+	obsoleteRanges rules.ObsoleteRanges
 
 	// isClosed means that the ballot starts no further proposal. isEnded implies it.
 	isClosed, isEnded atomic.Bool
@@ -71,9 +74,9 @@ type coordinator struct {
 	// undecided holds, for each key, the last proposal whose resolution has needed a silent voter.
 	undecided map[catalog.Key]version.Version
 	// uncertain holds, for each key on which the merged replicas disagree, their highest version.
-	uncertain     map[catalog.Key]version.Version
-	confirmations confirmations
-	settlements   settlementState
+	uncertain         map[catalog.Key]version.Version
+	replicationStatus replicationStatus
+	settlements       settlementState
 }
 
 // keyState exists while a task holds or waits for the lock of a key.
@@ -187,6 +190,9 @@ func (c *coordinator) retainKeyLocked(key catalog.Key) *keyState {
 }
 
 func (c *coordinator) releaseKeyLocked(key catalog.Key, state *keyState) {
+	if state.referenceCount <= 0 {
+		panic(fmt.Sprintf("ballot=%v releases key=%v with reference_count=%d", c.ballot, key, state.referenceCount))
+	}
 	state.referenceCount--
 	if state.referenceCount == 0 {
 		delete(c.keys, key)
@@ -281,5 +287,5 @@ func (c *coordinator) isIdle() bool {
 	now := c.server.environment.Runtime.BootNow()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return now.Sub(c.confirmedAt) >= historyAge/2
+	return now.Sub(c.confirmedAt) >= record.HistoryAge/2
 }

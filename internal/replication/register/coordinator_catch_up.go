@@ -168,7 +168,7 @@ func (c *coordinator) readMissed(changes []change) ([]view, error) {
 		held := v.record.GetVersion()
 		_, uncertain := c.findUncertain(changes[index].Key)
 		views[index].isChosen = true
-		if !state.missed.containsVersion(held) || held.Less(changes[index].Version) || !uncertain.IsZero() || v.record.isIntent() {
+		if !state.missed.containsVersion(held) || held.Less(changes[index].Version) || !uncertain.IsZero() || v.record.IsIntent() {
 			views[index] = view{}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/register/rules"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
@@ -278,7 +279,7 @@ func (s *Server) prepareBallot(
 		return nil, nil, rpc.Errorf(rpc.CodeConflict, "a voter of partition=%v restarted during its recovery", d.partition)
 	}
 	for _, promise := range promises {
-		c.obsoleteRanges = mergeObsoleteRanges(version.Version{}, c.obsoleteRanges, promise.Reply.ObsoleteRanges)
+		c.obsoleteRanges = rules.MergeObsoleteRanges(version.Version{}, c.obsoleteRanges, promise.Reply.ObsoleteRanges)
 	}
 	s.recordStatuses(d, promises)
 	s.counters.ballots.Add(1)

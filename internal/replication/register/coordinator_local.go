@@ -45,7 +45,7 @@ func (c *coordinator) Modify(
 		if len(proposals) == 0 {
 			return c.confirmBallot()
 		}
-		err = c.proposeAll(proposals, usesReserve, false)
+		err = c.proposeAll(proposals, proposeOptions{usesReserve: usesReserve})
 		if rpc.GetCode(err) == rpc.CodeNoSpace && c.replica.device.Store.Status().IsFull {
 			c.server.client.requestCoordinatorWithSpace(c.placement)
 		}

@@ -11,6 +11,8 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/register/record"
+	"ringstore/internal/replication/register/rules"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -52,7 +54,7 @@ func makeSurvey(statuses quorum.Votes[*statusReply]) (survey, error) {
 		result.floor, highest = version.Max(result.floor, status.Reply.Markers.Floor), version.Max(highest, status.Reply.Highest)
 	}
 	result.hasChanges, result.highest = result.checkpoint.Less(highest), version.Max(result.checkpoint, highest)
-	return result, checkFloor(markers{Floor: result.floor, CompleteThrough: result.checkpoint})
+	return result, rules.CheckFloor(record.Markers{Floor: result.floor, CompleteThrough: result.checkpoint})
 }
 
 // addMembers makes scanChanges list the changes of further voters, unless their floor is above the checkpoint.
@@ -199,7 +201,7 @@ func (c *coordinator) startMerge(promises quorum.Votes[*statusReply]) {
 func (c *coordinator) mergeWithoutScan(promises quorum.Votes[*statusReply], surveyed survey) bool {
 	if !surveyed.hasChanges {
 		c.mutex.Lock()
-		c.confirmations.isFirst = true
+		c.replicationStatus.isFirst = true
 		c.mutex.Unlock()
 		c.finishComparison(nil, promises, nil, nil)
 		return true
@@ -281,7 +283,7 @@ func (c *coordinator) mergePage(changes []heldChange, known progress, uncertain 
 		}
 		// A key that may wait for a silent voter stays uncertain, so that it does not block the merge.
 		pending = slices.DeleteFunc(pending, func(changed change) bool {
-			return isObsolete(c.obsoleteRanges, changed.Version) || c.mayAwaitSilentVoter(changed.Key)
+			return rules.IsObsolete(c.obsoleteRanges, changed.Version) || c.mayAwaitSilentVoter(changed.Key)
 		})
 		if err := forEachBatch(c, pending, func(batch []change) error { _, err := c.resolve(batch); return err }); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"fmt"
 	"slices"
 
 	"ringstore/internal/cluster/catalog"
@@ -115,7 +116,7 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 	c.mutex.Lock()
 	c.confirmedRevision, c.confirmedAt = max(c.confirmedRevision, r.revision), startedAt
 	if slices.ContainsFunc(c.placement.Primaries(), func(device ring.DeviceID) bool { return !votes.Contains(device) }) {
-		c.confirmations.missedSequence = max(c.confirmations.missedSequence, r.last)
+		c.replicationStatus.missedSequence = max(c.replicationStatus.missedSequence, r.last)
 	}
 	if slices.ContainsFunc(request.Proposals, func(p proposal) bool { return p.Key.Kind() != catalog.KindIndex }) {
 		c.recordChosenLocked(r, ComputeGeneration(m, c.placement), evidence)
@@ -164,8 +165,11 @@ func (c *coordinator) recordUnsent(r *round) {
 func (c *coordinator) finishRound(r *round) {
 	c.mutex.Lock()
 	index := slices.Index(c.rounds, r)
+	if openRoundCount := c.replica.ledger.openRoundCount.Add(-1); index < 0 || int(openRoundCount) < len(c.rounds)-1 {
+		panic(fmt.Sprintf("ballot=%v finishes a round that is not open: index=%d round_count=%d open_round_count=%d",
+			c.ballot, index, len(c.rounds), openRoundCount))
+	}
 	c.rounds = slices.Delete(c.rounds, index, index+1)
-	c.replica.ledger.openRoundCount.Add(-1)
 	c.mutex.Unlock()
 	r.finished.Set()
 }
@@ -173,16 +177,23 @@ func (c *coordinator) finishRound(r *round) {
 // maxProposalBytes is the size from which proposeAll starts another round.
 const maxProposalBytes = 1 << 20
 
-// proposeAll proposes internal changes, in as many rounds as their size requires, and feeds them.
-func (c *coordinator) proposeAll(proposals []proposal, usesReserve, isFed bool) error {
+type proposeOptions struct {
+	// usesReserve becomes acceptRequest.UsesReserve.
+	usesReserve bool
+	// publishesToFeed passes each chosen record to the Feed.
+	publishesToFeed bool
+}
+
+// proposeAll proposes internal changes, in as many rounds as their size requires.
+func (c *coordinator) proposeAll(proposals []proposal, options proposeOptions) error {
 	for len(proposals) > 0 {
 		count := 0
 		for byteCount := 0; count < len(proposals) && byteCount < maxProposalBytes; count++ {
 			byteCount += proposals[count].Msgsize()
 		}
 		batch, since := proposals[:count], c.server.environment.Runtime.Now()
-		err := c.propose(acceptRequest{Proposals: batch, UsesReserve: usesReserve}, nil, func() {
-			for index := 0; isFed && index < len(batch); index++ {
+		err := c.propose(acceptRequest{Proposals: batch, UsesReserve: options.usesReserve}, nil, func() {
+			for index := 0; options.publishesToFeed && index < len(batch); index++ {
 				c.server.feed.PublishRecord(c.placement.Partition, Entry{Key: batch[index].Key, Record: batch[index].Record}, since, nil)
 			}
 		})

@@ -26,8 +26,8 @@ func ComputeGeneration(m *catalog.Map, placement ring.Placement) Generation {
 	return Generation(latest) + 1
 }
 
-// confirmations is what a coordinator knows of the copies behind its changes. coordinator.mutex guards it.
-type confirmations struct {
+// replicationStatus is what a coordinator knows of the copies behind its changes. coordinator.mutex guards it.
+type replicationStatus struct {
 	generation Generation
 	// sequences holds the confirmed versions of the ballot, all of generation, that no checkpoint covers.
 	sequences map[uint64]struct{}
@@ -79,7 +79,7 @@ func (e *writeEvidence) isComplete(m *catalog.Map, placement ring.Placement, p *
 
 // recordChosenLocked precedes the end of the round r. evidence is nil unless it shows every copy of the only proposal.
 func (c *coordinator) recordChosenLocked(r *round, generation Generation, evidence *writeEvidence) {
-	known := &c.confirmations
+	known := &c.replicationStatus
 	if known.generation < generation {
 		known.generation, known.sequences = generation, nil
 		known.unconfirmedSequence = max(known.unconfirmedSequence, known.highestSequence)
@@ -99,7 +99,7 @@ func (c *coordinator) recordChosenLocked(r *round, generation Generation, eviden
 }
 
 func (c *coordinator) isConfirmedLocked(changed version.Version) bool {
-	_, isConfirmed := c.confirmations.sequences[changed.Sequence]
+	_, isConfirmed := c.replicationStatus.sequences[changed.Sequence]
 	return isConfirmed && changed.Ballot == c.ballot
 }
 
@@ -107,7 +107,7 @@ func (c *coordinator) isConfirmedLocked(changed version.Version) bool {
 func (c *coordinator) omitConfirmed(changes []change, generation Generation) []change {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if generation != c.confirmations.generation {
+	if generation != c.replicationStatus.generation {
 		return changes
 	}
 	return slices.DeleteFunc(changes, func(changed change) bool { return c.isConfirmedLocked(changed.Version) })
@@ -117,9 +117,9 @@ func (c *coordinator) omitConfirmed(changes []change, generation Generation) []c
 func (c *coordinator) forgetConfirmed(through version.Version) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	maps.DeleteFunc(c.confirmations.sequences, func(sequence uint64, _ struct{}) bool { return sequence <= through.Sequence })
-	if len(c.confirmations.sequences) == 0 {
-		c.confirmations.sequences = nil
+	maps.DeleteFunc(c.replicationStatus.sequences, func(sequence uint64, _ struct{}) bool { return sequence <= through.Sequence })
+	if len(c.replicationStatus.sequences) == 0 {
+		c.replicationStatus.sequences = nil
 	}
 }
 
@@ -127,7 +127,7 @@ func (c *coordinator) forgetConfirmed(through version.Version) {
 func (c *coordinator) describeConfirmed(checkpoint version.Version) ConfirmedRange {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	known := &c.confirmations
+	known := &c.replicationStatus
 	if !known.isFirst && checkpoint.Ballot != c.ballot {
 		return ConfirmedRange{}
 	}
@@ -149,7 +149,7 @@ func (c *coordinator) describeConfirmed(checkpoint version.Version) ConfirmedRan
 func (c *coordinator) hasMissedProposal(checkpoint version.Version) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	missed := version.Version{Ballot: c.ballot, Sequence: c.confirmations.missedSequence}
+	missed := version.Version{Ballot: c.ballot, Sequence: c.replicationStatus.missedSequence}
 	return missed.Sequence != 0 && checkpoint.Less(missed)
 }
 

@@ -68,7 +68,7 @@ func (c *coordinator) loadChosen(changes []change) ([]view, error) {
 	}
 	var staleIndexes []int
 	for index, v := range views {
-		if !v.isChosen || v.record.GetVersion().Less(changes[index].Version) || v.record.isIntent() {
+		if !v.isChosen || v.record.GetVersion().Less(changes[index].Version) || v.record.IsIntent() {
 			staleIndexes = append(staleIndexes, index)
 		}
 	}
@@ -152,7 +152,7 @@ func (c *coordinator) repropose(changes []change, indexes []int, views []view) e
 		views[index].record, views[index].isChosen = proposals[position].Record, true
 	}
 	c.server.counters.reproposals.Add(uint64(len(proposals)))
-	return c.proposeAll(proposals, true, c.participants == nil)
+	return c.proposeAll(proposals, proposeOptions{usesReserve: true, publishesToFeed: c.participants == nil})
 }
 
 // makeReproposal attaches the inline blobs of a record that may not be chosen. If one is
@@ -213,7 +213,7 @@ func (c *coordinator) fetchInlineBlobs(key catalog.Key, ids []blob.ID) (blobs []
 // record's round, but not for queued updates.
 func (c *coordinator) findChosen(changed change) *Record {
 	record, _, err := c.replica.readLatest(changed.Key)
-	if err != nil || record == nil || record.Version.Less(changed.Version) || record.isIntent() {
+	if err != nil || record == nil || record.Version.Less(changed.Version) || record.IsIntent() {
 		return nil
 	}
 	if r := c.findRound(record.Version); r != nil {

@@ -10,6 +10,8 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/register/record"
+	"ringstore/internal/replication/register/rules"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -30,7 +32,7 @@ type settlementState struct {
 	// isCompleting is set while the task of startCompletion runs.
 	isCompleting atomic.Bool
 	// storedRanges is nil until a run has succeeded.
-	storedRanges atomic.Pointer[obsoleteRanges]
+	storedRanges atomic.Pointer[rules.ObsoleteRanges]
 }
 
 type settlementRun struct {
@@ -113,7 +115,7 @@ func (c *coordinator) runSettlement() (*settlement, error) {
 		return nil, err
 	}
 	unsettledKeys := c.listUnsettledKeys()
-	var ranges obsoleteRanges
+	var ranges rules.ObsoleteRanges
 	if !c.settlements.isComplete.Load() && (hasBarrier || !c.hasCoveredAllPrimaries()) {
 		if err := c.waitForKeyLocks(); err != nil {
 			return nil, err
@@ -124,7 +126,7 @@ func (c *coordinator) runSettlement() (*settlement, error) {
 		// A proposal in progress may predate m, or have hidden the chosen record of its key from the scan.
 		err = c.waitForRounds()
 	}
-	merged := mergeObsoleteRanges(c.replica.visible.Load().markers.CompleteThrough, c.getObsoleteRanges(), selectStorableRanges(m, ranges))
+	merged := rules.MergeObsoleteRanges(c.replica.visible.Load().markers.CompleteThrough, c.getObsoleteRanges(), selectStorableRanges(m, ranges))
 	if err == nil {
 		err = c.storeSettlement(settlementRequest{ObsoleteRanges: merged, SkippedKeys: skippedKeys})
 	}
@@ -157,7 +159,7 @@ func (c *coordinator) waitForKeyLocks() error {
 }
 
 // getObsoleteRanges returns those of the promises and of the settlements of the ballot.
-func (c *coordinator) getObsoleteRanges() obsoleteRanges {
+func (c *coordinator) getObsoleteRanges() rules.ObsoleteRanges {
 	if stored := c.settlements.storedRanges.Load(); stored != nil {
 		return *stored
 	}
@@ -192,8 +194,8 @@ func (s *Server) handleStoreSettlement(caller rpc.Peer, request *settlementReque
 	}
 	return &rpc.Empty{}, d.update(func(batch *replicaBatch) error {
 		// An empty batch takes no space on a full device.
-		merged := mergeObsoleteRanges(d.state.Markers.Floor, d.state.ObsoleteRanges, request.ObsoleteRanges)
-		if !slices.EqualFunc(merged, d.state.ObsoleteRanges, versionRange.isEqual) {
+		merged := rules.MergeObsoleteRanges(d.state.Markers.Floor, d.state.ObsoleteRanges, request.ObsoleteRanges)
+		if !slices.EqualFunc(merged, d.state.ObsoleteRanges, record.VersionRange.IsEqual) {
 			d.editStateLocked(batch).ObsoleteRanges, batch.RestoresReads = merged, true
 		}
 		d.addSkippedKeysLocked(batch, request.SkippedKeys)
@@ -206,13 +208,13 @@ func (s *Server) handleStoreSettlement(caller rpc.Peer, request *settlementReque
 
 const (
 	// maxNewRangeCount bounds the ranges of a complete settlement. A replica may also hold some of other settlements.
-	maxNewRangeCount = maxObsoleteRangeCount * 3 / 4
+	maxNewRangeCount = rules.MaxObsoleteRangeCount * 3 / 4
 	// allBuckets is in settlement.UndecidedBuckets if a range may have been dropped.
 	allBuckets catalog.BucketID = 0
 )
 
 // selectStorableRanges returns nil if ranges are too many for a complete settlement. They could displace one on which an earlier change relies.
-func selectStorableRanges(m *catalog.Map, ranges obsoleteRanges) obsoleteRanges {
+func selectStorableRanges(m *catalog.Map, ranges rules.ObsoleteRanges) rules.ObsoleteRanges {
 	if len(ranges) > maxNewRangeCount && !m.NeedsReadSettlement() {
 		return nil
 	}
@@ -224,12 +226,12 @@ func (c *coordinator) listUnsettledKeys() []catalog.Key {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.uncertain)), func(key catalog.Key) bool {
-		return isProvenObsolete(c.obsoleteRanges, key, c.uncertain[key], c.uncertain[key])
+		return rules.IsProvenObsolete(c.obsoleteRanges, key, c.uncertain[key], c.uncertain[key])
 	})
 }
 
 // startCompletion follows a settlement that has found ranges, and left keys. It returns the buckets that remain undecided.
-func (c *coordinator) startCompletion(keys []catalog.Key, ranges obsoleteRanges) (buckets []catalog.BucketID) {
+func (c *coordinator) startCompletion(keys []catalog.Key, ranges rules.ObsoleteRanges) (buckets []catalog.BucketID) {
 	if len(ranges) > maxNewRangeCount {
 		buckets = append(buckets, allBuckets)
 	}
@@ -258,7 +260,7 @@ func (c *coordinator) supersedeKeys(keys []catalog.Key) error {
 }
 
 // joinRanges supersedes the records between adjacent ranges, the shortest runs first, until maxNewRangeCount ranges remain.
-func (c *coordinator) joinRanges(ranges obsoleteRanges) error {
+func (c *coordinator) joinRanges(ranges rules.ObsoleteRanges) error {
 	excessCount := len(ranges) - maxNewRangeCount
 	if excessCount <= 0 || !c.waitForMerge(stageMerged, c.server.environment.Runtime.Now().Add(callTimeout)) {
 		return nil
@@ -284,4 +286,45 @@ func (c *coordinator) joinRanges(ranges obsoleteRanges) error {
 		}
 	}
 	return c.supersedeKeys(slices.DeleteFunc(superseded, c.mayAwaitSilentVoter))
+}
+
+const (
+	// maxListedRangeCount bounds the memory of listObsoleteRanges.
+	maxListedRangeCount = 4096
+)
+
+// listObsoleteRanges returns the versions of earlier ballots that the local change index lacks once it has the latest
+// chosen record of every key but skippedKeys, whose versions it omits. A result of more than maxNewRangeCount ranges may lack some.
+func (c *coordinator) listObsoleteRanges(skippedKeys []record.SkippedKey, coveredThrough version.Version) (ranges rules.ObsoleteRanges, _ error) {
+	known := c.replica.learnProgress(nil)
+	checkpoint, end := c.replica.visible.Load().markers.CompleteThrough, version.Version{Ballot: c.ballot}
+	previous, hashes := version.Max(checkpoint, coveredThrough), record.HashSkippedKeys(skippedKeys)
+	addRange := func(next version.Version) {
+		if previous.Next().Less(next) && (previous.Ballot != next.Ballot || !known.isChosen(next)) {
+			added := record.VersionRange{After: previous, Before: next}
+			if len(skippedKeys) > 0 {
+				added.IsUnproven, added.SkippedKeyHashes = true, hashes
+			}
+			if len(ranges) == maxListedRangeCount {
+				ranges = rules.MergeObsoleteRanges(checkpoint, ranges)
+			}
+			ranges = append(ranges, added)
+		}
+		previous = version.Max(previous, next)
+	}
+	addRanges := func(next version.Version) {
+		for ; len(skippedKeys) > 0 && !next.Less(skippedKeys[0].Version); skippedKeys = skippedKeys[1:] {
+			addRange(skippedKeys[0].Version)
+		}
+		addRange(next)
+	}
+	if err := c.iterateChangeBounds(known, previous, end, addRanges); err != nil {
+		return nil, err
+	}
+	addRanges(end)
+	// A checkpoint during the scan removes chosen records from the change index.
+	if c.replica.visible.Load().markers.CompleteThrough != checkpoint {
+		return nil, rpc.Errorf(rpc.CodeConflict, "partition=%v has passed checkpoint=%v during its settlement", c.placement.Partition, checkpoint)
+	}
+	return ranges, nil
 }

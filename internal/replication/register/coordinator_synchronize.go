@@ -8,6 +8,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -95,9 +96,9 @@ func (c *coordinator) readInstallPage(
 	if err != nil {
 		return nil, "", err
 	}
-	used := mergeMarkers(page.Markers, c.replica.visible.Load().markers)
+	used := record.MergeMarkers(page.Markers, c.replica.visible.Load().markers)
 	for index, v := range views {
-		used = mergeMarkers(used, v.markers)
+		used = record.MergeMarkers(used, v.markers)
 		if v.record != nil {
 			entries = append(entries, Entry{Key: changes[index].Key, Record: v.record})
 		}

@@ -9,11 +9,13 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/register/record"
+	"ringstore/internal/replication/register/rules"
+	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
 
-// This file decides whether a coordinator completes a proposal of an earlier ballot. It drops one if a quorum
-// that has promised its ballot holds lower versions, which proves that the proposal was never chosen. predecessors.go has the other case.
+// This file collects the evidence for rules.DecideProposal, and completes or drops a proposal of an earlier ballot accordingly.
 
 const (
 	// pollTimeout bounds each request of that decision.
@@ -31,28 +33,11 @@ type ProposalMachine interface {
 	Postpone(key catalog.Key, state State, clusterTime time.Time) (State, error)
 }
 
-// dropPolicy states how much effort goes into the proof that a proposal was not chosen.
-type dropPolicy uint8
-
-const (
-	dropNever dropPolicy = iota
-	// dropIfProven completes the proposal unless the voters that answer now give the proof.
-	dropIfProven
-	// dropAwaitsSilent fails while voters that do not answer could still give the proof.
-	dropAwaitsSilent
-	// dropAwaitsIntact also counts recovering voters with intact disks, whose recovery may depend on the key.
-	dropAwaitsIntact
-	// dropObsolete and dropLostBlob have other evidence that the proposal is no acknowledged write: a settlement that
-	// has resolved its key, or the absence of its blob from devices that all answer.
-	dropObsolete
-	dropLostBlob
-)
-
 // dropStaleProposals returns the latest view of key, from v down, that is chosen or is to be completed.
 func (c *coordinator) dropStaleProposals(key catalog.Key, v view) (view, error) {
 	for !v.isChosen {
 		policy, err := c.selectDropPolicy(key, v)
-		if err != nil || policy == dropNever {
+		if err != nil || policy == rules.DropNever {
 			return v, err
 		}
 		var isDropped bool
@@ -65,33 +50,39 @@ func (c *coordinator) dropStaleProposals(key catalog.Key, v view) (view, error) 
 }
 
 // dropProposal returns the view that replaces v, or else v, which is then to be completed.
-func (c *coordinator) dropProposal(key catalog.Key, v view, policy dropPolicy) (_ view, isDropped bool, _ error) {
+func (c *coordinator) dropProposal(key catalog.Key, v view, policy rules.DropPolicy) (_ view, isDropped bool, _ error) {
 	polled := c.pollVoters(key, v.record.Version.Ballot.Device, policy)
 	below := polled.selectBelow(v.record.Version)
 	lower, err := below.evaluateVotes(c.placement)
-	if c.placement.HasQuorum(below.isTrusted) {
-		return lower, true, err
+	evidence := rules.ProposalEvidence{Policy: policy, Unclean: below.unclean, Silent: below.silent}
+	for _, vote := range below.votes {
+		evidence.Lower = append(evidence.Lower, vote.Device)
 	}
 	own, isDisproved := c.findOwnWrites(key, v.record, below, policy)
-	if err == nil && isDisproved && isPredecessor(lower, v, own) {
-		lower, err = c.restorePredecessor(key, lower, v.record)
+	evidence.IsDisproved = isDisproved
+	outcome := rules.DecideProposal(c.placement, evidence)
+	if outcome == rules.ProposalDropped {
 		return lower, true, err
 	}
-	if isDisproved {
+	if outcome == rules.ProposalNeedsPredecessor {
+		if err == nil && rules.IsPredecessor(lower.toRulesView(), v.toRulesView(), own) {
+			lower, err = c.restorePredecessor(key, lower, v.record)
+			return lower, true, err
+		}
 		if retained, isFound, err := c.fetchRetainedPredecessor(key, v, polled); isFound || err != nil {
 			return retained, isFound, err
 		}
+		evidence.IsPredecessorMissing = true
 	}
-	// Only a silent voter can show whether another re-proposal of obsolete contents was chosen, so v waits like a disproved proposal.
-	isDisproved = isDisproved || policy == dropObsolete && c.mayRepeatObsolete(key, v.record, lower.record)
-	needsPredecessor := isDisproved && policy == dropObsolete && !c.mayLosePredecessor(v.record)
-	// A disproved proposal needs no quorum: any one silent voter may have its predecessor.
-	mayBeDropped := isDisproved || c.placement.HasQuorum(below.mayVote)
-	if policy < dropAwaitsSilent || len(below.silent) == 0 && !needsPredecessor || !mayBeDropped {
+	// The search for the predecessor takes time, so these are read after it.
+	evidence.MayRepeatObsolete = policy == rules.DropObsolete && c.mayRepeatObsolete(key, v.record, lower.record)
+	evidence.MayLosePredecessor = c.mayLosePredecessor(v.record)
+	outcome = rules.DecideProposal(c.placement, evidence)
+	if outcome == rules.ProposalCompleted {
 		return v, false, nil
 	}
 	c.recordUndecided(key, v.record.Version)
-	if len(below.silent) == 0 {
+	if outcome == rules.ProposalAwaitsPredecessor {
 		return v, false, rpc.Errorf(rpc.CodeUnreachable, "version=%v of key=%v is obsolete, and no running voter has the record before it",
 			v.record.Version, key)
 	}
@@ -107,28 +98,28 @@ func (c *coordinator) mayLosePredecessor(proposed *Record) bool {
 	return !m.ClusterVersion.Permits(rpc.GateSettlementBarrier) || order != nil && proposed.Version.Ballot.Epoch < order.Epoch
 }
 
-func (c *coordinator) selectDropPolicy(key catalog.Key, v view) (dropPolicy, error) {
+func (c *coordinator) selectDropPolicy(key catalog.Key, v view) (rules.DropPolicy, error) {
 	// The listing index and an intent only repeat what chosen records say.
-	if key.Kind() == catalog.KindIndex || v.record.isIntent() {
-		return dropNever, nil
+	if key.Kind() == catalog.KindIndex || v.record.IsIntent() {
+		return rules.DropNever, nil
 	}
-	if isProvenObsolete(c.getObsoleteRanges(), key, v.record.Version, v.record.Version) {
-		return dropObsolete, nil
+	if rules.IsProvenObsolete(c.getObsoleteRanges(), key, v.record.Version, v.record.Version) {
+		return rules.DropObsolete, nil
 	}
-	if isObsolete(c.getObsoleteRanges(), v.record.Version) {
+	if rules.IsObsolete(c.getObsoleteRanges(), v.record.Version) {
 		policy, err := c.surveyIntroducedBlobs(key, v.record)
-		return max(policy, dropAwaitsIntact), err
+		return max(policy, rules.DropAwaitsIntact), err
 	}
 	// The usual case after the failure of a coordinator needs no request.
 	if !c.placement.HasQuorum(func(device ring.DeviceID) bool {
 		return device != v.record.Version.Ballot.Device && !slices.Contains(v.holders, device)
 	}) {
-		return dropNever, nil
+		return rules.DropNever, nil
 	}
 	policy, err := c.surveyIntroducedBlobs(key, v.record)
 	// The participants of a recovery may include a disk that lacks its last second, and so do not drop a write needlessly.
-	if policy == dropNever && c.participants == nil && c.mayHaveLostAuthority(key, v.record) {
-		policy = dropIfProven
+	if policy == rules.DropNever && c.participants == nil && c.mayHaveLostAuthority(key, v.record) {
+		policy = rules.DropIfProven
 	}
 	return policy, err
 }
@@ -147,37 +138,37 @@ func predatesRestriction(m *catalog.Map, key catalog.Key, record *Record) bool {
 	return bucket != nil && record.Revision < max(bucket.Revision, m.LatestTenantRevision())
 }
 
-// surveyIntroducedBlobs returns dropNever if the blobs of the last writes of record, other than its inline ones, are readable.
+// surveyIntroducedBlobs returns rules.DropNever if the blobs of the last writes of record, other than its inline ones, are readable.
 // Repair covers only chosen records, so the blobs of any other only lose copies.
-func (c *coordinator) surveyIntroducedBlobs(key catalog.Key, record *Record) (dropPolicy, error) {
+func (c *coordinator) surveyIntroducedBlobs(key catalog.Key, record *Record) (rules.DropPolicy, error) {
 	environment, writes := c.server.environment, record.History.Writes
 	machine, hasBlobs := c.server.machine.(ProposalMachine)
 	age := time.Duration(environment.GetStampTime()-record.WrittenAt) * time.Millisecond
 	if !hasBlobs || len(writes) == 0 || age.Abs() < recentProposalAge || c.isBucketFinished(key) {
-		return dropNever, nil
+		return rules.DropNever, nil
 	}
 	refs, err := machine.ListBlobs(key, record.State)
 	if err != nil {
-		return dropNever, err
+		return rules.DropNever, err
 	}
 	var references []blob.Reference
 	for _, ref := range refs {
-		write := record.History.findWrite(ref.ID)
+		write := record.History.FindWrite(ref.ID)
 		if write != nil && write.Version == writes[len(writes)-1].Version && !slices.Contains(record.Attached, ref.ID) {
 			references = append(references, blob.Reference{Owner: key.Owner(), Ref: ref})
 		}
 	}
-	policy := dropNever
+	policy := rules.DropNever
 	for _, status := range c.server.blobs.Survey(c.placement, references, blob.SurveyOptions{PageTimeout: pollTimeout}) {
 		switch {
 		case status.ComputeMargin() >= 0:
 		case len(status.SilentDevices) > 0:
-			policy = dropAwaitsSilent
+			policy = rules.DropAwaitsSilent
 		default:
-			return dropLostBlob, nil
+			return rules.DropLostBlob, nil
 		}
 		if !status.IsComplete() && c.participants == nil {
-			policy = max(policy, dropIfProven)
+			policy = max(policy, rules.DropIfProven)
 		}
 	}
 	return policy, nil
@@ -196,8 +187,8 @@ func isDownAndOut(m *catalog.Map, id ring.DeviceID) bool {
 	return m.IsDeviceDown(id) && (device.IsOut || device.IsRemoved || device.IsDeclaredLost)
 }
 
-// pollVoters reads key from all voters. Under dropIfProven it omits proposer, and the voters that are unreachable.
-func (c *coordinator) pollVoters(key catalog.Key, proposer ring.DeviceID, policy dropPolicy) (p poll) {
+// pollVoters reads key from all voters. Under rules.DropIfProven it omits proposer, and the voters that are unreachable.
+func (c *coordinator) pollVoters(key catalog.Key, proposer ring.DeviceID, policy rules.DropPolicy) (p poll) {
 	environment, voters := c.server.environment, c.placement.Voters()
 	m := environment.Maps.Current()
 	// A node that has just been reconnected suspects voters that are healthy.
@@ -205,14 +196,14 @@ func (c *coordinator) pollVoters(key catalog.Key, proposer ring.DeviceID, policy
 	replies, errs := make([]*readReply, len(voters)), make([]error, len(voters))
 	mayBeImage, votePolicy := make([]bool, len(voters)), policy
 	// The voters for which a skipped key has waited are still recovering when its blob becomes readable.
-	if c.replica.selectSkippedKeys(func(skipped skippedKey) bool { return skipped.Key == key }) != nil {
-		votePolicy = dropAwaitsIntact
+	if c.replica.selectSkippedKeys(func(skipped record.SkippedKey) bool { return skipped.Key == key }) != nil {
+		votePolicy = rules.DropAwaitsIntact
 	}
 	sched.ForEach(environment.Runtime, len(voters), len(voters), func(index int) {
 		device := voters[index]
 		isSkipped := device == proposer || m.IsDeviceDown(device) ||
 			(isSuspicionTrusted || c.server.isSilentForLeader(device)) && !environment.IsReachable(m, device)
-		if policy > dropIfProven || !isSkipped {
+		if policy > rules.DropIfProven || !isSkipped {
 			replies[index], mayBeImage[index], errs[index] = c.fetchVote(m, device, key, votePolicy)
 		}
 	})
@@ -238,7 +229,7 @@ func (c *coordinator) pollVoters(key catalog.Key, proposer ring.DeviceID, policy
 
 // fetchVote reads key from device under the ballot. The reply is nil if that device does not count under policy.
 func (c *coordinator) fetchVote(
-	m *catalog.Map, device ring.DeviceID, key catalog.Key, policy dropPolicy,
+	m *catalog.Map, device ring.DeviceID, key catalog.Key, policy rules.DropPolicy,
 ) (reply *readReply, mayBeImage bool, err error) {
 	participant := c.participants.Find(device)
 	if participant != nil && !participant.Reply.IsIntact {
@@ -258,7 +249,7 @@ func (c *coordinator) fetchVote(
 		return reply, participant != nil && mayBeDiskImage(m, device, participant.Reply), err
 	}
 	status, err := quorum.CallDevice(environment, statusMethod, h.Route, &header{Route: h.Route}, deadline)
-	if err != nil || !status.IsIntact || policy < dropAwaitsIntact {
+	if err != nil || !status.IsIntact || policy < rules.DropAwaitsIntact {
 		return nil, false, err
 	}
 	h.Incarnation = status.Incarnation
@@ -284,14 +275,14 @@ func (c *coordinator) postponeExecution(key catalog.Key, record *Record) (err er
 }
 
 // selectInlineDropPolicy applies to a proposal whose inline blobs are not all readable.
-func (c *coordinator) selectInlineDropPolicy(key catalog.Key, record *Record) dropPolicy {
+func (c *coordinator) selectInlineDropPolicy(key catalog.Key, record *Record) rules.DropPolicy {
 	isLost := func(id blob.ID) bool {
 		return c.checkNoIntactCopy(blob.Name{Owner: key.Owner(), ID: id}, isDownAndOut) == nil
 	}
 	if slices.ContainsFunc(record.Attached, isLost) {
-		return dropLostBlob
+		return rules.DropLostBlob
 	}
-	return dropAwaitsIntact
+	return rules.DropAwaitsIntact
 }
 
 // omitLostBlobs returns the proposal of record without those inline blobs of which no device has an intact copy. No quorum can
@@ -334,4 +325,41 @@ func (c *coordinator) checkNoIntactCopy(name blob.Name, isExempt func(*catalog.M
 		}
 		return err
 	})
+}
+
+// poll is what all voters show of one key.
+type poll struct {
+	// votes omits the voters that have lost their data.
+	votes quorum.Votes[*readReply]
+	// unclean holds the voters that may be disk images.
+	unclean ring.List
+	// silent holds the voters that may still reply. It omits those that are down and out or removed.
+	silent ring.List
+}
+
+func (p poll) isTrusted(device ring.DeviceID) bool {
+	return p.votes.Contains(device) && !slices.Contains(p.unclean, device)
+}
+
+// selectBelow keeps the votes that rules.SelectLowerVoters selects.
+func (p poll) selectBelow(bound version.Version) poll {
+	votes := make([]rules.Vote, len(p.votes))
+	for index, v := range p.votes {
+		votes[index] = rules.Vote{
+			Device: v.Device, Version: v.Reply.Records[0].Version,
+			CompleteThrough: v.Reply.Markers.CompleteThrough, SkippedKeys: v.Reply.SkippedKeys,
+		}
+	}
+	lower, unclean := rules.SelectLowerVoters(votes, bound)
+	p.votes = slices.DeleteFunc(slices.Clone(p.votes), func(v quorum.Vote[*readReply]) bool { return !slices.Contains(lower, v.Device) })
+	p.unclean = slices.Concat(p.unclean, unclean)
+	return p
+}
+
+func (p poll) evaluateVotes(placement ring.Placement) (view, error) {
+	views, err := evaluateKeys(placement, p.votes, 1)
+	if err != nil {
+		return view{}, err
+	}
+	return views[0], nil
 }

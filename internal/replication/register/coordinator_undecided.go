@@ -6,6 +6,8 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/register/record"
+	"ringstore/internal/replication/register/rules"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -30,22 +32,22 @@ func (c *coordinator) selectUndecided(changes []change) []catalog.Key {
 
 // resolveDecidable is resolveUncertain without the keys whose proposals are obsolete, or else undecided. It returns the latter.
 // An earlier settlement covers all versions up to coveredThrough.
-func (c *coordinator) resolveDecidable() (skippedKeys []skippedKey, coveredThrough version.Version, err error) {
+func (c *coordinator) resolveDecidable() (skippedKeys []record.SkippedKey, coveredThrough version.Version, err error) {
 	err = c.resolveUncertainExcept(stageCompared, func(key catalog.Key) bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		uncertain, undecided := c.uncertain[key], c.undecided[key]
-		if isObsolete(c.obsoleteRanges, uncertain) {
+		if rules.IsObsolete(c.obsoleteRanges, uncertain) {
 			coveredThrough = version.Max(coveredThrough, uncertain)
 			return true
 		}
 		if uncertain.IsZero() || undecided.IsZero() {
 			return false
 		}
-		skippedKeys = append(skippedKeys, skippedKey{Key: key, Version: version.Max(uncertain, undecided), IsIntact: true})
+		skippedKeys = append(skippedKeys, record.SkippedKey{Key: key, Version: version.Max(uncertain, undecided), IsIntact: true})
 		return true
 	}, c.server.environment.Runtime.Now().Add(callTimeout))
-	slices.SortFunc(skippedKeys, func(a, b skippedKey) int { return a.Version.Compare(b.Version) })
+	slices.SortFunc(skippedKeys, func(a, b record.SkippedKey) int { return a.Version.Compare(b.Version) })
 	return skippedKeys, coveredThrough, err
 }
 
@@ -53,7 +55,7 @@ func (c *coordinator) resolveDecidable() (skippedKeys []skippedKey, coveredThrou
 func (c *coordinator) mayAwaitSilentVoter(key catalog.Key) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return key.Kind() != catalog.KindIndex && (isObsolete(c.obsoleteRanges, c.uncertain[key]) || !c.undecided[key].IsZero())
+	return key.Kind() != catalog.KindIndex && (rules.IsObsolete(c.obsoleteRanges, c.uncertain[key]) || !c.undecided[key].IsZero())
 }
 
 // ListUndecidedKeys returns, in order, the keys that a current coordinator of the node has found undecided, and has

@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -20,7 +21,7 @@ const (
 	maxResultSize = 1 << 10
 	// maxQueuedUpdates bounds the queue of one key, and maxSharedUpdates the updates of one proposal.
 	maxQueuedUpdates = 4096
-	maxSharedUpdates = 128
+	maxSharedUpdates = record.MaxSharedUpdates
 	// maxFeedDelay bounds the time from the evaluation of a write until the Feed lets it be answered.
 	maxFeedDelay = 2 * callTimeout
 )
@@ -143,10 +144,10 @@ type draft struct {
 
 func (c *coordinator) newDraft(current view) *draft {
 	d := &draft{
-		record: current.getContents(), hasIntent: current.record.isIntent(), mayLackWrites: c.mayLackWrites(),
+		record: current.getContents(), hasIntent: current.record.IsIntent(), mayLackWrites: c.mayLackWrites(),
 		version: version.Version{Ballot: c.ballot, Sequence: c.server.sequence.Add(1)},
 	}
-	d.record.Attached, d.record.Revision, d.record.Stage, d.record.History = nil, 0, 0, d.record.History.clone()
+	d.record.Attached, d.record.Revision, d.record.Stage, d.record.History = nil, 0, 0, d.record.History.Clone()
 	d.record.ContentVersion = nil
 	c.server.acknowledgments.trimHistory(d.record.History)
 	return d
@@ -173,7 +174,7 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 		return err != nil
 	})
 	// The catalog lease cannot replace this round: it outlasts a pause that stops every clock of the host.
-	err = c.confirmAccesses(key, d.accesses)
+	err = c.checkAccessOnQuorum(key, d.accesses)
 	switch {
 	case len(evaluated) == 0:
 	case err != nil:
@@ -243,9 +244,9 @@ func (c *coordinator) answerWithoutChange(current Entry, updates []*queuedUpdate
 	c.server.feed.PublishRecord(c.placement.Partition, current, since, c.makeFeedCallback(updates))
 }
 
-// confirmAccesses fails if a restricting change that returned before the call voids one of accesses. The
+// checkAccessOnQuorum fails if a restricting change that returned before the call voids one of accesses. The
 // check of an Accept is too late for that, because a proposal on a minority may have to be completed.
-func (c *coordinator) confirmAccesses(key catalog.Key, accesses []catalog.Access) error {
+func (c *coordinator) checkAccessOnQuorum(key catalog.Key, accesses []catalog.Access) error {
 	for _, access := range accesses {
 		r := newBallotRound(c, fetchMethod, nil)
 		r.Check = func(m *catalog.Map) error {
@@ -275,7 +276,7 @@ func (c *coordinator) evaluateUpdate(d *draft, update *queuedUpdate) error {
 	if err := checkAccess(m, update.Route, update.Key, update.Access); err != nil {
 		return err
 	}
-	switch applied := history.findWrite(update.ID); {
+	switch applied := history.FindWrite(update.ID); {
 	case applied != nil:
 		update.reply.Result = applied.Result
 	case isRetry && update.RetryBound.Less(history.DiscardedThrough):
@@ -348,7 +349,7 @@ func (c *coordinator) applyCommand(d *draft, input Input, update *queuedUpdate) 
 	if update.Origin != nil {
 		write.Class = update.Origin.Class
 	}
-	d.record.History.addWrite(write, input.Map.Settings.OrphanAge)
+	d.record.History.AddWrite(write, input.Map.Settings.OrphanAge)
 	c.recordArrival(d.record.History, update)
 	// Collecting the blob of a dropped write raises the fence, which would fail streamed uploads in progress.
 	update.reply.NeedsAcknowledgment = write.Class == blob.Buffered && len(d.record.History.Writes) > shortHistoryLength
@@ -379,11 +380,11 @@ func (s *Server) handleRaiseFence(caller rpc.Peer, request *fenceRequest) (*fenc
 		}
 		reply.WasAlreadyRaised = views[0].record != nil &&
 			request.Origin.UploadStartVersion.Less(p.Record.History.BlobFences[request.Origin.Class])
-		p.Record.History, p.Record.ContentVersion, p.Predecessor = p.Record.History.clone(), nil, c.makePredecessorVersion(views[0].record)
+		p.Record.History, p.Record.ContentVersion, p.Predecessor = p.Record.History.Clone(), nil, c.makePredecessorVersion(views[0].record)
 		// The bound keeps an upload start version from the future from fencing later writes.
 		bound := version.Version{Ballot: c.ballot, Sequence: s.sequence.Add(1)}
-		p.Record.History.raiseFence(request.Origin.Class, version.Min(request.Origin.UploadStartVersion.Next(), bound))
-		return c.proposeAll([]proposal{p}, true, true)
+		p.Record.History.RaiseFence(request.Origin.Class, version.Min(request.Origin.UploadStartVersion.Next(), bound))
+		return c.proposeAll([]proposal{p}, proposeOptions{usesReserve: true, publishesToFeed: true})
 	})
 }
 
@@ -409,16 +410,6 @@ func (c *coordinator) loadForUpdate(key catalog.Key) ([]view, error) {
 	return remoteViews, c.repropose(changes, []int{0}, remoteViews)
 }
 
-// An update that no client has issued, such as a removal or a restore, takes two proposals.
-//
-// Invariants:
-//   - Its command is evaluated only after a record with StageIntent is chosen.
-//   - No read returns such a record. The coordinator first replaces it, under the lock of its key.
-//
-// So a read that begins after the evaluation either returns the update, or chooses a record above its proposal.
-
-func (r *Record) isIntent() bool { return r != nil && r.Stage == StageIntent }
-
 func (u *queuedUpdate) isInternal() bool { return u.Access == catalog.Access{} }
 
 // proposeIntent replaces current, the chosen record of key, with an intent if an internal one of updates would change it.
@@ -440,7 +431,7 @@ func (c *coordinator) proposeIntent(key catalog.Key, current *view, updates []*q
 		return err
 	}
 	p.Record.Stage, current.record = StageIntent, p.Record
-	return c.proposeAll([]proposal{p}, true, true)
+	return c.proposeAll([]proposal{p}, proposeOptions{usesReserve: true, publishesToFeed: true})
 }
 
 // addInternalChange precedes the change of an internal update that was evaluated under m.

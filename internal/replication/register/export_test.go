@@ -6,6 +6,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/register/rules"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
@@ -104,7 +105,7 @@ func (s *Server) CountChangeBounds(device ring.DeviceID, partition ring.Partitio
 
 // IsStoredAsObsolete reports whether a settlement has stored a range with v on device.
 func (s *Server) IsStoredAsObsolete(device ring.DeviceID, partition ring.PartitionID, v version.Version) bool {
-	return isObsolete(s.devices.FindValue(device).getReplica(partition).state.ObsoleteRanges, v)
+	return rules.IsObsolete(s.devices.FindValue(device).getReplica(partition).state.ObsoleteRanges, v)
 }
 
 // PrepareUnusedBallot has the effect of an election in which device receives the promises too late.

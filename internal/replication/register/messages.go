@@ -4,18 +4,19 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
 
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
 //msgp:limit arrays:1048576 maps:64
-//msgp:vartuple header versionSpan markers deviceIncarnation progress statusReply prepareRequest proposal acceptRequest
+//msgp:vartuple header versionSpan deviceIncarnation progress statusReply prepareRequest proposal acceptRequest
 //msgp:vartuple scanRequest changesRequest change changesReply
 //msgp:vartuple copyRequest checkpointRequest stageRequest switchRequest observeRequest observeReply partitionBallot
 //msgp:vartuple updateRequest updateReply resolveRequest resolveReply fenceRequest fenceReply rewriteRequest
 //msgp:vartuple sealRequest listChangesRequest ConfirmedRange Work workReply ChangePage bucketRequest bucketReply devicePartitions
-//msgp:vartuple versionRange settlementRequest skippedKey predecessorRequest predecessorReply undecidedReply
+//msgp:vartuple settlementRequest predecessorRequest predecessorReply undecidedReply
 
 const (
 	clientRoles      = rpc.RoleNode | rpc.RoleGateway
@@ -85,16 +86,6 @@ type header struct {
 	Incarnation catalog.Incarnation
 }
 
-// markers states which records of a partition a replica vouches for.
-type markers struct {
-	// Floor is the version at or below which the replica stores no further record.
-	Floor version.Version
-	// CompleteThrough is the checkpoint whose chosen records the replica holds.
-	CompleteThrough version.Version
-	// ReclaimedThrough is the highest version of a tombstone that the replica no longer holds.
-	ReclaimedThrough version.Version
-}
-
 type deviceIncarnation struct {
 	Device      ring.DeviceID
 	Incarnation catalog.Incarnation
@@ -114,7 +105,7 @@ type progress struct {
 type versionSpan struct{ After, Through version.Version }
 
 type statusReply struct {
-	Markers markers
+	Markers record.Markers
 	Promise version.Ballot
 	// Highest is at or above every record that the replica has stored above its checkpoint.
 	Highest                        version.Version
@@ -125,7 +116,7 @@ type statusReply struct {
 	// RepairedThrough is the checkpoint that the replica can adopt without an Install, or zero.
 	RepairedThrough version.Version
 	IsCoordinating  bool
-	ObsoleteRanges  []versionRange
+	ObsoleteRanges  []record.VersionRange
 	// ActiveIncarnation is the latest one that was activated in the partition on this disk, or 0.
 	ActiveIncarnation catalog.Incarnation
 	// LostKeys holds each skippedKey with HasLostData of which the replica has no record at or above its version.
@@ -136,32 +127,13 @@ type statusReply struct {
 	Accepted []versionSpan
 }
 
-// versionRange excludes both ends.
-type versionRange struct {
-	After, Before version.Version
-	// IsUnproven means that the range may include the latest chosen record of a key that its settlement has skipped.
-	IsUnproven bool
-	// SkippedKeyHashes holds the ascending hashes of those keys. If it is empty, any key may have been skipped.
-	SkippedKeyHashes []uint64
-}
-
-// skippedKey states that a replica may lack records of Key, at or below Version, that its device has accepted.
-type skippedKey struct {
-	Key     catalog.Key
-	Version version.Version
-	// HasLostData is false if the device has only started uncleanly.
-	HasLostData bool
-	// IsIntact means that a settlement has skipped the key. The replica has lost nothing, but another may hold a proposal of Version.
-	IsIntact bool
-}
-
 // settlementRequest stores ObsoleteRanges and SkippedKeys or, once a quorum has done that, states that the partition is
 // settled through Revision.
 type settlementRequest struct {
 	Header         header
-	ObsoleteRanges []versionRange
+	ObsoleteRanges []record.VersionRange
 	Revision       catalog.Revision
-	SkippedKeys    []skippedKey
+	SkippedKeys    []record.SkippedKey
 }
 
 // prepareRequest also activates a device.
@@ -175,9 +147,9 @@ type prepareRequest struct {
 	// Revision is set in the Prepare of a recovery, and contains the incarnations that it announces.
 	Revision catalog.Revision
 	// ObsoleteRanges is set in an activation, so that they survive the loss of disks.
-	ObsoleteRanges []versionRange
+	ObsoleteRanges []record.VersionRange
 	// SkippedKeys is set in an activation.
-	SkippedKeys []skippedKey
+	SkippedKeys []record.SkippedKey
 }
 
 type proposal struct {
@@ -244,11 +216,11 @@ type change struct {
 }
 
 type changesReply struct {
-	Markers markers
+	Markers record.Markers
 	Changes []change
 	HasMore bool
 	// SkippedKeys holds those above the After of the request.
-	SkippedKeys []skippedKey
+	SkippedKeys []record.SkippedKey
 }
 
 // copyRequest carries chosen records.
@@ -306,7 +278,7 @@ type switchRequest struct {
 	InstallID        uint64
 	ReclaimedThrough version.Version
 	// SkippedKeys holds the keys that the pages have omitted.
-	SkippedKeys []skippedKey
+	SkippedKeys []record.SkippedKey
 }
 
 // observeRequest asks a primary for the coordinator, and to take over if there is none.

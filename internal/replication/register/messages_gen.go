@@ -6,6 +6,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/version"
 
 	"github.com/tinylib/msgp/msgp"
@@ -876,21 +877,9 @@ func (z *changesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Markers.Floor.MarshalMsg(o)
+	o, err = z.Markers.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Markers", "Floor")
-		return
-	}
-	o, err = z.Markers.CompleteThrough.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Markers", "CompleteThrough")
-		return
-	}
-	o, err = z.Markers.ReclaimedThrough.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Markers", "ReclaimedThrough")
+		err = msgp.WrapError(err, "Markers")
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
@@ -929,77 +918,43 @@ func (z *changesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Markers.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Markers")
 			return
 		}
-		for zb0002 > 0 {
-			bts, err = z.Markers.Floor.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Markers", "Floor")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Markers.CompleteThrough.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Markers", "CompleteThrough")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Markers.ReclaimedThrough.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Markers", "ReclaimedThrough")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Changes")
 			return
 		}
-		if zb0003 > z2c18a699limitArrays {
+		if zb0002 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Changes) >= int(zb0003) {
-			z.Changes = (z.Changes)[:zb0003]
+		if cap(z.Changes) >= int(zb0002) {
+			z.Changes = (z.Changes)[:zb0002]
 		} else {
-			z.Changes = make([]change, zb0003)
+			z.Changes = make([]change, zb0002)
 		}
 		for za0001 := range z.Changes {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Changes", za0001)
 				return
 			}
-			for zb0004 > 0 {
+			for zb0003 > 0 {
 				bts, err = z.Changes[za0001].Key.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Changes", za0001, "Key")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
 				bts, err = z.Changes[za0001].Version.UnmarshalMsg(bts)
@@ -1007,10 +962,10 @@ func (z *changesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Changes", za0001, "Version")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
-				for ; zb0004 > 0; zb0004-- {
+				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1030,20 +985,20 @@ func (z *changesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "SkippedKeys")
 			return
 		}
-		if zb0005 > z2c18a699limitArrays {
+		if zb0004 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.SkippedKeys) >= int(zb0005) {
-			z.SkippedKeys = (z.SkippedKeys)[:zb0005]
+		if cap(z.SkippedKeys) >= int(zb0004) {
+			z.SkippedKeys = (z.SkippedKeys)[:zb0004]
 		} else {
-			z.SkippedKeys = make([]skippedKey, zb0005)
+			z.SkippedKeys = make([]record.SkippedKey, zb0004)
 		}
 		for za0002 := range z.SkippedKeys {
 			bts, err = z.SkippedKeys[za0002].UnmarshalMsg(bts)
@@ -1069,7 +1024,7 @@ func (z *changesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *changesReply) Msgsize() (s int) {
-	s = 1 + 1 + z.Markers.Floor.Msgsize() + z.Markers.CompleteThrough.Msgsize() + z.Markers.ReclaimedThrough.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.Markers.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Changes {
 		s += 1 + z.Changes[za0001].Key.Msgsize() + z.Changes[za0001].Version.Msgsize()
 	}
@@ -1858,80 +1813,6 @@ func (z *listChangesRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *markers) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Floor.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor")
-		return
-	}
-	o, err = z.CompleteThrough.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "CompleteThrough")
-		return
-	}
-	o, err = z.ReclaimedThrough.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ReclaimedThrough")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *markers) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Floor.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Floor")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.CompleteThrough.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CompleteThrough")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.ReclaimedThrough.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ReclaimedThrough")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *markers) Msgsize() (s int) {
-	s = 1 + z.Floor.Msgsize() + z.CompleteThrough.Msgsize() + z.ReclaimedThrough.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *observeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -2634,7 +2515,7 @@ func (z *prepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.ObsoleteRanges) >= int(zb0007) {
 			z.ObsoleteRanges = (z.ObsoleteRanges)[:zb0007]
 		} else {
-			z.ObsoleteRanges = make([]versionRange, zb0007)
+			z.ObsoleteRanges = make([]record.VersionRange, zb0007)
 		}
 		for za0003 := range z.ObsoleteRanges {
 			bts, err = z.ObsoleteRanges[za0003].UnmarshalMsg(bts)
@@ -2659,7 +2540,7 @@ func (z *prepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.SkippedKeys) >= int(zb0008) {
 			z.SkippedKeys = (z.SkippedKeys)[:zb0008]
 		} else {
-			z.SkippedKeys = make([]skippedKey, zb0008)
+			z.SkippedKeys = make([]record.SkippedKey, zb0008)
 		}
 		for za0004 := range z.SkippedKeys {
 			bts, err = z.SkippedKeys[za0004].UnmarshalMsg(bts)
@@ -3718,7 +3599,7 @@ func (z *settlementRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.ObsoleteRanges) >= int(zb0003) {
 			z.ObsoleteRanges = (z.ObsoleteRanges)[:zb0003]
 		} else {
-			z.ObsoleteRanges = make([]versionRange, zb0003)
+			z.ObsoleteRanges = make([]record.VersionRange, zb0003)
 		}
 		for za0001 := range z.ObsoleteRanges {
 			bts, err = z.ObsoleteRanges[za0001].UnmarshalMsg(bts)
@@ -3751,7 +3632,7 @@ func (z *settlementRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.SkippedKeys) >= int(zb0004) {
 			z.SkippedKeys = (z.SkippedKeys)[:zb0004]
 		} else {
-			z.SkippedKeys = make([]skippedKey, zb0004)
+			z.SkippedKeys = make([]record.SkippedKey, zb0004)
 		}
 		for za0002 := range z.SkippedKeys {
 			bts, err = z.SkippedKeys[za0002].UnmarshalMsg(bts)
@@ -3785,85 +3666,6 @@ func (z *settlementRequest) Msgsize() (s int) {
 	for za0002 := range z.SkippedKeys {
 		s += z.SkippedKeys[za0002].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *skippedKey) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	o, err = z.Version.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	o = msgp.AppendBool(o, z.HasLostData)
-	o = msgp.AppendBool(o, z.IsIntact)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *skippedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Key.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Key")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Version.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HasLostData, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasLostData")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsIntact, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsIntact")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *skippedKey) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + z.Version.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -4050,21 +3852,9 @@ func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 16
 	o = append(o, 0xdc, 0x0, 0x10)
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Markers.Floor.MarshalMsg(o)
+	o, err = z.Markers.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Markers", "Floor")
-		return
-	}
-	o, err = z.Markers.CompleteThrough.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Markers", "CompleteThrough")
-		return
-	}
-	o, err = z.Markers.ReclaimedThrough.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Markers", "ReclaimedThrough")
+		err = msgp.WrapError(err, "Markers")
 		return
 	}
 	o, err = z.Promise.MarshalMsg(o)
@@ -4177,44 +3967,10 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Markers.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Markers")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Markers.Floor.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Markers", "Floor")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Markers.CompleteThrough.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Markers", "CompleteThrough")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Markers.ReclaimedThrough.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Markers", "ReclaimedThrough")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -4243,35 +3999,35 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Incarnations")
 			return
 		}
-		if zb0003 > z2c18a699limitArrays {
+		if zb0002 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Incarnations) >= int(zb0003) {
-			z.Incarnations = (z.Incarnations)[:zb0003]
+		if cap(z.Incarnations) >= int(zb0002) {
+			z.Incarnations = (z.Incarnations)[:zb0002]
 		} else {
-			z.Incarnations = make([]deviceIncarnation, zb0003)
+			z.Incarnations = make([]deviceIncarnation, zb0002)
 		}
 		for za0001 := range z.Incarnations {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Incarnations", za0001)
 				return
 			}
-			for zb0004 > 0 {
+			for zb0003 > 0 {
 				bts, err = z.Incarnations[za0001].Device.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Incarnations", za0001, "Device")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
 				bts, err = z.Incarnations[za0001].Incarnation.UnmarshalMsg(bts)
@@ -4279,10 +4035,10 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Incarnations", za0001, "Incarnation")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
-				for ; zb0004 > 0; zb0004-- {
+				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -4318,27 +4074,27 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Progress")
 			return
 		}
-		for zb0005 > 0 {
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		for zb0004 > 0 {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Progress", "ChosenThrough")
 				return
 			}
-			if zb0006 > z2c18a699limitArrays {
+			if zb0005 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Progress.ChosenThrough) >= int(zb0006) {
-				z.Progress.ChosenThrough = (z.Progress.ChosenThrough)[:zb0006]
+			if cap(z.Progress.ChosenThrough) >= int(zb0005) {
+				z.Progress.ChosenThrough = (z.Progress.ChosenThrough)[:zb0005]
 			} else {
-				z.Progress.ChosenThrough = make([]version.Version, zb0006)
+				z.Progress.ChosenThrough = make([]version.Version, zb0005)
 			}
 			for za0002 := range z.Progress.ChosenThrough {
 				bts, err = z.Progress.ChosenThrough[za0002].UnmarshalMsg(bts)
@@ -4347,7 +4103,7 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-			if zb0005--; zb0005 == 0 {
+			if zb0004--; zb0004 == 0 {
 				break
 			}
 			bts, err = z.Progress.FedThrough.UnmarshalMsg(bts)
@@ -4355,10 +4111,10 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Progress", "FedThrough")
 				return
 			}
-			if zb0005--; zb0005 == 0 {
+			if zb0004--; zb0004 == 0 {
 				break
 			}
-			for ; zb0005 > 0; zb0005-- {
+			for ; zb0004 > 0; zb0004-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -4385,20 +4141,20 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ObsoleteRanges")
 			return
 		}
-		if zb0007 > z2c18a699limitArrays {
+		if zb0006 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.ObsoleteRanges) >= int(zb0007) {
-			z.ObsoleteRanges = (z.ObsoleteRanges)[:zb0007]
+		if cap(z.ObsoleteRanges) >= int(zb0006) {
+			z.ObsoleteRanges = (z.ObsoleteRanges)[:zb0006]
 		} else {
-			z.ObsoleteRanges = make([]versionRange, zb0007)
+			z.ObsoleteRanges = make([]record.VersionRange, zb0006)
 		}
 		for za0003 := range z.ObsoleteRanges {
 			bts, err = z.ObsoleteRanges[za0003].UnmarshalMsg(bts)
@@ -4418,35 +4174,35 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "LostKeys")
 			return
 		}
-		if zb0008 > z2c18a699limitArrays {
+		if zb0007 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.LostKeys) >= int(zb0008) {
-			z.LostKeys = (z.LostKeys)[:zb0008]
+		if cap(z.LostKeys) >= int(zb0007) {
+			z.LostKeys = (z.LostKeys)[:zb0007]
 		} else {
-			z.LostKeys = make([]change, zb0008)
+			z.LostKeys = make([]change, zb0007)
 		}
 		for za0004 := range z.LostKeys {
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LostKeys", za0004)
 				return
 			}
-			for zb0009 > 0 {
+			for zb0008 > 0 {
 				bts, err = z.LostKeys[za0004].Key.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LostKeys", za0004, "Key")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				bts, err = z.LostKeys[za0004].Version.UnmarshalMsg(bts)
@@ -4454,10 +4210,10 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "LostKeys", za0004, "Version")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
-				for ; zb0009 > 0; zb0009-- {
+				for ; zb0008 > 0; zb0008-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -4477,35 +4233,35 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Accepted")
 			return
 		}
-		if zb0010 > z2c18a699limitArrays {
+		if zb0009 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Accepted) >= int(zb0010) {
-			z.Accepted = (z.Accepted)[:zb0010]
+		if cap(z.Accepted) >= int(zb0009) {
+			z.Accepted = (z.Accepted)[:zb0009]
 		} else {
-			z.Accepted = make([]versionSpan, zb0010)
+			z.Accepted = make([]versionSpan, zb0009)
 		}
 		for za0005 := range z.Accepted {
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Accepted", za0005)
 				return
 			}
-			for zb0011 > 0 {
+			for zb0010 > 0 {
 				bts, err = z.Accepted[za0005].After.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Accepted", za0005, "After")
 					return
 				}
-				if zb0011--; zb0011 == 0 {
+				if zb0010--; zb0010 == 0 {
 					break
 				}
 				bts, err = z.Accepted[za0005].Through.UnmarshalMsg(bts)
@@ -4513,10 +4269,10 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Accepted", za0005, "Through")
 					return
 				}
-				if zb0011--; zb0011 == 0 {
+				if zb0010--; zb0010 == 0 {
 					break
 				}
-				for ; zb0011 > 0; zb0011-- {
+				for ; zb0010 > 0; zb0010-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -4542,7 +4298,7 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *statusReply) Msgsize() (s int) {
-	s = 3 + 1 + z.Markers.Floor.Msgsize() + z.Markers.CompleteThrough.Msgsize() + z.Markers.ReclaimedThrough.Msgsize() + z.Promise.Msgsize() + z.Highest.Msgsize() + z.Incarnation.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + z.Markers.Msgsize() + z.Promise.Msgsize() + z.Highest.Msgsize() + z.Incarnation.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Incarnations {
 		s += 1 + z.Incarnations[za0001].Device.Msgsize() + z.Incarnations[za0001].Incarnation.Msgsize()
 	}
@@ -4684,7 +4440,7 @@ func (z *switchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.SkippedKeys) >= int(zb0003) {
 			z.SkippedKeys = (z.SkippedKeys)[:zb0003]
 		} else {
-			z.SkippedKeys = make([]skippedKey, zb0003)
+			z.SkippedKeys = make([]record.SkippedKey, zb0003)
 		}
 		for za0001 := range z.SkippedKeys {
 			bts, err = z.SkippedKeys[za0001].UnmarshalMsg(bts)
@@ -5241,105 +4997,6 @@ func (z *updateStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z updateStatus) Msgsize() (s int) {
 	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *versionRange) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o, err = z.After.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "After")
-		return
-	}
-	o, err = z.Before.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Before")
-		return
-	}
-	o = msgp.AppendBool(o, z.IsUnproven)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedKeyHashes)))
-	for za0001 := range z.SkippedKeyHashes {
-		o = msgp.AppendUint64(o, z.SkippedKeyHashes[za0001])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *versionRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.After.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "After")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Before.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Before")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsUnproven, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsUnproven")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SkippedKeyHashes")
-			return
-		}
-		if zb0002 > z2c18a699limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.SkippedKeyHashes) >= int(zb0002) {
-			z.SkippedKeyHashes = (z.SkippedKeyHashes)[:zb0002]
-		} else {
-			z.SkippedKeyHashes = make([]uint64, zb0002)
-		}
-		for za0001 := range z.SkippedKeyHashes {
-			z.SkippedKeyHashes[za0001], bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "SkippedKeyHashes", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *versionRange) Msgsize() (s int) {
-	s = 1 + z.After.Msgsize() + z.Before.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.SkippedKeyHashes) * (msgp.Uint64Size))
 	return
 }
 

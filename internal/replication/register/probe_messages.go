@@ -1,11 +1,13 @@
 package register
 
 import (
+	"sync"
+
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
-	"sync"
 )
 
 //go:generate go tool msgp -file probe_messages.go -io=false -tests=false -unexported
@@ -59,7 +61,7 @@ func detachPayload(whole *blob.Copy) (*blob.Copy, rpc.Payload) {
 
 // readReply is one snapshot of the durable state of a replica.
 type readReply struct {
-	Markers      markers
+	Markers      record.Markers
 	Records      []heldRecord
 	Copy         probedCopy
 	IsRecovering bool
@@ -72,7 +74,7 @@ type readReply struct {
 	// SettledRevision is a catalog revision through which the partition is settled, or 0. Only the reply to a client has it.
 	SettledRevision catalog.Revision
 	// SkippedKeys holds those among the keys, or in the range, of the request.
-	SkippedKeys []skippedKey
+	SkippedKeys []record.SkippedKey
 }
 
 // PayloadField implements rpc.PayloadCarrier.

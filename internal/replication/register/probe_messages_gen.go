@@ -5,6 +5,7 @@ package register
 import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register/record"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -433,7 +434,7 @@ func (z *readReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.SkippedKeys) >= int(zb0005) {
 			z.SkippedKeys = (z.SkippedKeys)[:zb0005]
 		} else {
-			z.SkippedKeys = make([]skippedKey, zb0005)
+			z.SkippedKeys = make([]record.SkippedKey, zb0005)
 		}
 		for za0002 := range z.SkippedKeys {
 			bts, err = z.SkippedKeys[za0002].UnmarshalMsg(bts)

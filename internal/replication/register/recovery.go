@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/register/rules"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
@@ -358,9 +359,9 @@ func (c *coordinator) synchronizeRecovering(promises, targets, voters quorum.Vot
 	}
 }
 
-func makeSkippedKeys(undecided map[catalog.Key]version.Version, hasLostData bool) (keys []skippedKey) {
+func makeSkippedKeys(undecided map[catalog.Key]version.Version, hasLostData bool) (keys []record.SkippedKey) {
 	for _, key := range slices.Sorted(maps.Keys(undecided)) {
-		keys = append(keys, skippedKey{Key: key, Version: undecided[key], HasLostData: hasLostData})
+		keys = append(keys, record.SkippedKey{Key: key, Version: undecided[key], HasLostData: hasLostData})
 	}
 	return keys
 }

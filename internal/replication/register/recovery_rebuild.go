@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -149,14 +150,14 @@ func (c *coordinator) proposeSurvivors(changes []change) error {
 			proposals = append(proposals, proposal{Key: key, Record: &record})
 		}
 	}
-	return c.proposeAll(proposals, true, false)
+	return c.proposeAll(proposals, proposeOptions{usesReserve: true})
 }
 
 // findIntactMarkers returns the highest markers of the voters in replies that have not lost key.
-func findIntactMarkers(replies quorum.Votes[*readReply], key catalog.Key) (highest markers) {
+func findIntactMarkers(replies quorum.Votes[*readReply], key catalog.Key) (highest record.Markers) {
 	for _, v := range replies {
-		if !slices.ContainsFunc(v.Reply.SkippedKeys, func(skipped skippedKey) bool { return skipped.Key == key && skipped.HasLostData }) {
-			highest = mergeMarkers(highest, v.Reply.Markers)
+		if !slices.ContainsFunc(v.Reply.SkippedKeys, func(skipped record.SkippedKey) bool { return skipped.Key == key && skipped.HasLostData }) {
+			highest = record.MergeMarkers(highest, v.Reply.Markers)
 		}
 	}
 	return highest

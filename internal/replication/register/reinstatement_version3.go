@@ -9,6 +9,8 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/register/record"
+	"ringstore/internal/replication/register/rules"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -94,12 +96,12 @@ func (c *coordinator) reinstateReported(changes []change) error {
 	return sched.TryEach(c.server.environment.Runtime, len(changes), blobFetchConcurrency, func(index int) error {
 		key, reported := changes[index].Key, changes[index].Version
 		isMerged, uncertain := c.findUncertain(key)
-		isUnexpected := isMerged && uncertain.Less(reported) || isObsolete(c.obsoleteRanges, reported)
+		isUnexpected := isMerged && uncertain.Less(reported) || rules.IsObsolete(c.obsoleteRanges, reported)
 		if !isUnexpected || reported.Ballot == c.ballot || key.Kind() == catalog.KindIndex {
 			return nil
 		}
 		local, _, err := c.replica.readLatest(key)
-		if err != nil || isMerged && !local.getContentVersion().Less(reported) {
+		if err != nil || isMerged && !local.GetContentVersion().Less(reported) {
 			return err
 		}
 		// The caller then proposes the chosen record again, which replaces the forgotten one on its holders.
@@ -110,11 +112,11 @@ func (c *coordinator) reinstateReported(changes []change) error {
 // voterRecord is what one voter holds of a key.
 type voterRecord struct {
 	record  *Record
-	markers markers
+	markers record.Markers
 }
 
 // isVoid applies read rule 2.
-func (v voterRecord) isVoid(highest markers) bool {
+func (v voterRecord) isVoid(highest record.Markers) bool {
 	checkpoint := version.Max(highest.Floor, highest.CompleteThrough)
 	return v.record == nil || !checkpoint.Less(v.record.Version) && v.markers.CompleteThrough.Less(checkpoint)
 }
@@ -135,19 +137,19 @@ func decodeVoterRecords(replies quorum.Votes[*readReply], keyIndex int) (held qu
 
 // selectForgotten returns the record with the latest contents in held, if a quorum may have chosen and then forgotten it.
 func (c *coordinator) selectForgotten(key catalog.Key, held quorum.Votes[voterRecord]) *voterRecord {
-	var highest markers
+	var highest record.Markers
 	for _, v := range held {
-		highest = mergeMarkers(highest, v.Reply.markers)
+		highest = record.MergeMarkers(highest, v.Reply.markers)
 	}
 	var latest voterRecord
 	for _, v := range held {
-		if !v.Reply.isVoid(highest) && latest.record.getContentVersion().Less(v.Reply.record.getContentVersion()) {
+		if !v.Reply.isVoid(highest) && latest.record.GetContentVersion().Less(v.Reply.record.GetContentVersion()) {
 			latest = v.Reply
 		}
 	}
 	record, m := latest.record, c.server.environment.Maps.Current()
 	isHolder := func(device ring.DeviceID) bool {
-		return held.Contains(device) && held.Find(device).Reply.record.getContentVersion() == record.getContentVersion()
+		return held.Contains(device) && held.Find(device).Reply.record.GetContentVersion() == record.GetContentVersion()
 	}
 	mayHaveForgotten := func(device ring.DeviceID) bool {
 		return held.Contains(device) && !isHolder(device) && m.FindDevice(device).UncleanRevision > record.Revision
@@ -173,7 +175,7 @@ func (c *coordinator) fetchFromOthers(key catalog.Key, held quorum.Votes[voterRe
 	sched.ForEach(environment.Runtime, len(voters), len(voters), func(index int) {
 		if device := voters[index]; !held.Contains(device) && environment.IsReachable(m, device) {
 			// A voter that fails counts as one that may have accepted any record.
-			if reply, _, err := c.fetchVote(m, device, key, dropAwaitsIntact); err == nil {
+			if reply, _, err := c.fetchVote(m, device, key, rules.DropAwaitsIntact); err == nil {
 				replies[index] = quorum.Vote[*readReply]{Device: device, Reply: reply}
 			}
 		}
@@ -200,7 +202,7 @@ func (c *coordinator) reinstateKey(key catalog.Key, held quorum.Votes[voterRecor
 		}
 		current, record := views[0].getContents(), *forgotten.record
 		isUnchanged := current.State.IsTombstone && record.State.IsTombstone || bytes.Equal(current.State.Value, record.State.Value)
-		if isUnchanged || forgotten.isVoid(views[0].markers) || !record.descendsFrom(&current) {
+		if isUnchanged || forgotten.isVoid(views[0].markers) || !record.DescendsFrom(&current) {
 			return nil
 		}
 		inline, isReadable, err := c.collectAddedBlobs(key, current.State, &record)
@@ -215,15 +217,15 @@ func (c *coordinator) reinstateKey(key catalog.Key, held quorum.Votes[voterRecor
 				return err
 			}
 		}
-		record.History = record.History.clone()
+		record.History = record.History.Clone()
 		record.History.DiscardedThrough = version.Max(record.History.DiscardedThrough, current.History.DiscardedThrough)
 		for class, fence := range current.History.BlobFences {
-			record.History.raiseFence(blob.Class(class), fence)
+			record.History.RaiseFence(blob.Class(class), fence)
 		}
 		record.Stage = 0
 		c.markRepeated(&record)
 		c.server.counters.reproposals.Add(1)
-		return c.proposeAll([]proposal{{Key: key, Record: &record, Blobs: inline}}, true, c.participants == nil)
+		return c.proposeAll([]proposal{{Key: key, Record: &record, Blobs: inline}}, proposeOptions{usesReserve: true, publishesToFeed: c.participants == nil})
 	})
 }
 
@@ -234,7 +236,7 @@ func (c *coordinator) confirmRevision(key catalog.Key, revision catalog.Revision
 	if maps.Current().FindBucket(key.Bucket()) == nil || maps.HoldsCatalogLease() {
 		return nil
 	}
-	return c.confirmAccesses(key, []catalog.Access{{Tenant: catalog.AnyTenant, Revision: revision}})
+	return c.checkAccessOnQuorum(key, []catalog.Access{{Tenant: catalog.AnyTenant, Revision: revision}})
 }
 
 // collectAddedBlobs returns the inline blobs of record, and whether every blob that it adds to current is readable.

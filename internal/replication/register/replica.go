@@ -1,6 +1,7 @@
 package register
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,8 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register/record"
+	"ringstore/internal/replication/register/rules"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
@@ -97,11 +100,11 @@ type replica struct {
 }
 
 type visibleState struct {
-	markers markers
+	markers record.Markers
 	promise version.Ballot
 	// isSwitching means that the store may show records of an Install whose markers are not here yet.
 	isSwitching bool
-	skippedKeys []skippedKey
+	skippedKeys []record.SkippedKey
 	// activeIncarnation shows no activation whose skipped keys are not here yet.
 	activeIncarnation catalog.Incarnation
 }
@@ -250,9 +253,12 @@ func (r *replica) removeRecordLocked(batch *replicaBatch, key catalog.Key, held 
 // commitLocked queues batch. Unless it returns an error, done runs once batch is durable.
 func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 	if batch.state != nil {
+		if batch.state.Promise.Less(r.state.Promise) {
+			panic(fmt.Sprintf("partition=%v lowers promise=%v to %v", r.partition, r.state.Promise, batch.state.Promise))
+		}
 		if next, held := batch.state.Markers, r.state.Markers; next.Floor != held.Floor || next.CompleteThrough != held.CompleteThrough {
 			batch.state.RepairedThrough = version.Version{}
-			batch.state.ObsoleteRanges = mergeObsoleteRanges(next.Floor, batch.state.ObsoleteRanges)
+			batch.state.ObsoleteRanges = rules.MergeObsoleteRanges(next.Floor, batch.state.ObsoleteRanges)
 			batch.state.SkippedKeys = pruneSkippedKeys(batch.state.SkippedKeys, next.Floor)
 		}
 		if err := r.checkSkippedKeyLimitLocked(batch.state); err != nil {
@@ -463,7 +469,7 @@ func (r *replica) activate(request *prepareRequest, placement ring.Placement) er
 		if isVoter {
 			state.ActiveIncarnation = r.device.Incarnation
 		}
-		state.ObsoleteRanges = mergeObsoleteRanges(state.Markers.Floor, state.ObsoleteRanges, request.ObsoleteRanges)
+		state.ObsoleteRanges = rules.MergeObsoleteRanges(state.Markers.Floor, state.ObsoleteRanges, request.ObsoleteRanges)
 		r.addSkippedKeysLocked(batch, request.SkippedKeys)
 		r.progress.addProgress(request.Progress)
 		return nil

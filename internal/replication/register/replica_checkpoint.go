@@ -5,6 +5,7 @@ import (
 
 	"ringstore/internal/base/guard"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
@@ -273,7 +274,7 @@ func (r *replica) switchPartLocked(batch *replicaBatch, request *switchRequest) 
 	}
 	batch.isSwitch, batch.UsesReserve = true, r.isRecovering.Load()
 	r.sweptThrough, r.oldestTombstoneTime = version.Version{}, 0
-	r.editStateLocked(batch).Markers = markers{
+	r.editStateLocked(batch).Markers = record.Markers{
 		Floor: install.through, CompleteThrough: install.through,
 		ReclaimedThrough: version.Max(r.state.Markers.ReclaimedThrough, request.ReclaimedThrough),
 	}

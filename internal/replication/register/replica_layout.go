@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/storage"
 )
@@ -40,7 +41,7 @@ const (
 type replicaState struct {
 	Promise       version.Ballot
 	SealedThrough version.Version
-	Markers       markers
+	Markers       record.Markers
 	Incarnations  []deviceIncarnation
 	// ActiveIncarnation is the latest incarnation of the device that was activated as a voter of the partition.
 	// A promise of an active replica raises it to that of the deviceLoss.
@@ -49,9 +50,9 @@ type replicaState struct {
 	// CompleteThrough clears it.
 	RepairedThrough version.Version
 	// The elements of ObsoleteRanges never change.
-	ObsoleteRanges []versionRange
+	ObsoleteRanges []record.VersionRange
 	// The elements of SkippedKeys never change, and are above the floor.
-	SkippedKeys []skippedKey
+	SkippedKeys []record.SkippedKey
 }
 
 // storedProgress is a recent copy of replica.progress and replica.accepted, which Incarnation of the device has written.

@@ -4,6 +4,7 @@ package register
 
 import (
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/register/record"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -312,7 +313,7 @@ func (z *replicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.ObsoleteRanges) >= int(zb0003) {
 			z.ObsoleteRanges = (z.ObsoleteRanges)[:zb0003]
 		} else {
-			z.ObsoleteRanges = make([]versionRange, zb0003)
+			z.ObsoleteRanges = make([]record.VersionRange, zb0003)
 		}
 		for za0002 := range z.ObsoleteRanges {
 			bts, err = z.ObsoleteRanges[za0002].UnmarshalMsg(bts)
@@ -333,7 +334,7 @@ func (z *replicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.SkippedKeys) >= int(zb0004) {
 			z.SkippedKeys = (z.SkippedKeys)[:zb0004]
 		} else {
-			z.SkippedKeys = make([]skippedKey, zb0004)
+			z.SkippedKeys = make([]record.SkippedKey, zb0004)
 		}
 		for za0003 := range z.SkippedKeys {
 			bts, err = z.SkippedKeys[za0003].UnmarshalMsg(bts)

@@ -115,7 +115,7 @@ func (c *coordinator) fetchRetainedPredecessor(key catalog.Key, v view, polled p
 	environment, predecessor := c.server.environment, view{isChosen: true, markers: v.markers}
 	m, proposed := environment.Maps.Current(), v.record.Version
 	if c.hasObsoleteContents(key, v.record, proposed) {
-		proposed = v.record.getContentVersion()
+		proposed = v.record.GetContentVersion()
 	}
 	isFound = v.record.ReplacesAbsentKey
 	for _, vote := range polled.votes {

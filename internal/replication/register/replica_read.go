@@ -7,6 +7,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -51,7 +52,7 @@ func (r *replica) readDurable(key catalog.Key, withHistory bool) (*Record, error
 }
 
 // readLatest returns the latest stored or queued record of key, and markers that are no older.
-func (r *replica) readLatest(key catalog.Key) (record *Record, latest markers, err error) {
+func (r *replica) readLatest(key catalog.Key) (record *Record, latest record.Markers, err error) {
 	r.mutex.Lock()
 	entry := r.pending[key]
 	if entry != nil {
@@ -67,7 +68,7 @@ func (r *replica) readLatest(key catalog.Key) (record *Record, latest markers, e
 }
 
 // readSnapshot repeats read until no marker changes during it, and returns those markers.
-func (r *replica) readSnapshot(read func() error) (markers, error) {
+func (r *replica) readSnapshot(read func() error) (record.Markers, error) {
 	for range snapshotAttempts {
 		visible := r.visible.Load()
 		if visible.isSwitching {
@@ -77,13 +78,13 @@ func (r *replica) readSnapshot(read func() error) (markers, error) {
 			return visible.markers, err
 		}
 	}
-	return markers{}, rpc.Errorf(rpc.CodeOverloaded, "markers of partition=%v are changing", r.partition)
+	return record.Markers{}, rpc.Errorf(rpc.CodeOverloaded, "markers of partition=%v are changing", r.partition)
 }
 
 func (r *replica) readKeys(request *readRequest) (reply *readReply, err error) {
 	reply = newReadReply()
 	reply.Records, reply.IsRecovering = slices.Grow(reply.Records, len(request.Keys))[:len(request.Keys)], r.isRecovering.Load()
-	reply.SkippedKeys = r.selectSkippedKeys(func(skipped skippedKey) bool { return slices.Contains(request.Keys, skipped.Key) })
+	reply.SkippedKeys = r.selectSkippedKeys(func(skipped record.SkippedKey) bool { return slices.Contains(request.Keys, skipped.Key) })
 	var probeBlob blob.ID
 	reply.Markers, err = r.readSnapshot(func() (err error) {
 		for index, key := range request.Keys {
@@ -121,7 +122,7 @@ func (r *replica) readProbeBlob(key catalog.Key, id blob.ID) probedCopy {
 	return probed
 }
 
-func (r *replica) markChosen(key catalog.Key, held *heldRecord, snapshot markers) {
+func (r *replica) markChosen(key catalog.Key, held *heldRecord, snapshot record.Markers) {
 	if c := r.coordinator.Load(); c != nil && snapshot.CompleteThrough.Less(held.Version) {
 		held.IsChosen = c.isKnownChosen(key, held.Version)
 	}
@@ -129,7 +130,7 @@ func (r *replica) markChosen(key catalog.Key, held *heldRecord, snapshot markers
 
 func (r *replica) scanRecords(request *scanRequest) (reply *readReply, err error) {
 	reply = &readReply{IsRecovering: r.isRecovering.Load()}
-	reply.SkippedKeys = r.selectSkippedKeys(func(skipped skippedKey) bool {
+	reply.SkippedKeys = r.selectSkippedKeys(func(skipped record.SkippedKey) bool {
 		return request.Lower <= skipped.Key && (request.Upper == "" || skipped.Key < request.Upper)
 	})
 	lower, upper := makeRecordBounds(r.partition, request.Lower, request.Upper)
@@ -172,7 +173,7 @@ func (r *replica) listChanges(after, through version.Version, limit int) (*chang
 }
 
 func (r *replica) listRequestedChanges(request *changesRequest, limit int) (*changesReply, error) {
-	reply := &changesReply{SkippedKeys: r.selectSkippedKeys(func(skipped skippedKey) bool { return request.After.Less(skipped.Version) })}
+	reply := &changesReply{SkippedKeys: r.selectSkippedKeys(func(skipped record.SkippedKey) bool { return request.After.Less(skipped.Version) })}
 	var err error
 	reply.Markers, err = r.readSnapshot(func() error {
 		reply.Changes, reply.HasMore = nil, false

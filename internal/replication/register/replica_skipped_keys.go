@@ -7,6 +7,8 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/register/record"
+	"ringstore/internal/replication/register/rules"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -21,7 +23,7 @@ import (
 const maxSkippingStateBytes = rpc.MaxFrameSize / 2
 
 // selectSkippedKeys returns the durable skipped keys for which isSelected holds. It must precede the snapshot of the same reply.
-func (r *replica) selectSkippedKeys(isSelected func(skippedKey) bool) (selected []skippedKey) {
+func (r *replica) selectSkippedKeys(isSelected func(record.SkippedKey) bool) (selected []record.SkippedKey) {
 	for _, skipped := range r.visible.Load().skippedKeys {
 		if isSelected(skipped) {
 			selected = append(selected, skipped)
@@ -30,12 +32,12 @@ func (r *replica) selectSkippedKeys(isSelected func(skippedKey) bool) (selected 
 	return selected
 }
 
-func (r *replica) addSkippedKeysLocked(batch *replicaBatch, added []skippedKey) {
-	isStored := map[skippedKey]bool{}
+func (r *replica) addSkippedKeysLocked(batch *replicaBatch, added []record.SkippedKey) {
+	isStored := map[record.SkippedKey]bool{}
 	for _, skipped := range r.state.SkippedKeys {
 		isStored[skipped] = true
 	}
-	var missing []skippedKey
+	var missing []record.SkippedKey
 	for _, skipped := range added {
 		if r.state.Markers.Floor.Less(skipped.Version) && !isStored[skipped] {
 			missing = append(missing, skipped)
@@ -67,12 +69,12 @@ func (r *replica) includeSkippedKeysLocked() {
 // CountPartialReplicas returns the number of replicas that have a skippedKey with HasLostData.
 func (s *Server) CountPartialReplicas() int {
 	return len(s.listReplicas(func(r *replica) bool {
-		return slices.ContainsFunc(r.visible.Load().skippedKeys, func(skipped skippedKey) bool { return skipped.HasLostData })
+		return slices.ContainsFunc(r.visible.Load().skippedKeys, func(skipped record.SkippedKey) bool { return skipped.HasLostData })
 	}))
 }
 
-func pruneSkippedKeys(keys []skippedKey, floor version.Version) []skippedKey {
-	return slices.DeleteFunc(slices.Clone(keys), func(skipped skippedKey) bool { return !floor.Less(skipped.Version) })
+func pruneSkippedKeys(keys []record.SkippedKey, floor version.Version) []record.SkippedKey {
+	return slices.DeleteFunc(slices.Clone(keys), func(skipped record.SkippedKey) bool { return !floor.Less(skipped.Version) })
 }
 
 // findSkippedVersion returns the highest skippedKey.Version of key in replies that v does not reach, or zero.
@@ -122,7 +124,7 @@ func (c *coordinator) rereadSkippedKeys(keys []catalog.Key, views []view, replie
 
 // readAllVoters counts the voters that may be disk images only if no voter is silent.
 func (c *coordinator) readAllVoters(key catalog.Key, skippedVersion version.Version) (view, error) {
-	p := c.pollVoters(key, 0, dropAwaitsIntact).selectBelow(version.Highest)
+	p := c.pollVoters(key, 0, rules.DropAwaitsIntact).selectBelow(version.Highest)
 	if c.placement.HasQuorum(p.isTrusted) || len(p.silent) == 0 && c.placement.HasQuorum(p.votes.Contains) {
 		return p.evaluateVotes(c.placement)
 	}

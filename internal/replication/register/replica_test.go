@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/storage"
 	"ringstore/internal/storage/memstore"
@@ -248,7 +249,7 @@ func TestPromiseOfSupersededIncarnationIsNotCounted(t *testing.T) {
 }
 
 func TestReadRules(t *testing.T) {
-	evaluateReplies := func(first markers, held version.Version) ([]view, error) {
+	evaluateReplies := func(first record.Markers, held version.Version) ([]view, error) {
 		record, _, err := inspectRecord(appendRecord(nil, makeEntries(held)[0].Record), false)
 		RequireCode(t, err, 0)
 		return evaluateKeys(testPlacement, quorum.Votes[*readReply]{
@@ -258,9 +259,9 @@ func TestReadRules(t *testing.T) {
 		}, 1)
 	}
 	checkpoint := makeVersion(1, 5)
-	_, err := evaluateReplies(markers{Floor: checkpoint}, checkpoint)
+	_, err := evaluateReplies(record.Markers{Floor: checkpoint}, checkpoint)
 	RequireCode(t, err, rpc.CodeConflict)
-	complete := markers{Floor: checkpoint, CompleteThrough: checkpoint, ReclaimedThrough: makeVersion(1, 4)}
+	complete := record.Markers{Floor: checkpoint, CompleteThrough: checkpoint, ReclaimedThrough: makeVersion(1, 4)}
 	views, err := evaluateReplies(complete, checkpoint)
 	if err != nil || views[0].record != nil {
 		t.Fatalf("views=%+v error=%v, expected the record to be void", views, err)
@@ -304,7 +305,7 @@ func TestSkippedKeysFitInOneReply(t *testing.T) {
 		request := &prepareRequest{Header: header{Incarnation: r.device.Incarnation}}
 		for index := first; index < first+keysPerActivation; index++ {
 			key := catalog.MakeObjectKey(catalogtest.HotBucket, fmt.Sprintf("%-*d", catalog.MaxNameLength, index))
-			request.SkippedKeys = append(request.SkippedKeys, skippedKey{Key: key, Version: makeVersion(1, uint64(index+1))})
+			request.SkippedKeys = append(request.SkippedKeys, record.SkippedKey{Key: key, Version: makeVersion(1, uint64(index+1))})
 		}
 		if err := r.activate(request, testPlacement); err == nil {
 			acknowledgedCount += keysPerActivation

@@ -19,14 +19,14 @@ func evaluateLetters(placement ring.Placement, letters string) (RecoveryOutcome,
 }
 
 var (
-	hotRecoveryPlacement  = ring.Placement{Partition: ring.MakePartitionID(ring.Hot, 0), Current: ring.List{1, 2, 3, 4, 5}}
-	coldRecoveryPlacement = ring.Placement{
+	hotPlacement  = ring.Placement{Partition: ring.MakePartitionID(ring.Hot, 0), Current: ring.List{1, 2, 3, 4, 5}}
+	coldPlacement = ring.Placement{
 		Partition: ring.MakePartitionID(ring.Cold, 0), Current: ring.List{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12},
 	}
 )
 
 func TestEvaluateRecovery(t *testing.T) {
-	hot, cold, joint := hotRecoveryPlacement, coldRecoveryPlacement, hotRecoveryPlacement
+	hot, cold, joint := hotPlacement, coldPlacement, hotPlacement
 	joint.Next = ring.List{3, 4, 5, 6, 7}
 	for _, testCase := range []struct {
 		name            string
@@ -67,7 +67,7 @@ func TestEvaluateRecovery(t *testing.T) {
 
 // The rule is symmetric in the voters of a list, so the counts of their conditions enumerate all cases.
 func TestPermittedRecoveryOmitsNoLastHolder(t *testing.T) {
-	for _, placement := range []ring.Placement{hotRecoveryPlacement, coldRecoveryPlacement} {
+	for _, placement := range []ring.Placement{hotPlacement, coldPlacement} {
 		policy := placement.Partition.Policy()
 		var checkExtensions func(letters, choices string)
 		checkExtensions = func(letters, choices string) {

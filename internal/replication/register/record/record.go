@@ -1,18 +1,17 @@
-// Package register replicates records as Paxos registers, with one ballot for each partition.
-//
-// It knows nothing of S3: a Machine interprets commands and values. It performs no I/O itself and
-// starts no goroutine. Disk, network, clock and tasks are interfaces, which the seeded simulation
-// implements too. docs/architecture.md describes the protocol.
-package register
+// Package record defines the stored and wire formats of a record, its history, and the markers of a replica.
+package record
 
 import (
+	"bytes"
+	"slices"
+
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/version"
 )
 
 //go:generate go tool msgp -file record.go -io=false -tests=false
-//msgp:vartuple Record State History AppliedWrite Entry
+//msgp:vartuple Record State History Arrival AppliedWrite Entry
 
 // State is the part of a record that a Machine defines.
 type State struct {
@@ -69,6 +68,15 @@ type History struct {
 	LatestArrival *Arrival
 }
 
+// Arrival is the time at which the request of a client write began to arrive at its gateway.
+type Arrival struct {
+	// CoordinatorTime is a clockReading.Time of the process that held Ballot.
+	Ballot          version.Ballot
+	CoordinatorTime int64
+	// ReferenceTime, in Unix milliseconds, is for the coordinators of later ballots.
+	ReferenceTime int64
+}
+
 // AppliedWrite records that a write took effect.
 type AppliedWrite struct {
 	ID      blob.ID
@@ -107,5 +115,55 @@ func (r *Record) MayHaveAcknowledgedBlob(origin blob.Origin) bool {
 // ExcludesBlob reports whether no update after the chosen record r can introduce the blob: its
 // write has been applied, or its upload started below the fence. r must have its History.
 func (r *Record) ExcludesBlob(id blob.ID, origin blob.Origin) bool {
-	return r.History.findWrite(id) != nil || origin.UploadStartVersion.Less(r.History.BlobFences[origin.Class])
+	return r.History.FindWrite(id) != nil || origin.UploadStartVersion.Less(r.History.BlobFences[origin.Class])
+}
+
+// AbandonedResult is the AppliedWrite.Result of an abandoned write. MessagePack never uses this byte.
+var AbandonedResult = []byte{0xc1}
+
+// IsAbandoned reports whether the chosen record r, which may be nil, shows that the write id has never been
+// applied and never will be. The record of an object key also shows that for its parts.
+func (r *Record) IsAbandoned(id blob.ID) bool {
+	if r == nil || r.History == nil {
+		return false
+	}
+	write := r.History.FindWrite(id)
+	return write != nil && bytes.Equal(write.Result, AbandonedResult)
+}
+
+// An update that no client has issued, such as a removal or a restore, takes two proposals.
+//
+// Invariants:
+//   - Its command is evaluated only after a record with StageIntent is chosen.
+//   - No read returns such a record. The coordinator first replaces it, under the lock of its key.
+//
+// So a read that begins after the evaluation either returns the update, or chooses a record above its proposal.
+
+// IsIntent reports whether r exists and has StageIntent.
+func (r *Record) IsIntent() bool { return r != nil && r.Stage == StageIntent }
+
+// GetContentVersion returns the version at which the contents of r were first proposed.
+func (r *Record) GetContentVersion() version.Version {
+	if r != nil && r.ContentVersion != nil {
+		return *r.ContentVersion
+	}
+	return r.GetVersion()
+}
+
+// DescendsFrom reports whether the contents of r are later than those of other, and include all its writes and fences.
+func (r *Record) DescendsFrom(other *Record) bool {
+	for class, fence := range other.History.BlobFences {
+		// The fences of an absent key rise with every reclaimed tombstone of its partition.
+		if r.History.BlobFences[class].Less(fence) && !other.GetContentVersion().IsZero() {
+			return false
+		}
+	}
+	omittedThrough := version.Max(r.History.DiscardedThrough, r.History.AcknowledgedThrough)
+	return other.GetContentVersion().Less(r.GetContentVersion()) && !slices.ContainsFunc(other.History.Writes, func(write AppliedWrite) bool {
+		if own := r.History.FindWrite(write.ID); own != nil {
+			// Another attempt of the same write is no descendant.
+			return own.Version != write.Version
+		}
+		return omittedThrough.Less(write.Version)
+	})
 }

@@ -1,10 +1,10 @@
 package register
 
 import (
-	"ringstore/internal/base/guard"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
-	"ringstore/internal/replication/version"
+	"ringstore/internal/replication/register/record"
+	"ringstore/internal/replication/register/rules"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -16,61 +16,35 @@ type view struct {
 	// isUndecided is Entry.IsUndecided.
 	isUndecided bool
 	// markers holds the highest of each marker among the replies.
-	markers markers
+	markers record.Markers
 	// holders is a subset of the devices that hold record. It is nil if isChosen is set.
 	holders ring.List
 }
 
-func mergeMarkers(a, b markers) markers {
-	return markers{
-		Floor:            version.Max(a.Floor, b.Floor),
-		CompleteThrough:  version.Max(a.CompleteThrough, b.CompleteThrough),
-		ReclaimedThrough: version.Max(a.ReclaimedThrough, b.ReclaimedThrough),
-	}
-}
-
-// checkFloor is read rule 1: a floor above every checkpoint means that a handoff has dropped
-// records that the other replies predate.
-func checkFloor(highest markers) error {
-	if highest.CompleteThrough.Less(highest.Floor) {
-		return rpc.Errorf(rpc.CodeConflict, "floor=%v is above checkpoint=%v", highest.Floor, highest.CompleteThrough)
-	}
-	return nil
-}
-
-func findHighestMarkers(replies quorum.Votes[*readReply]) (highest markers, err error) {
+func findHighestMarkers(replies quorum.Votes[*readReply]) (highest record.Markers, err error) {
 	for _, v := range replies {
-		highest = mergeMarkers(highest, v.Reply.Markers)
+		highest = record.MergeMarkers(highest, v.Reply.Markers)
 	}
-	return highest, checkFloor(highest)
+	return highest, rules.CheckFloor(highest)
 }
 
 // evaluateKey applies read rules 2 and 3. getHeld returns what replies[index] holds for the key.
 func evaluateKey(
-	placement ring.Placement, replies quorum.Votes[*readReply], highest markers, getHeld func(index int) heldRecord,
+	placement ring.Placement, replies quorum.Votes[*readReply], highest record.Markers, getHeld func(index int) heldRecord,
 ) (view, error) {
-	var winner heldRecord
-	checkpoint := highest.CompleteThrough
+	// The constant capacity keeps votes on the stack.
+	votes := make([]rules.Vote, 0, 10)
 	for index, v := range replies {
 		held := getHeld(index)
-		if isVoid := !checkpoint.Less(held.Version) && v.Reply.Markers.CompleteThrough != checkpoint; guard.VoidsOldRecords && isVoid {
-			continue
-		}
-		switch winner.Version.Compare(held.Version) {
-		case -1:
-			winner = held
-		case 0:
-			winner.IsChosen = winner.IsChosen || held.IsChosen
-		}
+		votes = append(votes, rules.Vote{
+			Device: v.Device, Version: held.Version, IsChosen: held.IsChosen, CompleteThrough: v.Reply.Markers.CompleteThrough,
+		})
 	}
-	isChosen := winner.IsChosen || !checkpoint.Less(winner.Version) || placement.HasQuorum(func(device ring.DeviceID) bool {
-		for index, v := range replies {
-			if v.Device == device {
-				return getHeld(index).Version == winner.Version
-			}
-		}
-		return false
-	})
+	var winner heldRecord
+	winnerIndex, isChosen := rules.SelectVote(placement, votes, highest.CompleteThrough)
+	if winnerIndex >= 0 {
+		winner = getHeld(winnerIndex)
+	}
 	record, err := winner.decode()
 	result := view{record: record, isChosen: isChosen, markers: highest}
 	for index := 0; !isChosen && index < len(replies); index++ {
@@ -119,3 +93,5 @@ func (v view) getContents() Record {
 	}
 	return Record{State: State{IsTombstone: true}, History: history}
 }
+
+func (v view) toRulesView() rules.View { return rules.View{Record: v.record, Markers: v.markers} }

@@ -1,4 +1,4 @@
-package register
+package record
 
 import (
 	"slices"
@@ -9,19 +9,23 @@ import (
 )
 
 const (
-	// historyAge is how long a record remembers a write. It exceeds writeTimeout plus sequenceLifetime.
-	historyAge = 30 * time.Second
+	// HistoryAge is how long a record remembers a write. It exceeds writeTimeout plus sequenceLifetime.
+	HistoryAge = 30 * time.Second
 	// maxHistoryLength bounds the writes that the record of a popular key remembers.
-	maxHistoryLength = 2 * maxSharedUpdates
+	maxHistoryLength = 2 * MaxSharedUpdates
+	// MaxSharedUpdates bounds the updates of one proposal.
+	MaxSharedUpdates = 128
 )
 
-func (h *History) clone() *History {
+// Clone returns a copy of h with capacity for one more write.
+func (h *History) Clone() *History {
 	cloned := *h
 	cloned.Writes = append(make([]AppliedWrite, 0, len(h.Writes)+1), h.Writes...)
 	return &cloned
 }
 
-func (h *History) findWrite(id blob.ID) *AppliedWrite {
+// FindWrite returns nil if Writes lacks id.
+func (h *History) FindWrite(id blob.ID) *AppliedWrite {
 	for index := range h.Writes {
 		if h.Writes[index].ID == id {
 			return &h.Writes[index]
@@ -30,15 +34,16 @@ func (h *History) findWrite(id blob.ID) *AppliedWrite {
 	return nil
 }
 
-func (h *History) raiseFence(class blob.Class, fence version.Version) {
+// RaiseFence raises the fence of class to at least fence.
+func (h *History) RaiseFence(class blob.Class, fence version.Version) {
 	h.BlobFences[class] = version.Max(h.BlobFences[class], fence)
 }
 
-// addWrite appends write and drops the entries that are too old or too many. An old entry raises
+// AddWrite appends write and drops the entries that are too old or too many. An old entry raises
 // the fence of its class, so that the record still excludes its blob. A streamed upload may last
 // for orphanAge, so the entries of that class stay at least as long.
-func (h *History) addWrite(write AppliedWrite, orphanAge time.Duration) {
-	maxAges := [blob.ClassCount]time.Duration{blob.Buffered: historyAge, blob.Streamed: max(historyAge, orphanAge)}
+func (h *History) AddWrite(write AppliedWrite, orphanAge time.Duration) {
+	maxAges := [blob.ClassCount]time.Duration{blob.Buffered: HistoryAge, blob.Streamed: max(HistoryAge, orphanAge)}
 	excessCount := len(h.Writes) + 1 - maxHistoryLength
 	h.Writes = slices.DeleteFunc(h.Writes, func(earlier AppliedWrite) bool {
 		isOld := time.Duration(int64(write.AppliedAt)-int64(earlier.AppliedAt))*time.Second > maxAges[earlier.Class]
@@ -46,7 +51,7 @@ func (h *History) addWrite(write AppliedWrite, orphanAge time.Duration) {
 			return false
 		}
 		if isOld {
-			h.raiseFence(earlier.Class, earlier.Version)
+			h.RaiseFence(earlier.Class, earlier.Version)
 		}
 		h.DiscardedThrough = version.Max(h.DiscardedThrough, earlier.Version)
 		excessCount--
