@@ -173,7 +173,7 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 		c.recordClock(observed.Ballot.Device, clockSample{reading: reply.Clock, requestedAt: requestedAt})
 		if reply.Status == statusUnlisted {
 			w.template.RetryBound = observed
-		} else if reply.Status != statusForgotten {
+		} else if reply.Status != statusHistoryTruncated {
 			w.template.RetryBound = version.Version{}
 		}
 		return reply, nil

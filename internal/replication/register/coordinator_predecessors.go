@@ -45,7 +45,7 @@ func (c *coordinator) restorePredecessor(key catalog.Key, lower view, dropped *R
 	record.History = record.History.Clone()
 	record.History.DiscardedThrough = version.Max(record.History.DiscardedThrough, dropped.History.DiscardedThrough)
 	for class, fence := range dropped.History.BlobFences {
-		record.History.RaiseFence(blob.Class(class), fence)
+		record.History.RaiseBlobFence(blob.Class(class), fence)
 	}
 	if !lower.isChosen && record.Stage == StageExecution {
 		err = c.postponeExecution(key, &record)

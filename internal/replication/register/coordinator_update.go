@@ -280,7 +280,7 @@ func (c *coordinator) evaluateUpdate(d *draft, update *queuedUpdate) error {
 	case applied != nil:
 		update.reply.Result = applied.Result
 	case isRetry && update.RetryBound.Less(history.DiscardedThrough):
-		update.reply.Status = statusForgotten
+		update.reply.Status = statusHistoryTruncated
 	case now.UnixMilli() > update.Deadline:
 		return rpc.Errorf(rpc.CodeOverloaded, "write to key=%v has passed its deadline", update.Key)
 	case c.isOvertaken(history, update):
@@ -383,7 +383,7 @@ func (s *Server) handleRaiseFence(caller rpc.Peer, request *fenceRequest) (*fenc
 		p.Record.History, p.Record.ContentVersion, p.Predecessor = p.Record.History.Clone(), nil, c.makePredecessorVersion(views[0].record)
 		// The bound keeps an upload start version from the future from fencing later writes.
 		bound := version.Version{Ballot: c.ballot, Sequence: s.sequence.Add(1)}
-		p.Record.History.RaiseFence(request.Origin.Class, version.Min(request.Origin.UploadStartVersion.Next(), bound))
+		p.Record.History.RaiseBlobFence(request.Origin.Class, version.Min(request.Origin.UploadStartVersion.Next(), bound))
 		return c.proposeAll([]proposal{p}, proposeOptions{usesReserve: true, publishesToFeed: true})
 	})
 }

@@ -348,8 +348,8 @@ const (
 	statusEvaluated updateStatus = iota
 	statusBlobFenced
 	statusMissingCopies
-	// statusForgotten is not definite: the record no longer shows whether an earlier attempt applied.
-	statusForgotten
+	// statusHistoryTruncated is not definite: the record no longer shows whether an earlier attempt applied.
+	statusHistoryTruncated
 	// statusUnlisted is not definite: the command was evaluated, but a listing may not show its record.
 	statusUnlisted
 	// statusOvertaken means that the key has a write that arrived over MaxReordering later.

@@ -220,7 +220,7 @@ func (c *coordinator) reinstateKey(key catalog.Key, held quorum.Votes[voterRecor
 		record.History = record.History.Clone()
 		record.History.DiscardedThrough = version.Max(record.History.DiscardedThrough, current.History.DiscardedThrough)
 		for class, fence := range current.History.BlobFences {
-			record.History.RaiseFence(blob.Class(class), fence)
+			record.History.RaiseBlobFence(blob.Class(class), fence)
 		}
 		record.Stage = 0
 		c.markRepeated(&record)

@@ -34,8 +34,8 @@ func (h *History) FindWrite(id blob.ID) *AppliedWrite {
 	return nil
 }
 
-// RaiseFence raises the fence of class to at least fence.
-func (h *History) RaiseFence(class blob.Class, fence version.Version) {
+// RaiseBlobFence raises the fence of class to at least fence.
+func (h *History) RaiseBlobFence(class blob.Class, fence version.Version) {
 	h.BlobFences[class] = version.Max(h.BlobFences[class], fence)
 }
 
@@ -51,7 +51,7 @@ func (h *History) AddWrite(write AppliedWrite, orphanAge time.Duration) {
 			return false
 		}
 		if isOld {
-			h.RaiseFence(earlier.Class, earlier.Version)
+			h.RaiseBlobFence(earlier.Class, earlier.Version)
 		}
 		h.DiscardedThrough = version.Max(h.DiscardedThrough, earlier.Version)
 		excessCount--
