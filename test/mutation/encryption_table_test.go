@@ -18,6 +18,7 @@ var encryptionGroups = []mutationGroup{
 		{"required-encryption-needs-keys", "domain/object", "generateDataKey", "case request.IsRequired:", "case false:"},
 		{"encryption-is-gated", "domain/object", "generateDataKey", "s.checkEncryptionGate()", "nil"},
 		{"read-needs-customer-key", "domain/object", "openCustomerEnvelope", "case needsKey && !hasKey:", "case false:"},
+		{"checksum-needs-customer-key", "domain/object", "checkUploadKey", "declared == checksum.None", "true"},
 		{"customer-etag-is-masked", "domain/object", "setDigests", "h.encryption.CustomerKey != nil", "false"},
 	}},
 	{[]string{"internal/service/s3"}, []mutation{

@@ -50,6 +50,10 @@ func (s *Service) CompleteUpload(input CompleteUploadInput) (PutOutput, error) {
 		err = authorizer.AuthorizePart(&version.Attributes)
 	}
 	if err == nil {
+		// The version does not record whether its upload had declared the checksum.
+		err = h.encryption.checkUploadKey(version.Attributes.Envelope, checksum.None)
+	}
+	if err == nil {
 		err = h.waitUntilListed(id)
 	}
 	if err == nil {
@@ -122,11 +126,8 @@ func (h *objectRequest) completeOpenUpload(upload *machine.OpenUpload, input *Co
 			return PutOutput{}, err
 		}
 	}
-	// A completion reads no contents, so the key is optional.
-	if h.encryption.CustomerKey != nil {
-		if err := h.encryption.CheckCustomerKey(upload.Attributes.Envelope); err != nil {
-			return PutOutput{}, convertUploadKeyError(err)
-		}
+	if err := h.encryption.checkUploadKey(upload.Attributes.Envelope, upload.ChecksumAlgorithm); err != nil {
+		return PutOutput{}, err
 	}
 	finishWork := h.startWork()
 	parts, err := h.readRequestedParts(upload.ID, input.Parts)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 
+	"ringstore/internal/base/checksum"
 	"ringstore/internal/base/encryption"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object/machine"
@@ -91,6 +92,15 @@ func (e Encryption) openCustomerEnvelope(envelope encryption.Envelope) (key *enc
 func (e Encryption) CheckCustomerKey(envelope encryption.Envelope) error {
 	_, err := e.openCustomerEnvelope(envelope)
 	return err
+}
+
+// checkUploadKey is for a completion or a listing of parts. As in S3, they may omit the customer key unless the upload
+// has declared a checksum algorithm.
+func (e Encryption) checkUploadKey(envelope encryption.Envelope, declared checksum.Algorithm) error {
+	if e.CustomerKey == nil && declared == checksum.None {
+		return nil
+	}
+	return convertUploadKeyError(e.CheckCustomerKey(envelope))
 }
 
 // convertUploadKeyError follows S3, which denies a read with a wrong customer key but finds such a step of an upload invalid.

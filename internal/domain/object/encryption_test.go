@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/base/checksum"
 	"ringstore/internal/base/encryption"
 	"ringstore/internal/base/encryption/encryptiontest"
 	"ringstore/internal/cluster/catalog/catalogtest"
@@ -116,6 +117,30 @@ func TestEveryEncryptedPartHasItsOwnKey(t *testing.T) {
 		f.checkContents(GetInput{PartNumber: 2}, data)
 		stored := f.readStoredParts()
 		checkEqual(t, "are_ciphertexts_equal", bytes.Equal(stored[0], stored[1]), false)
+	})
+}
+
+func TestUploadWithChecksumRequiresCustomerKey(t *testing.T) {
+	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		key := &encryption.Key{1}
+		f.target.Encryption.CustomerKey = key
+		upload, err := f.gateway.CreateUpload(CreateUploadInput{Target: f.target, ChecksumAlgorithm: checksum.CRC32})
+		checkCode(t, err, "")
+		part, err := f.gateway.UploadPart(UploadPartInput{Target: f.target, UploadID: upload.UploadID, PartNumber: 1, Payload: makePayload(f.makeData(9))})
+		checkCode(t, err, "")
+		completion := CompleteUploadInput{Target: f.target, UploadID: upload.UploadID, Parts: []CompletedPart{{Number: 1, ETag: part.ETag}}}
+		listAndComplete := func(key *encryption.Key, expectedListCode, expectedCompletionCode Code) {
+			completion.Encryption.CustomerKey = key
+			_, err := f.gateway.ListParts(completion.Target, upload.UploadID, PartPage{MaxParts: 1})
+			checkCode(t, err, expectedListCode)
+			_, err = f.gateway.CompleteUpload(completion)
+			checkCode(t, err, expectedCompletionCode)
+		}
+		listAndComplete(nil, CodeInvalidRequest, CodeInvalidRequest)
+		listAndComplete(&encryption.Key{2}, CodeInvalidRequest, CodeInvalidRequest)
+		listAndComplete(key, "", "")
+		listAndComplete(&encryption.Key{2}, CodeNoSuchUpload, CodeInvalidRequest)
+		listAndComplete(key, CodeNoSuchUpload, "")
 	})
 }
 

@@ -217,6 +217,9 @@ func (h *objectRequest) putPart(upload *machine.OpenUpload, partNumber int, payl
 // ListParts returns one page of the parts of an open upload.
 func (s *Service) ListParts(target Target, uploadID string, selection PartPage) (ListPartsOutput, error) {
 	h, upload, err := s.readOpenUpload(target, uploadID)
+	if err == nil {
+		err = h.encryption.checkUploadKey(upload.Attributes.Envelope, upload.ChecksumAlgorithm)
+	}
 	if err != nil {
 		return ListPartsOutput{}, err
 	}
