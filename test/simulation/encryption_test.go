@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/hex"
+	"io"
 	"strings"
 	"testing"
 
@@ -66,12 +67,12 @@ func (h *history) observeEncryptedCommand(o *operation, encoded []byte) {
 	version := &command.Put.Version
 	customerKey := h.selectEncryption(o.key).CustomerKey
 	if customerKey == nil {
-		testutil.MustSucceed(version.Attributes.Envelope.OpenWithKeyring(h.keyring))
+		o.dataKey = testutil.MustSucceed(version.Attributes.Envelope.OpenWithKeyring(h.keyring))
 		h.Counts["encryption.cluster_key"]++
 		return
 	}
-	dataKey := testutil.MustSucceed(version.Attributes.Envelope.OpenWithCustomerKey(customerKey))
-	h.contents[version.FormatETag()] = h.findMaskedContents(dataKey, version.MD5)
+	o.dataKey = testutil.MustSucceed(version.Attributes.Envelope.OpenWithCustomerKey(customerKey))
+	h.contents[version.FormatETag()] = h.findMaskedContents(o.dataKey, version.MD5)
 	if o.kind == kindPut {
 		o.added.etag = version.FormatETag()
 	}
@@ -98,4 +99,12 @@ func (o *diskOracle) checkNoPlaintext(key catalog.Key, contents []byte) {
 			o.reportViolation("the fragments of key=%v hold the plaintext of a PUT of size=%d", key, len(contents))
 		}
 	}
+}
+
+// encryptPrefix returns the first len(contents) bytes of the blob that holds contents.
+func encryptPrefix(dataKey *encryption.DataKey, contents []byte) []byte {
+	encrypter, prefix := dataKey.NewEncrypter(nil, bytes.NewReader(contents), int64(len(contents))), make([]byte, len(contents))
+	defer encrypter.Release()
+	testutil.MustSucceed(io.ReadFull(encrypter, prefix))
+	return prefix
 }

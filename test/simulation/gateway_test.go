@@ -81,6 +81,7 @@ func (g *gateway) putObject(key catalog.Key, size int, input object.PutInput) *o
 	output, err := g.objects.Put(input)
 	if err == nil && g.keyring != nil {
 		g.disks.checkNoPlaintext(key, g.contents[o.added.etag])
+		g.disks.checkStoredContents(key, encryptPrefix(o.dataKey, g.contents[o.added.etag]))
 	} else if err == nil {
 		g.disks.checkStoredContents(key, g.contents[o.added.etag])
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
+	"ringstore/internal/base/encryption"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
 )
@@ -64,6 +65,7 @@ type operation struct {
 	conditions object.WriteConditions
 	uploadID   string
 	isHeld     bool
+	dataKey    *encryption.DataKey
 	// revision is that of the catalog under which the request was first authorized.
 	revision catalog.Revision
 	// enforcedRevision is that of the controllers at calledAt.
