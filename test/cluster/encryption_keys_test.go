@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -247,6 +248,33 @@ func TestDisksNameMasterKeyThatRestoreHasLost(t *testing.T) {
 	h.requireNoError(h.WaitUntilReady(t.Context()))
 	h.putObjects(types.ServerSideEncryptionAes256)
 	h.requireNoError(h.readObjects())
+}
+
+func TestGatewayThatMissedEnablingCommitsNoPlaintext(t *testing.T) {
+	t.Parallel()
+	h := startKeyHarness(t, true)
+	h.runCommand("status --wait 90s", 0, "off; run `ringstore encryption enable")
+	h.putObjects("")
+	h.requireNoError(h.Nodes()[0].Pause())
+	h.runCommand("encryption enable "+filepath.Join(h.directory, "offline.key"), 0, "New writes use")
+	var requests sync.WaitGroup
+	for range 16 {
+		requests.Go(func() {
+			output, err := h.tryPut(rand.Text(), "contents")
+			if err == nil && output.ServerSideEncryption == "" || err != nil && !strings.Contains(err.Error(), "StatusCode: 503") {
+				t.Errorf("PUT: output=%+v error=%v, expected encryption or 503", output, err)
+			}
+		})
+	}
+	// The requests reach the sockets of the paused gateway.
+	time.Sleep(300 * time.Millisecond)
+	err := h.Nodes()[0].Resume()
+	requests.Wait()
+	h.requireNoError(err)
+	h.waitUntil("the gateway encrypts", func() bool {
+		output, err := h.tryPut(rand.Text(), "contents")
+		return err == nil && output.ServerSideEncryption == types.ServerSideEncryptionAes256
+	})
 }
 
 func TestRotationWaitsUntilMostControllersStoreTheKey(t *testing.T) {

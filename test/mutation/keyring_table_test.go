@@ -14,9 +14,11 @@ var keyringGroups = []mutationGroup{
 	{[]string{"internal/service/controller/state"}, []mutation{
 		{"rotation-needs-gate", "service/controller/state", "rotateMasterKey", "t.current.CheckEncryptionGate()", "error(nil)"},
 		{"rotation-never-goes-back", "service/controller/state", "rotateMasterKey", "rotation.MasterKey < t.current.MasterKey", "false"},
+		{"enabling-restricts-tenants", "service/controller/state", "rotateMasterKey", "t.current.MasterKey == 0", "false"},
 		{"restore-is-sealed", "service/controller/state", "SealRestore", "rotation == nil", "true"},
 	}},
 	{[]string{"test/cluster"}, []mutation{
+		{"stale-gateway-commits-no-plaintext", "service/s3", "checkCatalog", "m.MasterKey != 0", "false"},
 		{"start-raises-master-key-id", "service/controller", "startDevices", "catalog.MasterKeyID(request.MasterKey)", "catalog.MasterKeyID(0)"},
 	}},
 }

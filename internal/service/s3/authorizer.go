@@ -99,6 +99,9 @@ func (a *authorizer) checkCatalog(m *catalog.Map) error {
 		return newNoSuchBucketError(bucket.Name)
 	case a.requester.hasOutdatedCORS(bucket):
 		return errAccessChanged
+	case a.action == access.PutObject && m.MasterKey != 0 && a.requester.catalog.MasterKey == 0:
+		// The write may hold plaintext.
+		return newError(object.CodeServiceUnavailable, "Encryption was enabled during the request. Retry the request.")
 	}
 	if err := a.checkKeyScope(bucket); err != nil {
 		return err

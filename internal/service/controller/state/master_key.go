@@ -41,6 +41,12 @@ func (t *transaction) rotateMasterKey(rotation *Rotation) error {
 	}
 	delta := t.editCatalog()
 	delta.MasterKey = uint64(rotation.MasterKey)
+	if t.current.MasterKey == 0 {
+		// The voters then refuse the requests of a gateway whose catalog still permits plaintext.
+		for tenant := range t.current.AllTenants() {
+			t.restrictTenant(new(*tenant))
+		}
+	}
 	for _, sealed := range rotation.AccessKeys {
 		// The key may have been revoked since the plan.
 		if accessKey := t.current.FindAccessKey(sealed.ID); accessKey != nil {

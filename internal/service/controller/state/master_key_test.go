@@ -34,6 +34,17 @@ func TestRotationSealsEverySecretInBatches(t *testing.T) {
 	}
 }
 
+func TestFirstMasterKeyRestrictsEveryTenant(t *testing.T) {
+	d := statetest.NewDriver(t, 5, 4)
+	d.CreateTenant("second")
+	d.Execute(state.Command{Rotate: state.PlanRotation(d.Map(), new(keyring.RecoveryKey).DeriveMasterKey(1), 1)}, 0)
+	for tenant := range d.Map().AllTenants() {
+		if tenant.Revision != d.Map().Revision {
+			t.Errorf("tenant=%s has revision=%d, expected %d", tenant.Name, tenant.Revision, d.Map().Revision)
+		}
+	}
+}
+
 func TestRotationNeedsItsClusterVersion(t *testing.T) {
 	s := state.New()
 	_, _, err := s.Apply(&state.Command{
