@@ -25,6 +25,8 @@ func (s *DiskSet) resumeDisk(opened register.Disk, closed controlapi.DevicePosit
 	switch {
 	case s.owned.FindValue(closed.Device).Position.Incarnation != expected.Incarnation:
 		return disk, fmt.Errorf("another start may have superseded incarnation=%d", expected.Incarnation)
+	case isDeclaredLost(s.environment.Maps.Current(), closed.Device):
+		return disk, errors.New("the device is declared lost")
 	case actual.Device != closed.Device || disk.Incarnation != expected.Incarnation || actual.Position.Sequence < expected.Sequence:
 		return disk, fmt.Errorf("the disk has position=%+v, expected %+v", actual, closed)
 	case disk.Store.Status().HasLostData:

@@ -50,6 +50,10 @@ func TestOnlyAnUnchangedDiskResumesItsIncarnation(t *testing.T) {
 	requireRefusal("lost data", damaged, closed)
 	other.ID++
 	requireRefusal("other device", other, closed)
+	entry := controller.m.FindDevice(closed.Device)
+	entry.IsDeclaredLost = true
+	requireRefusal("declared loss", opened.Disk, closed)
+	entry.IsDeclaredLost = false
 
 	later.Position = controlapi.Position{Incarnation: 2}
 	disks.owned.SetValue(closed.Device, later)
