@@ -27,5 +27,11 @@ var continuityGroups = []mutationGroup{
 		{"node-records-position", "service/node", "openEntry", " ObserveSequence: evidence.ObserveSequence,", ""},
 		{"stop-of-image-is-not-current", "service/node", "MakeStopBatch", "disk.Continuity.IsCurrent() && ", ""},
 		{"current-stop-names-incarnation", "service/node", "readDisk", "current == incarnation", "current != 0"},
+		{"declared-device-does-not-resume", "service/node", "resumeDisk", "isDeclaredLost(s.environment.Maps.Current(), closed.Device)", "false"},
+	}},
+	{packages: []string{"test/simulation"}, mutations: []mutation{
+		{"restore-may-discard-unclean-start", "replication/register", "mayBeDiskImage", "m.GetRestoreEpoch() > 0", "false"},
+		{"restore-voids-earlier-stop", "service/node", "obtainIncarnations", "&& !isRestored", "&& (true || !isRestored)"},
+		{"stop-stores-restore-epoch", "service/node", "MakeStopBatch", "restoreEpoch != nil", "false"},
 	}},
 }

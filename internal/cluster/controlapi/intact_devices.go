@@ -25,7 +25,8 @@ func (s *Status) MakeAwaitedVoterTest(m *catalog.Map) func(ring.Placement) bool 
 	isRecovering := s.findRecoveringNodes()
 	isTrusted := func(id ring.DeviceID) bool {
 		device := m.FindDevice(id)
-		return !m.IsDeviceDown(id) && (device.UncleanIncarnation == 0 || !isRecovering[device.Node])
+		hasNoUncleanStart := device.UncleanIncarnation == 0 && m.GetRestoreEpoch() == 0
+		return !m.IsDeviceDown(id) && (hasNoUncleanStart || !isRecovering[device.Node])
 	}
 	mayReturn := func(id ring.DeviceID) bool { return m.IsDeviceDown(id) && !m.FindDevice(id).IsDeclaredLost }
 	mayWait := m.ClusterVersion.Permits(rpc.GateTrustedQuorum) && s.Statistics.RecoveringPartitionCount > 0

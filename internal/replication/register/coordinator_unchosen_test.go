@@ -96,6 +96,7 @@ func TestObsoleteProposalIsReplacedByItsPredecessorWithoutAQuorum(t *testing.T) 
 		"crashes":    func(c *scriptedCluster) { c.restartProcesses(1, 2, 4, 5) },
 		"lost disk":  func(c *scriptedCluster) { c.eraseNodes(4); c.World.RunFor(time.Minute); c.resumeNodes(2) },
 		"lost disks": func(c *scriptedCluster) { c.eraseNodes(3, 4); c.World.RunFor(time.Minute); c.resumeNodes(2) },
+		"power loss": func(c *scriptedCluster) { c.DeclareLost(3); c.restartAfterCrash(1, 2, 4, 5) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithUndecidedKey(t, func(c *scriptedCluster, _ map[ring.NodeID]*memstore.Snapshot) {

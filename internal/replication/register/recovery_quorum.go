@@ -105,8 +105,9 @@ func InspectQuorum(environment catalog.Environment, m *catalog.Map, placement ri
 // its node has no evidence that the disk is current. Such a voter may lack records that it has accepted.
 func mayBeDiskImage(m *catalog.Map, device ring.DeviceID, status *statusReply) bool {
 	entry := m.FindDevice(device)
-	return status.IsRecovering && !status.IsCurrent &&
-		(entry.UncleanIncarnation > status.ActiveIncarnation || status.Incarnation > entry.Incarnation)
+	// A restore may have discarded an unclean start.
+	mayLackStart := status.Incarnation > entry.Incarnation || m.ClusterVersion.Permits(rpc.GateTrustedQuorum) && m.GetRestoreEpoch() > 0
+	return status.IsRecovering && !status.IsCurrent && (entry.UncleanIncarnation > status.ActiveIncarnation || mayLackStart)
 }
 
 // evaluateRecovery applies rules.EvaluateRecovery to the voters that have answered with statuses.

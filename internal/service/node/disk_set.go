@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -33,6 +34,17 @@ var (
 	// currentKey holds the latest one that stopped while continuity.Evidence.IsCurrent held.
 	currentKey = []byte{storage.PrefixNode, 'c'}
 )
+
+// restoreEpochKey holds the encodeRestoreEpoch of the latest stop. It needs rpc.GateTrustedQuorum.
+var restoreEpochKey = []byte{storage.PrefixNode, 'b'}
+
+// encodeRestoreEpoch returns the big-endian epoch of the latest restore in m, or nil if there is none.
+func encodeRestoreEpoch(m *catalog.Map) []byte {
+	if m.GetRestoreEpoch() == 0 {
+		return nil
+	}
+	return binary.BigEndian.AppendUint64(nil, uint64(m.GetRestoreEpoch()))
+}
 
 // ErrSuperseded means that another process has started a device of this node.
 var ErrSuperseded = errors.New("another process has started with the identity of this node")
@@ -73,6 +85,7 @@ func (s *DiskSet) removeDisk(id ring.DeviceID) {
 type foundDisk struct {
 	register.Disk
 	isStopped, wasCurrent bool
+	restoreEpoch          []byte
 	// hasCorruptCopies means that the quarantine of the disk is not empty.
 	hasCorruptCopies bool
 	witnessed        []controlapi.DevicePosition
@@ -155,9 +168,11 @@ func (s *DiskSet) obtainIncarnations(controller *controlapi.Client, opened []reg
 		disk := &disks[index]
 		disk.Incarnation, disk.IsNew, disk.HasLostData = started.Incarnation, started.IsFirst, started.HasLostData
 		disk.Blobs = blob.NewDevice(disk.ID, started.Incarnation, disk.Store)
+		// A restore may have discarded the start by which the controllers would recognize a copy of the stopped disk.
+		isRestored := !bytes.Equal(found[index].restoreEpoch, encodeRestoreEpoch(environment.Maps.Current()))
 		disk.Continuity.RecordStart(continuity.Start{
 			Found: found[index].Incarnation, Issued: started.Incarnation, IsFirst: started.IsFirst, HasLostData: started.HasLostData,
-			IsStopped: found[index].isStopped, WasCurrent: found[index].wasCurrent,
+			IsStopped: found[index].isStopped && !isRestored, WasCurrent: found[index].wasCurrent,
 		})
 		if started.HasLostData {
 			slog.Warn("the disk is empty, old or damaged, and will be repaired from other nodes", "device", disk.ID)
@@ -231,9 +246,13 @@ func readDisk(disk register.Disk) (foundDisk, error) {
 	stopped, stoppedErr := register.ReadIncarnation(disk.Store, stoppedKey)
 	current, currentErr := register.ReadIncarnation(disk.Store, currentKey)
 	witnessed, witnessedErr := readWitnessed(disk.Store)
+	restoreEpoch, restoreErr := disk.Store.Get(restoreEpochKey)
 	disk.Incarnation = incarnation
-	found := foundDisk{Disk: disk, isStopped: stopped != 0 && stopped == incarnation, wasCurrent: current == incarnation, witnessed: witnessed}
-	return found, errors.Join(incarnationErr, stoppedErr, currentErr, witnessedErr)
+	found := foundDisk{
+		Disk: disk, isStopped: stopped != 0 && stopped == incarnation, wasCurrent: current == incarnation,
+		restoreEpoch: restoreEpoch, witnessed: witnessed,
+	}
+	return found, errors.Join(incarnationErr, stoppedErr, currentErr, witnessedErr, restoreErr)
 }
 
 // findCorruptCopies quarantines what the opening of disk has found, and reports whether any copy is quarantined.
@@ -271,10 +290,17 @@ func makeIncarnationBatch(disk register.Disk, keys ...[]byte) *storage.Batch {
 
 // MakeStopBatch returns what MarkStopped commits to disk, and whether that shows the whole disk as current.
 func (s *DiskSet) MakeStopBatch(disk register.Disk) (_ *storage.Batch, isCurrent bool) {
-	if disk.Continuity.IsCurrent() && s.environment.Maps.Current().ClusterVersion.Permits(rpc.GateTrustedQuorum) {
-		return makeIncarnationBatch(disk, stoppedKey, currentKey), true
+	m, keys := s.environment.Maps.Current(), [][]byte{stoppedKey}
+	isPermitted := m.ClusterVersion.Permits(rpc.GateTrustedQuorum)
+	isCurrent = disk.Continuity.IsCurrent() && isPermitted
+	if isCurrent {
+		keys = append(keys, currentKey)
 	}
-	return makeIncarnationBatch(disk, stoppedKey), false
+	batch := makeIncarnationBatch(disk, keys...)
+	if restoreEpoch := encodeRestoreEpoch(m); isPermitted && restoreEpoch != nil {
+		batch.Set(restoreEpochKey, restoreEpoch)
+	}
+	return batch, isCurrent
 }
 
 // MarkStopped spares the next start a survey of the blobs, and returns the disks whose next start needs nothing from
