@@ -10,7 +10,6 @@ import (
 
 	"ringstore/internal/base/telemetry"
 	"ringstore/internal/cluster/activity"
-	"ringstore/internal/service/s3/accesslog"
 )
 
 // The results that are not S3 error codes.
@@ -82,20 +81,9 @@ func (c *call) recordResult(result string) {
 	if c.response.sentBytes > 0 {
 		sentByteCounter.Add(float64(c.response.sentBytes))
 	}
-	if c.handler.accessLog == nil {
-		return
+	if c.handler.accessLog != nil {
+		c.logAccess(metrics.name, result, duration)
 	}
-	entry := accesslog.Entry{
-		StartedAt: c.request.startedAt, Duration: duration, RequestID: c.request.id, RemoteAddress: c.request.exchange.RemoteAddress,
-		Method: c.request.Method, Operation: metrics.name, Bucket: c.request.bucketName, Key: c.request.key,
-		VersionID: c.request.parameter("versionId"),
-		Status:    c.response.status, Result: result, ReceivedBytes: c.request.exchange.ReceivedBytes, SentBytes: c.response.sentBytes,
-		UserAgent: c.request.header("user-agent"),
-	}
-	if c.requester.credential != nil && c.requester.credential != anonymousCredential {
-		entry.AccessKeyID, entry.TenantID = c.requester.credential.ID, uint64(c.requester.credential.Tenant)
-	}
-	c.handler.accessLog.Record(&entry)
 }
 
 // CollectMetrics adds the state of admission control to samples.

@@ -93,6 +93,7 @@ func (h objectHandler) deleteObjects() error {
 		return err
 	}
 	h.objects.DeleteMany(deletions)
+	h.request.deletions = deletions
 	writer := s3xml.NewResultWriter("DeleteResult")
 	for index := range deletions {
 		if entry := &deletions[index]; entry.Err != nil || !isQuiet {

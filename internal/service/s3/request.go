@@ -31,6 +31,8 @@ type request struct {
 	lock object.Lock
 	// sourceEncryption belongs to the source of a copy.
 	encryption, sourceEncryption object.Encryption
+	// deletions holds the entries of DeleteObjects once they have results.
+	deletions []object.Deletion
 }
 
 func (r *request) header(name string) string { return r.Headers.Get(name) }

@@ -21,12 +21,20 @@ type Entry struct {
 	Method, Operation string
 	Bucket, Key       string
 	VersionID         string
-	Status            int
+	// Authentication is "header", "presigned" or "form", or empty for a request without a signature.
+	Authentication string
+	// SourceBucket, SourceKey and SourceVersionID name the source of a copy.
+	SourceBucket, SourceKey, SourceVersionID string
+	Deletions                                []Deletion
+	Status                                   int
 	// Result is "OK", "Aborted" or an S3 error code.
 	Result                   string
 	ReceivedBytes, SentBytes int64
 	UserAgent                string
 }
+
+// Deletion is one entry of DeleteObjects. Result is "OK" or an S3 error code.
+type Deletion struct{ Key, VersionID, Result string }
 
 // appendLine appends a JSON object that consists of printable ASCII, and a newline.
 func (e *Entry) appendLine(line []byte) []byte {
@@ -36,18 +44,38 @@ func (e *Entry) appendLine(line []byte) []byte {
 	line = appendText(line, `,"remote_address":"`, e.RemoteAddress)
 	line = appendText(line, `,"access_key":"`, e.AccessKeyID)
 	line = appendNumber(line, `,"tenant_id":`, int64(e.TenantID))
+	line = appendText(line, `,"authentication":"`, e.Authentication)
 	line = appendText(line, `,"method":"`, e.Method)
 	line = appendText(line, `,"operation":"`, e.Operation)
 	line = appendText(line, `,"bucket":"`, e.Bucket)
 	line = appendText(line, `,"key":"`, e.Key)
 	line = appendText(line, `,"version_id":"`, e.VersionID)
+	line = appendText(line, `,"source_bucket":"`, e.SourceBucket)
+	line = appendText(line, `,"source_key":"`, e.SourceKey)
+	line = appendText(line, `,"source_version_id":"`, e.SourceVersionID)
 	line = appendNumber(line, `,"status":`, int64(e.Status))
 	line = appendText(line, `,"result":"`, e.Result)
 	line = appendNumber(line, `,"received_bytes":`, e.ReceivedBytes)
 	line = appendNumber(line, `,"sent_bytes":`, e.SentBytes)
 	line = appendNumber(line, `,"duration_us":`, e.Duration.Microseconds())
 	line = appendText(line, `,"user_agent":"`, e.UserAgent)
-	return append(line, "}\n"...)
+	return append(appendDeletions(line, e.Deletions), "}\n"...)
+}
+
+func appendDeletions(line []byte, deletions []Deletion) []byte {
+	if len(deletions) == 0 {
+		return line
+	}
+	line = append(line, `,"deletions":[`...)
+	for _, deletion := range deletions {
+		// Result is first, because it is never empty.
+		line = appendText(line, `{"result":"`, deletion.Result)
+		line = appendText(line, `,"key":"`, deletion.Key)
+		line = appendText(line, `,"version_id":"`, deletion.VersionID)
+		line = append(line, "},"...)
+	}
+	line[len(line)-1] = ']'
+	return line
 }
 
 func appendNumber(line []byte, prefix string, value int64) []byte {

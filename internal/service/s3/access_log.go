@@ -1,0 +1,50 @@
+package s3
+
+import (
+	"cmp"
+	"time"
+
+	"ringstore/internal/service/s3/accesslog"
+	"ringstore/internal/service/s3/sigv4"
+)
+
+// logAccess adds the finished call to the access log.
+func (c *call) logAccess(operationName, result string, duration time.Duration) {
+	r := &c.request
+	entry := accesslog.Entry{
+		StartedAt: r.startedAt, Duration: duration, RequestID: r.id, RemoteAddress: r.exchange.RemoteAddress,
+		Method: r.Method, Operation: operationName, Bucket: r.bucketName, Key: r.key, VersionID: r.parameter("versionId"),
+		Status: c.response.status, Result: result, ReceivedBytes: r.exchange.ReceivedBytes, SentBytes: c.response.sentBytes,
+		UserAgent: r.header("user-agent"), Authentication: r.describeAuthentication(),
+	}
+	if c.requester.credential != nil && c.requester.credential != anonymousCredential {
+		entry.AccessKeyID, entry.TenantID = c.requester.credential.ID, uint64(c.requester.credential.Tenant)
+	}
+	if r.operation != nil && r.operation.isCopy {
+		if bucketName, key, versionID, err := parseCopySource(r.header(copySourceHeader)); err == nil {
+			entry.SourceBucket, entry.SourceKey = bucketName, key
+			entry.SourceVersionID = cmp.Or(c.response.headers.Get("x-amz-copy-source-version-id"), string(versionID))
+		}
+	}
+	for index := range r.deletions {
+		deletion := &r.deletions[index]
+		logged := accesslog.Deletion{Key: deletion.Input.Name, VersionID: string(deletion.Input.VersionID), Result: resultOK}
+		if deletion.Err != nil {
+			logged.Result = string(convertError(deletion.Err).Code)
+		}
+		entry.Deletions = append(entry.Deletions, logged)
+	}
+	c.handler.accessLog.Record(&entry)
+}
+
+func (r *request) describeAuthentication() string {
+	switch scheme := r.signature.Scheme; {
+	case scheme == sigv4.Anonymous:
+		return ""
+	case r.form != nil:
+		return "form"
+	case scheme == sigv4.PresignedV4 || scheme == sigv4.PresignedV2:
+		return "presigned"
+	}
+	return "header"
+}
