@@ -40,6 +40,7 @@ type S3 struct {
 	ShutdownDelay      string   `toml:"shutdown_delay,omitempty" help:"time between failing /-/ready and closing s3_address after SIGTERM (default 5s)"`
 	ShutdownTimeout    string   `toml:"shutdown_timeout,omitempty" help:"further time for the requests in progress (default 1m)"`
 	Domains            []string `toml:"domains,omitempty" help:"domains under which BUCKET.DOMAIN addresses a bucket"`
+	TrustedProxies     []string `toml:"trusted_proxies,omitempty" help:"CIDR ranges of the proxies whose X-Forwarded-For and X-Forwarded-Proto describe the client (default none)"`
 	AccessLogPath      string   `toml:"access_log,omitempty" path:"" help:"file that gets one JSON line for each S3 request (default none)"`
 	MaxBufferedBytes   int      `toml:"max_buffered_bytes,omitempty" help:"memory for the object bytes of the S3 requests in progress (default 2147483648)"`
 	ReadCacheBytes     int      `toml:"read_cache_bytes,omitempty" help:"memory for popular large objects; a node uses half as much again for small cold ones; negative for none (default 268435456)"`

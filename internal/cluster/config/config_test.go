@@ -90,6 +90,7 @@ func TestErrorsNameKeyAndLine(t *testing.T) {
 		{`credentials = "node.pem"`, "", "node.toml: credentials: a value is required"},
 		{"max_threads = 2", `tls_key = "key.pem"`, "node.toml:6: tls_key: tls_certificate is required"},
 		{"max_threads = 2", `domains = ["s3.test:9000"]`, "node.toml:6: domains"},
+		{"max_threads = 2", `trusted_proxies = ["192.0.2.7"]`, `node.toml:6: trusted_proxies: "192.0.2.7" is not a CIDR range`},
 		{"max_threads = 2", "max_buffered_bytes = -1", "node.toml:6: max_buffered_bytes: -1"},
 		{"max_threads = 2", "max_buffered_bytes = 9223372036854775807", "node.toml:6: max_buffered_bytes"},
 		{"max_threads = 2", "read_cache_bytes = 9223372036854775807", "node.toml:6: read_cache_bytes"},

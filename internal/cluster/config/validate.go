@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -129,6 +130,20 @@ func (s *S3) validate(v *validator) {
 	for _, domain := range s.Domains {
 		v.checkValue(domainPattern.MatchString(domain), "domains", "%q is not a lower-case DNS name without a port", domain)
 	}
+	_, err := s.ParseTrustedProxies()
+	v.checkValue(err == nil, "trusted_proxies", "%v", err)
+}
+
+// ParseTrustedProxies returns the ranges of the key trusted_proxies.
+func (s *S3) ParseTrustedProxies() (prefixes []netip.Prefix, err error) {
+	for _, text := range s.TrustedProxies {
+		prefix, err := netip.ParsePrefix(text)
+		if err != nil || prefix.Addr().Is4In6() {
+			return nil, fmt.Errorf("%q is not a CIDR range such as 192.0.2.7/32 or 2001:db8::/64", text)
+		}
+		prefixes = append(prefixes, prefix)
+	}
+	return prefixes, nil
 }
 
 func (c *Controller) validate(v *validator) {

@@ -60,9 +60,12 @@ func RunGateway(ctx context.Context, settings config.Gateway) error {
 }
 
 func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func() bool) error {
+	trustedProxies, err := settings.ParseTrustedProxies()
+	if err != nil {
+		return err
+	}
 	var accessLog *accesslog.Log
 	if settings.AccessLogPath != "" {
-		var err error
 		if accessLog, err = accesslog.Open(settings.AccessLogPath); err != nil {
 			return err
 		}
@@ -76,7 +79,7 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 	}
 	handler := s3.NewHandler(s3.Dependencies{
 		Catalog: c.connection.Follower, Controller: c.connection.Client, Objects: c.Objects, Listings: c.Listings,
-		IsReady: func() bool { return ctx.Err() == nil && isReady() }, Keys: c.keys,
+		IsReady: func() bool { return ctx.Err() == nil && isReady() }, Keys: c.keys, TrustedProxies: trustedProxies,
 		Domains: settings.Domains, AccessLog: accessLog, Limits: admission.Limits{MaxBufferedBytes: int64(settings.MaxBufferedBytes)},
 	})
 	defer telemetry.RegisterSource(handler.CollectMetrics)()

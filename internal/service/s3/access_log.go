@@ -12,7 +12,7 @@ import (
 func (c *call) logAccess(operationName, result string, duration time.Duration) {
 	r := &c.request
 	entry := accesslog.Entry{
-		StartedAt: r.startedAt, Duration: duration, RequestID: r.id, RemoteAddress: r.exchange.RemoteAddress,
+		StartedAt: r.startedAt, Duration: duration, RequestID: r.id, RemoteAddress: r.exchange.RemoteAddress, ProxyAddress: r.proxyAddress,
 		Method: r.Method, Operation: operationName, Bucket: r.bucketName, Key: r.key, VersionID: r.parameter("versionId"),
 		Status: c.response.status, Result: result, ReceivedBytes: r.exchange.ReceivedBytes, SentBytes: c.response.sentBytes,
 		UserAgent: r.header("user-agent"), Authentication: r.describeAuthentication(),

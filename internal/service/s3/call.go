@@ -72,7 +72,7 @@ func (c *call) answer() {
 }
 
 func (c *call) run() error {
-	if err := c.request.parseTarget(c.handler.domains); err != nil {
+	if err := cmp.Or(c.request.applyForwardedHeaders(c.handler.trustedProxies), c.request.parseTarget(c.handler.domains)); err != nil {
 		return err
 	}
 	c.requester.hadCatalogLease = c.handler.catalog.HoldsCatalogLease()

@@ -23,6 +23,9 @@ var conditionReaders = func() map[string]conditionReader {
 	}
 	readers := map[string]conditionReader{
 		access.SourceIPKey: func(r *requester) (string, bool) {
+			if r.request.proxyAddress != "" {
+				return r.request.exchange.RemoteAddress, true
+			}
 			host, _, err := net.SplitHostPort(r.request.exchange.RemoteAddress)
 			return host, err == nil
 		},

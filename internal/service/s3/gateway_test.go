@@ -46,7 +46,7 @@ func TestGateway(t *testing.T) {
 		"sdk-over-https": testSDKOverHTTPS, "ranged-checksum": testRangedChecksum, "presigned": testPresigned, "opaque-keys": testOpaqueKeys,
 		"conditions": testConditions, "multipart": testMultipart, "versions": testVersions, "object-lock": testObjectLock,
 		"virtual-hosts": testVirtualHosts, "customer-keys": testCustomerKeys, "cluster-keys": testClusterKeys,
-		"encryption-policy": testEncryptionPolicy, "access-log": testAccessLog,
+		"encryption-policy": testEncryptionPolicy, "access-log": testAccessLog, "trusted-proxies": testTrustedProxies,
 		"unimplemented": testUnimplemented, "corrupt-bodies": testCorruptBodies, "truncated": testTruncatedBodies,
 		"oversized":    testOversizedRequests,
 		"slow-clients": testSlowClients, "admission": testAdmission,

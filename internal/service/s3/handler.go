@@ -5,6 +5,7 @@ package s3
 import (
 	"cmp"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -36,7 +37,7 @@ type Controller interface {
 	ChangeBucket(change controlapi.BucketChange) (*controlapi.ChangeReply, error)
 }
 
-// Dependencies holds what a Handler needs. Only Domains, Logger, AccessLog, Limits and MaxSilence are optional.
+// Dependencies holds what a Handler needs. Only Domains, TrustedProxies, Logger, AccessLog, Limits and MaxSilence are optional.
 type Dependencies struct {
 	Catalog    Catalog
 	Controller Controller
@@ -53,6 +54,8 @@ type Dependencies struct {
 	Limits    admission.Limits
 	// MaxSilence is how long the client of a copy receives nothing. The default is 20 s, below the read timeouts of the SDKs.
 	MaxSilence time.Duration
+	// TrustedProxies holds the peers whose X-Forwarded-For and X-Forwarded-Proto headers describe the client.
+	TrustedProxies []netip.Prefix
 }
 
 // Handler serves the S3 API. It is safe for concurrent use.
@@ -65,8 +68,9 @@ type Handler struct {
 	isReady    func() bool
 	accessLog  *accesslog.Log
 	// domains is lowercase, longest first.
-	domains    []string
-	maxSilence time.Duration
+	domains        []string
+	maxSilence     time.Duration
+	trustedProxies addressRanges
 
 	verifier  sigv4.Verifier
 	admission *admission.Controller
@@ -87,7 +91,7 @@ func NewHandler(dependencies Dependencies) *Handler {
 	return &Handler{
 		keys:    dependencies.Keys,
 		catalog: dependencies.Catalog, controller: dependencies.Controller, objects: dependencies.Objects,
-		listings: dependencies.Listings, isReady: dependencies.IsReady,
+		listings: dependencies.Listings, isReady: dependencies.IsReady, trustedProxies: dependencies.TrustedProxies,
 		admission:  admission.NewController(dependencies.Limits),
 		maxSilence: cmp.Or(dependencies.MaxSilence, 20*time.Second),
 		domains:    domains,

@@ -22,6 +22,8 @@ type request struct {
 	bucketName, key string
 	signature       sigv4.Signature
 	operation       *operation
+	// proxyAddress is the peer of the connection if applyForwardedHeaders has replaced exchange.RemoteAddress.
+	proxyAddress string
 	// document is the verified body of an operation that does not stream it.
 	document []byte
 	// form is nil unless the request is a POST upload.

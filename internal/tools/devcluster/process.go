@@ -60,7 +60,7 @@ type Process struct {
 func listChildEnvironment() []string {
 	return slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		key, isOverride := strings.CutPrefix(variable, "RINGSTORE_")
-		return isOverride && !strings.HasPrefix(key, "LOG_") && !strings.HasPrefix(key, "MAX_THREADS=")
+		return isOverride && !strings.HasPrefix(key, "LOG_") && !strings.HasPrefix(key, "MAX_THREADS=") && !strings.HasPrefix(key, "TRUSTED_PROXIES=")
 	})
 }
 

@@ -13,8 +13,8 @@ type Entry struct {
 	StartedAt time.Time
 	Duration  time.Duration
 	RequestID string
-	// RemoteAddress is the peer of the TCP connection.
-	RemoteAddress string
+	// RemoteAddress is the client. It is the peer of the TCP connection, unless ProxyAddress names that peer.
+	RemoteAddress, ProxyAddress string
 	// AccessKeyID and TenantID are set if the request named a valid key, even with a wrong signature.
 	AccessKeyID       string
 	TenantID          uint64
@@ -42,6 +42,7 @@ func (e *Entry) appendLine(line []byte) []byte {
 	line = append(e.StartedAt.UTC().AppendFormat(line, time.RFC3339Nano), '"')
 	line = appendText(line, `,"request_id":"`, e.RequestID)
 	line = appendText(line, `,"remote_address":"`, e.RemoteAddress)
+	line = appendText(line, `,"proxy_address":"`, e.ProxyAddress)
 	line = appendText(line, `,"access_key":"`, e.AccessKeyID)
 	line = appendNumber(line, `,"tenant_id":`, int64(e.TenantID))
 	line = appendText(line, `,"authentication":"`, e.Authentication)
