@@ -116,8 +116,11 @@ type statementText struct {
 // ParsePolicy parses the policy of the bucket bucketName. It refuses whatever it cannot enforce,
 // including each condition key whose name isKnownKey rejects.
 func ParsePolicy(text []byte, bucketName string, isKnownKey func(name string) bool) (*Policy, error) {
-	if len(text) > MaxPolicySize || !json.Valid(text) {
-		return nil, fmt.Errorf("a policy must be valid JSON of at most %d bytes", MaxPolicySize)
+	if len(text) > MaxPolicySize {
+		return nil, fmt.Errorf("the policy has %d bytes, and the limit is %d", len(text), MaxPolicySize)
+	}
+	if err := checkSyntax(text); err != nil {
+		return nil, err
 	}
 	var document struct {
 		Version, ID string
