@@ -31,6 +31,9 @@ var accessGroups = []mutationGroup{
 		{"version-omits-upload-headers", "domain/object/machine", "MakeInfo", "omitUploadHeaders(d.Attributes)", "d.Attributes"},
 	}},
 	{[]string{"internal/service/s3"}, []mutation{
+		{"forwarded-peer-is-trusted", "service/s3", "applyForwardedHeaders", "!trustedProxies.containsAddress(client)", "false"},
+		{"forwarded-hop-is-trusted", "service/s3", "applyForwardedHeaders", " && trustedProxies.containsAddress(client)", ""},
+		{"forwarded-address-is-valid", "service/s3", "applyForwardedHeaders", "!client.IsValid()", "false"},
 		{"reset-keeps-pipelined-uploads", "service/s3/http1", "writeToSocket", "c.exchange.IsResponseOptional &&", "false &&"},
 		{"upload-stores-headers", "service/s3", "createUpload", "h.requester.addUploadHeaders(&input.Attributes)", ""},
 		{"upload-stores-absent-headers", "service/s3", "addUploadHeaders", "!hasUploadHeaders(attributes)", "false"},
