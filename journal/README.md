@@ -38,6 +38,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A gateway without controllers kept refusing under removed settings](access/stale-refusals.md)
 - [A node exited just after its revocation was canceled](access/stale-revocation-at-follower.md)
 - [One use of a token admitted several hosts](access/token-reused-by-hosts.md)
+- [The client of a trusted proxy is resolved once, before anything reads it](access/trusted-proxies.md)
 - [An unsigned DeleteObjects took gigabytes through any bucket with a policy](access/unauthorized-delete-objects.md)
 - [The packaged gateway could read the node's credentials](access/units-shared-credentials.md)
 
@@ -138,6 +139,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [One tenant's downloads excluded other tenants' public downloads](gateway/unsigned-minimum-share.md)
 - [Public downloads of one tenant excluded those of others](gateway/unsigned-request-accounts.md)
 - [Unsigned downloads excluded every signed tenant](gateway/unsigned-requests-sum.md)
+- [The work of a large write does not count as a delay](gateway/work-is-no-delay.md)
 - [A write is refused if one that arrived 600 ms later has overtaken it](gateway/writes-ordered-by-arrival.md)
 
 ## listing
@@ -477,6 +479,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 ## testing
 
+- [A second reader found the changed tests of abandoned writes and of three limits as strict](testing/abandoned-write-tests-review.md)
 - [An obsolete range must outlive moves, re-proposals and later settlements](testing/barrier-and-backlog-review.md)
 - [`bench` exited with 0 when its bucket was missing](testing/bench-missing-bucket.md)
 - [Load generator: verifying every answer cheaply](testing/bench-verification.md)
@@ -489,6 +492,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Review of the code against the design](testing/design-review.md)
 - [`dev` could not resume on other ports](testing/dev-on-other-ports.md)
 - [`dev` could not resume after `node revoke`](testing/dev-with-revoked-node.md)
+- [An independent test of encryption found two paths to plaintext, and no wrong bytes](testing/encryption-review.md)
 - [Two storage tests failed now and then](testing/intermittent-storage-tests.md)
 - [Running a local cluster as separate processes](testing/local-cluster-processes.md)
 - [Second reading of the reused memory, the storage and the swap of disks](testing/memory-reuse-review.md)
@@ -498,11 +502,13 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Parser tests read bodies without a connection](testing/parser-tests-lacked-connection.md)
 - [Promise check of the second release](testing/promise-check-second-release.md)
 - [Independent check of the promises](testing/promise-check.md)
+- [Second reading of the tests that cluster version 4 and the witnesses changed](testing/review-of-version-and-witness-tests.md)
 - [Faults and checks on real processes](testing/scenario-faults.md)
 - [Three copies of one fragment confirmed a cold blob](testing/simulated-write-without-data-fragment.md)
 - [How protocol code runs in the simulation](testing/simulation-runtime.md)
 - [Storage: crash tests](testing/storage-crash-tests.md)
 - [A test lost its ports while it waited for processors](testing/test-port-reservation.md)
 - [A test restored a hook without waiting for its reader](testing/test-restored-hook-during-probe.md)
+- [A restore of the controllers voids the evidence of a recorded stop](testing/trusted-voters-review.md)
 - [Observations that remain unexplained](testing/unexplained-observations.md)
 - [The upgrade from 20e8039, and ceph/s3-tests, checked on the release candidate](testing/upgrade-check.md)
