@@ -189,6 +189,8 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 ## measurements
 
 - [240 machines, and the last runs on smaller clusters](measurements/240-machines.md)
+- [Safety results of earlier commits](measurements/earlier-safety-results.md)
+- [Storage figures of earlier commits](measurements/earlier-storage-figures.md)
 - [Measuring faults, overload and repair](measurements/final-fault-measurements.md)
 - [The final measurements](measurements/final-measurements.md)
 - [The first end-to-end commit](measurements/first-end-to-end.md)
