@@ -3,6 +3,7 @@ package mutation_test
 var barrierGroups = []mutationGroup{
 	{[]string{"internal/replication/register"}, []mutation{
 		{"barrier-settles-silent-primary", "replication/register", "needsSettlement", "return containsDevice(silent, device)", "return false"},
+		{"barrier-replaces-stale-coordinator", "replication/register", "settleAtCurrentCoordinator", "[]ring.DeviceID{stale}", "nil"},
 		{"barrier-waits-for-rounds", "replication/register", "needsSettlement", "!d.waitForOpenRounds(deadline)", "false"},
 		{"barrier-settles-failed-round", "replication/register", "needsSettlement", "!failed.IsZero() && ", "false && "},
 		{"barrier-settles-after-start", "replication/register", "needsSettlement", "d.device.IsNew && ", ""},

@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -85,7 +86,7 @@ func (s *Server) handleBarrier(_ rpc.Peer, request *BarrierRequest) (*BarrierRep
 	undecided := make([][]catalog.BucketID, len(primaries))
 	err = sched.TryEach(s.environment.Runtime, len(primaries), backgroundConcurrency, func(index int) (err error) {
 		if d := primaries[index]; d.needsSettlement(request.SilentDevices, deadline) {
-			undecided[index], err = s.settleForBarrier(d, request.Revision, deadline)
+			undecided[index], err = s.settleForBarrier(d, request.Revision, request.SilentDevices, deadline)
 		}
 		return err
 	})
@@ -135,7 +136,9 @@ func (r *replica) waitForOpenRounds(deadline time.Time) bool {
 }
 
 // settleForBarrier returns the buckets of the keys that remain undecided.
-func (s *Server) settleForBarrier(d destination, revision catalog.Revision, deadline time.Time) ([]catalog.BucketID, error) {
+func (s *Server) settleForBarrier(
+	d destination, revision catalog.Revision, silent []ring.DeviceID, deadline time.Time,
+) ([]catalog.BucketID, error) {
 	if !s.environment.Runtime.Now().Before(deadline) {
 		return nil, rpc.Errorf(rpc.CodeOverloaded, "the settlement of partition=%v has not started within %v", d.partition, barrierTimeout)
 	}
@@ -143,7 +146,7 @@ func (s *Server) settleForBarrier(d destination, revision catalog.Revision, dead
 		// A settlement through revision may precede the start of the device.
 		revision = s.environment.Maps.Current().Revision
 	}
-	result, err := s.client.settlePartition(d.m, d.placement, revision, deadline)
+	result, err := s.settleAtCurrentCoordinator(d, revision, silent, deadline)
 	if err != nil {
 		return nil, err
 	}
@@ -151,4 +154,28 @@ func (s *Server) settleForBarrier(d destination, revision catalog.Revision, dead
 		d.ledger.recordSettlement(result.Ballot)
 	}
 	return result.UndecidedBuckets, nil
+}
+
+// settleAtCurrentCoordinator lets d take over from a coordinator that lacks revision, once that is among silent or the
+// request is silenceTimeout old. A node that cannot persist the catalog stays reachable, and Server.CheckCatalog fails
+// only after the change has timed out.
+func (s *Server) settleAtCurrentCoordinator(
+	d destination, revision catalog.Revision, silent []ring.DeviceID, deadline time.Time,
+) (*settlement, error) {
+	silentAt := deadline.Add(silenceTimeout - barrierTimeout)
+	for retryCount := 0; ; retryCount++ {
+		result, err := s.client.settlePartition(d.m, d.placement, revision, deadline)
+		if rpc.GetCode(err) != rpc.CodeStaleMap || s.environment.Maps.Current().Epoch != d.m.Epoch {
+			return result, err
+		}
+		stale := s.client.getCachedBallot(d.partition).Device
+		if !containsDevice(silent, stale) && quorum.RetryBackoff.SleepBefore(s.environment.Runtime, retryCount, silentAt) {
+			continue
+		}
+		request := observeRequest{Route: d.m.MakeRoute(d.placement, d.device.ID), Suspected: []ring.DeviceID{stale}}
+		if _, err := s.client.observePrimary(d.partition, request, deadline); err != nil {
+			return nil, err
+		}
+		return s.client.settlePartition(d.m, d.placement, revision, deadline)
+	}
 }

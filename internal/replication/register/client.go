@@ -123,10 +123,7 @@ func (c *Client) ForgetCoordinator(partition ring.PartitionID, device ring.Devic
 
 // observe returns a recent version of a ballot that satisfies request, from the cache if possible.
 func (c *Client) observe(m *catalog.Map, placement ring.Placement, request observeRequest, deadline time.Time) (version.Version, error) {
-	known := c.getKnownBallot(placement.Partition)
-	known.mutex.Lock()
-	ballot := known.ballot
-	known.mutex.Unlock()
+	ballot := c.getCachedBallot(placement.Partition)
 	// recordObservation stores the sample first, so this one is no older than the ballot.
 	node := c.getKnownNode(ballot.Device)
 	node.mutex.Lock()
@@ -192,12 +189,9 @@ func (c *Client) observePrimaries(
 		if !slices.Contains(suspected, primary) {
 			request.Suspected = suspected
 		}
-		sentAt, requestedAt := c.environment.Runtime.Now(), c.environment.Runtime.BootNow()
-		reply, callErr := quorum.CallDevice(c.environment, observeMethod, request.Route, new(request), deadline)
+		observed, callErr := c.observePrimary(placement.Partition, request, deadline)
 		if callErr == nil {
-			c.recordClock(reply.Observed.Ballot.Device, clockSample{reading: reply.Clock, requestedAt: requestedAt})
-			c.recordObservation(placement.Partition, reply, sentAt)
-			return reply.Observed, nil
+			return observed, nil
 		}
 		if rpc.GetCode(callErr) == rpc.CodeStaleMap {
 			return version.Version{}, callErr
@@ -207,6 +201,25 @@ func (c *Client) observePrimaries(
 		}
 	}
 	return version.Version{}, err
+}
+
+func (c *Client) getCachedBallot(partition ring.PartitionID) version.Ballot {
+	known := c.getKnownBallot(partition)
+	known.mutex.Lock()
+	defer known.mutex.Unlock()
+	return known.ballot
+}
+
+// observePrimary sends request to the primary of request.Route, and caches the coordinator that it names.
+func (c *Client) observePrimary(partition ring.PartitionID, request observeRequest, deadline time.Time) (version.Version, error) {
+	sentAt, requestedAt := c.environment.Runtime.Now(), c.environment.Runtime.BootNow()
+	reply, err := quorum.CallDevice(c.environment, observeMethod, request.Route, &request, deadline)
+	if err != nil {
+		return version.Version{}, err
+	}
+	c.recordClock(reply.Observed.Ballot.Device, clockSample{reading: reply.Clock, requestedAt: requestedAt})
+	c.recordObservation(partition, reply, sentAt)
+	return reply.Observed, nil
 }
 
 // requestCoordinatorWithSpace asks, in the background, a primary that is not full to take over.
