@@ -1,7 +1,9 @@
 package mutation_test
 
 var proposalGroups = []mutationGroup{
-	{[]string{"internal/domain/object", "internal/replication/register", "internal/domain/removal"}, []mutation{
+	{[]string{
+		"internal/replication/register/rules", "internal/domain/object", "internal/replication/register", "internal/domain/removal",
+	}, []mutation{
 		{"internal-update-has-intent", "replication/register", "proposeIntent", "!slices.ContainsFunc(updates, (*queuedUpdate).isInternal) {", "true {"},
 		{"activation-stores-skipped-key", "replication/register", "activate", "r.addSkippedKeysLocked(batch, request.SkippedKeys)", ""},
 		{"disk-image-stores-skipped-key", "replication/register", "mayHaveLostData",
