@@ -145,7 +145,7 @@ var registerGroups = []mutationGroup{
 		{"rebuild-own-checkpoint", "replication/register", "rebuildPartition",
 			"checkpoint := c.observeVersion()", "checkpoint := surveyed.floor"},
 		{"rebuild-keeps-changes", "replication/register", "proposeSurvivors",
-			"c.proposeAll(proposals, proposeOptions{usesReserve: true})", "c.proposeAll(proposals[:0], true, false)"},
+			"c.proposeAll(proposals, proposeOptions{usesReserve: true})", "c.proposeAll(proposals[:0], proposeOptions{usesReserve: true})"},
 		{"rebuild-raises-floors", "replication/register", "handleRaiseFloor", "err = d.raiseFloor(request.Through)", "_ = d"},
 		{"rebuild-selects-source", "replication/register", "selectRebuildSource", "if isMoreComplete &&", "if false && isMoreComplete &&"},
 		{"rebuild-permits-one-loss", "replication/register", "rebuildPartition", "surveyed.floor.Ballot.Epoch == c.ballot.Epoch", "false"},
