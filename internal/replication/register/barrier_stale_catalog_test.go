@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
 )
 
 // A node whose state directory has failed answers with rpc.CodeStaleMap for longer than a restricting change waits.
