@@ -238,6 +238,12 @@ func (c *coordinator) startCompletion(keys []catalog.Key, ranges rules.ObsoleteR
 	for _, key := range keys {
 		buckets = append(buckets, key.Bucket())
 	}
+	if len(ranges) > maxNewRangeCount {
+		// No settlement joins the ranges below the obsolete proposal of an uncertain key.
+		c.mutex.Lock()
+		keys = slices.Sorted(maps.Keys(c.uncertain))
+		c.mutex.Unlock()
+	}
 	if len(buckets) > 0 && c.settlements.isCompleting.CompareAndSwap(false, true) {
 		runtime := c.server.environment.Runtime
 		runtime.Go(func() {
@@ -299,6 +305,10 @@ func (c *coordinator) listObsoleteRanges(skippedKeys []record.SkippedKey, covere
 	known := c.replica.learnProgress(nil)
 	checkpoint, end := c.replica.visible.Load().markers.CompleteThrough, version.Version{Ballot: c.ballot}
 	previous, hashes := version.Max(checkpoint, coveredThrough), record.HashSkippedKeys(skippedKeys)
+	// The stored ranges below coveredThrough count toward maxNewRangeCount, so that the new ones displace none of them.
+	ranges = slices.DeleteFunc(rules.MergeObsoleteRanges(checkpoint, c.getObsoleteRanges()), func(stored record.VersionRange) bool {
+		return coveredThrough.Less(stored.Before)
+	})
 	addRange := func(next version.Version) {
 		if previous.Next().Less(next) && (previous.Ballot != next.Ballot || !known.isChosen(next)) {
 			added := record.VersionRange{After: previous, Before: next}
