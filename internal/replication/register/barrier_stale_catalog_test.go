@@ -13,6 +13,7 @@ import (
 func TestBarrierReplacesIdleCoordinatorThatCannotPersistCatalog(t *testing.T) {
 	c := newClusterWithoutChanges(t)
 	c.requireCoordinator(1)
+	c.writeValue(firstKey, 1)
 	c.Node(1).Source.IsFrozen = true
 	c.completeRestriction()
 	c.Node(1).Source.IsFrozen = false
