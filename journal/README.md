@@ -289,6 +289,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 ## protocol
 
 - [An acknowledged write was declared obsolete](protocol/acknowledged-write-declared-obsolete.md)
+- [A barrier replaces a coordinator that cannot persist the catalog](protocol/barrier-and-stale-coordinator.md)
 - [A checkpoint covered a busy key that repair had not seen](protocol/busy-keys-in-checkpoints.md)
 - [A checkpoint voided a write that only the handoffs held](protocol/checkpoint-voided-write-on-handoffs.md)
 - [Contending primaries never skipped a dead third one](protocol/contention-with-silent-primary.md)
@@ -504,6 +505,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Parser tests read bodies without a connection](testing/parser-tests-lacked-connection.md)
 - [Promise check of the second release](testing/promise-check-second-release.md)
 - [Independent check of the promises](testing/promise-check.md)
+- [The limit on obsolete ranges must count the stored ones](testing/review-of-the-testers-fixes.md)
 - [Second reading of the tests that cluster version 4 and the witnesses changed](testing/review-of-version-and-witness-tests.md)
 - [Faults and checks on real processes](testing/scenario-faults.md)
 - [Three copies of one fragment confirmed a cold blob](testing/simulated-write-without-data-fragment.md)
