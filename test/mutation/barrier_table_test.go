@@ -21,7 +21,6 @@ var barrierGroups = []mutationGroup{
 		{"move-copies-obsolete-ranges", "replication/register", "copyObsoleteRanges", "len(ranges) == 0", "true"},
 		{"settlement-keeps-earlier-ranges", "replication/register", "selectStorableRanges", "return nil", "return ranges"},
 		{"settlement-counts-stored-ranges", "replication/register", "listObsoleteRanges", "coveredThrough.Less(stored.Before)", "true"},
-		{"completion-supersedes-obsolete-keys", "replication/register", "startCompletion", "slices.Sorted(maps.Keys(c.uncertain))", "nil"},
 		{"range-disproves-reproposal", "replication/register", "findOwnWrites", "c.hasObsoleteContents(key, record, record.Version)", "false"},
 		{"reproposal-needs-one-range", "replication/register", "hasObsoleteContents", ", through)", ", record.getContentVersion())"},
 		{"obsolete-reproposal-awaits-voter", "replication/register", "dropProposal", "c.mayRepeatObsolete(key, v.record, lower.record)", "false"},

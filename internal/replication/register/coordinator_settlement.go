@@ -238,12 +238,6 @@ func (c *coordinator) startCompletion(keys []catalog.Key, ranges rules.ObsoleteR
 	for _, key := range keys {
 		buckets = append(buckets, key.Bucket())
 	}
-	if len(ranges) > maxNewRangeCount {
-		// No settlement joins the ranges below the obsolete proposal of an uncertain key.
-		c.mutex.Lock()
-		keys = slices.Sorted(maps.Keys(c.uncertain))
-		c.mutex.Unlock()
-	}
 	if len(buckets) > 0 && c.settlements.isCompleting.CompareAndSwap(false, true) {
 		runtime := c.server.environment.Runtime
 		runtime.Go(func() {
