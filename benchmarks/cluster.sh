@@ -1,6 +1,5 @@
 # shellcheck shell=bash
-# Starts, loads and disturbs one local cluster. run.sh sets ringstore and case_directory.
-# shellcheck disable=SC2154
+# Starts, loads and disturbs one local cluster.
 
 fail() {
 	echo "$*" >&2
@@ -116,3 +115,34 @@ format_report() {
 compute_ratio() { query_report "$1" "($3) / $(query_report "$2" "$3") * 100 | round / 100"; }
 
 get_elapsed_seconds() { jq --null-input "($(get_time) - $1) * 10 | round / 10"; }
+
+# run_cases CLEAN_UP_FUNCTION CASE... calls case_CASE for each, with ringstore and case_directory set.
+run_cases() {
+	local names name sequence
+	clean_up_function=$1
+	shift
+	if (($# == 0)); then
+		fail "usage: $0 CASE...; the cases are: $(compgen -A function case_ | cut -d _ -f 2 | xargs)"
+	fi
+	read -ra names <<<"${*//+/ }"
+	for name in "${names[@]}"; do
+		declare -F "case_$name" >/dev/null || fail "unknown case=$name; run $0 without arguments for the list"
+	done
+
+	work_directory=$(mktemp --directory)
+	trap 'rm -rf "$work_directory"' EXIT
+	ulimit -n "$(ulimit -Hn)"
+	ringstore=${RINGSTORE:-$work_directory/ringstore}
+	[[ -n ${RINGSTORE:-} ]] || CGO_ENABLED=0 go build -o "$ringstore" ./cmd/ringstore
+	for sequence in "$@"; do
+		(
+			case_directory=$work_directory/case
+			mkdir "$case_directory"
+			trap '"$clean_up_function"' EXIT
+			for name in ${sequence//+/ }; do
+				printf '%s: ' "$name"
+				"case_$name"
+			done
+		)
+	done
+}

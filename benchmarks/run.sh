@@ -290,27 +290,4 @@ case_churn() {
 		"$(du --summarize --block-size=1M "$case_directory/cluster/data" 2>/dev/null | cut -f 1) MiB on disk"
 }
 
-if (($# == 0)); then
-	fail "usage: $0 CASE...; the cases are: $(compgen -A function case_ | cut -d _ -f 2 | xargs)"
-fi
-read -ra names <<<"${*//+/ }"
-for name in "${names[@]}"; do
-	declare -F "case_$name" >/dev/null || fail "unknown case=$name; run $0 without arguments for the list"
-done
-
-work_directory=$(mktemp --directory)
-trap 'rm -rf "$work_directory"' EXIT
-ulimit -n "$(ulimit -Hn)"
-ringstore=${RINGSTORE:-$work_directory/ringstore}
-[[ -n ${RINGSTORE:-} ]] || CGO_ENABLED=0 go build -o "$ringstore" ./cmd/ringstore
-for sequence in "$@"; do
-	(
-		case_directory=$work_directory/case
-		mkdir "$case_directory"
-		trap clean_up EXIT
-		for name in ${sequence//+/ }; do
-			printf '%s: ' "$name"
-			"case_$name"
-		done
-	)
-done
+run_cases clean_up "$@"
