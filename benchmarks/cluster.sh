@@ -130,13 +130,13 @@ run_cases() {
 	done
 
 	work_directory=$(mktemp --directory)
+	case_directory=$work_directory/case
 	trap 'rm -rf "$work_directory"' EXIT
 	ulimit -n "$(ulimit -Hn)"
 	ringstore=${RINGSTORE:-$work_directory/ringstore}
 	[[ -n ${RINGSTORE:-} ]] || CGO_ENABLED=0 go build -o "$ringstore" ./cmd/ringstore
 	for sequence in "$@"; do
 		(
-			case_directory=$work_directory/case
 			mkdir "$case_directory"
 			trap '"$clean_up_function"' EXIT
 			for name in ${sequence//+/ }; do
