@@ -32,8 +32,12 @@ func (h *fileHandle) release() {
 	}
 }
 
-// readAt serves cached bytes without involving another goroutine or the ioScheduler.
 func (h *fileHandle) readAt(data []byte, offset int64, priority Priority) error {
+	return h.readForRequest(data, offset, Request{Priority: priority})
+}
+
+// readForRequest serves cached bytes without involving another goroutine, the readQueue or the ioScheduler.
+func (h *fileHandle) readForRequest(data []byte, offset int64, request Request) error {
 	if len(data) == 0 {
 		return nil
 	}
@@ -42,9 +46,15 @@ func (h *fileHandle) readAt(data []byte, offset int64, priority Priority) error 
 	if mayBeCached && h.tryCachedRead(data, offset) {
 		return nil
 	}
-	defer h.cache.disk.endOperation(h.cache.disk.beginOperation(priority, len(data)))
+	defer h.cache.disk.endOperation(h.cache.disk.beginOperation(request.Priority, len(data)))
 	blockedCount.Add(1)
 	defer blockedCount.Add(-1)
+	if request.Priority == PriorityClient {
+		if err := h.cache.reads.beginRead(h.cache.watchdog, request); err != nil {
+			return err
+		}
+		defer h.cache.reads.endRead()
+	}
 	_, err := h.file.ReadAt(data, offset)
 	return err
 }
@@ -63,6 +73,7 @@ func (h *fileHandle) tryCachedRead(data []byte, offset int64) bool {
 type handleCache struct {
 	*environment
 	blockedReadCount atomic.Int32
+	reads            readQueue
 
 	mutex   sync.RWMutex
 	handles map[fileName]*fileHandle

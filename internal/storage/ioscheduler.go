@@ -20,6 +20,10 @@ const (
 	utilizationPeriod = 500 * time.Millisecond
 	// minSpareFraction keeps background work going on a disk that clients saturate.
 	minSpareFraction = 0.1
+	// minRepairShare is the fraction of the disk's time that repair may take under any load.
+	minRepairShare = 0.25
+	// An operation is charged at least 1/maxChargeDivisor of its duration, because a disk may interleave it with those of clients.
+	maxChargeDivisor = 3
 	// maxPauseDuration limits the effect of one operation that hung.
 	maxPauseDuration = 2 * time.Second
 )
@@ -39,6 +43,7 @@ type ioScheduler struct {
 	// clientCount operations of clients are in progress. That count last changed at clientChangeTime.
 	clientCount      int
 	clientChangeTime time.Time
+	clientEndTime    time.Time
 	clientLatency    time.Duration
 	// clientUtilization is the fraction of the time with a client operation. clientBusyTime counts since periodStart.
 	clientUtilization float64
@@ -84,11 +89,13 @@ func (s *ioScheduler) endOperation(operation ioOperation) {
 	defer s.mutex.Unlock()
 	if operation.priority == PriorityClient {
 		s.addClientsLocked(-1, now)
+		s.clientEndTime = now
 		s.clientLatency += (duration/time.Duration(1+operation.byteCount/latencySampleBytes) - s.clientLatency) / 8
 		return
 	}
 	s.runningCount--
-	s.chargeLocked(operation.priority, duration, now)
+	// The time that the operation has spent behind those of clients is not its use of the disk.
+	s.chargeLocked(operation.priority, min(duration, max(now.Sub(s.clientEndTime), duration/maxChargeDivisor)), now)
 	s.admitWaitersLocked(now)
 }
 
@@ -131,7 +138,11 @@ func (s *ioScheduler) chargeLocked(priority Priority, duration time.Duration, no
 		return
 	}
 	s.extraCount /= 2
-	if share := spareShares[priority] * max(1-s.clientUtilization, minSpareFraction); share > 0 && s.extraCount == 0 {
+	share := spareShares[priority] * max(1-s.clientUtilization, minSpareFraction)
+	if priority == PriorityRepair {
+		share = max(share, minRepairShare)
+	}
+	if share > 0 && s.extraCount == 0 {
 		pause := time.Duration(float64(duration)*(1/share-1)) + max(s.resumeTimes[priority].Sub(now), 0)
 		s.resumeTimes[priority] = now.Add(min(pause, maxPauseDuration))
 	}

@@ -70,7 +70,7 @@ func TestSchedulerSharesDiskByPriority(t *testing.T) {
 		"urgent on hard disk":      {1, hardDiskTime, 4 * hardDiskTime, PriorityUrgent, 0.7, 0.9},
 		"repair on hard disk":      {1, hardDiskTime, 4 * hardDiskTime, PriorityRepair, 0.25, 0.45},
 		"maintenance on hard disk": {1, hardDiskTime, 4 * hardDiskTime, PriorityMaintenance, 0.05, 0.125},
-		"saturated hard disk":      {1, hardDiskTime, time.Nanosecond, PriorityRepair, 0.02, 0.1},
+		"saturated hard disk":      {1, hardDiskTime, time.Nanosecond, PriorityRepair, 0.2, 0.3},
 		"maintenance on flash":     {8, flashTime, 4 * flashTime, PriorityMaintenance, 0.9, 1.1},
 	} {
 		t.Run(name, func(t *testing.T) {

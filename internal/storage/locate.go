@@ -43,5 +43,5 @@ type locatedView struct {
 
 func (v *locatedView) ReadBlob(key []byte, offset int, allocate func(size int) []byte) ([]byte, int, error) {
 	v.yielder.countStep()
-	return v.readBlob(key, v.entries[string(key)], offset, allocate, v.priority)
+	return v.readBlob(key, v.entries[string(key)], offset, allocate, v.getRequest())
 }

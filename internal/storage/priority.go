@@ -5,7 +5,7 @@ type Priority uint8
 
 // The priorities. A Store has PriorityClient.
 const (
-	// PriorityClient never waits for the scheduler.
+	// PriorityClient waits only for the reads of other clients.
 	PriorityClient Priority = iota
 	// PriorityUrgent is for the repair of data that has no margin left, and for freeing space under disk pressure.
 	PriorityUrgent
@@ -32,14 +32,37 @@ func WithPriority(store Store, priority Priority) Store {
 	return store
 }
 
-// deviceView is a Device with a priority.
+// Request describes the request for which a view reads.
+type Request struct {
+	Priority Priority
+	// Tenant selects the queue of a read with PriorityClient. A busy disk serves these queues round-robin.
+	Tenant uint64
+	// ID, unless it is zero, names the request for CancelReads.
+	ID uint64
+}
+
+// WithRequest is WithPriority for the reads of request.
+func WithRequest(store Store, request Request) Store {
+	store = WithPriority(store, request.Priority)
+	if view, isDevice := store.(*deviceView); isDevice {
+		return &deviceView{Device: view.Device, priority: view.priority, tenant: request.Tenant, requestID: request.ID}
+	}
+	return store
+}
+
+// deviceView is a Device with the fields of a Request.
 type deviceView struct {
 	*Device
-	priority Priority
+	priority          Priority
+	tenant, requestID uint64
+}
+
+func (v *deviceView) getRequest() Request {
+	return Request{Priority: v.priority, Tenant: v.tenant, ID: v.requestID}
 }
 
 func (v *deviceView) ReadBlob(key []byte, offset int, allocate func(size int) []byte) ([]byte, int, error) {
-	return v.readBlob(key, nil, offset, allocate, v.priority)
+	return v.readBlob(key, nil, offset, allocate, v.getRequest())
 }
 
 func (v *deviceView) PrepareBlob(data []byte) (PreparedBlob, error) {

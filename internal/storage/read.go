@@ -145,7 +145,7 @@ func visitBlobEntries(iterator *indexIterator, ranges []KeyRange, visit func(key
 
 // ReadBlob implements Store. It calls allocate at most once.
 func (d *Device) ReadBlob(key []byte, offset int, allocate func(size int) []byte) ([]byte, int, error) {
-	return d.readBlob(key, nil, offset, allocate, PriorityClient)
+	return d.readBlob(key, nil, offset, allocate, Request{})
 }
 
 // EvictBlob implements Store.
@@ -154,7 +154,7 @@ func (d *Device) EvictBlob(key []byte) {
 }
 
 // readBlob first tries knownEntry, unless it is nil.
-func (d *Device) readBlob(key, knownEntry []byte, offset int, allocate func(size int) []byte, priority Priority) ([]byte, int, error) {
+func (d *Device) readBlob(key, knownEntry []byte, offset int, allocate func(size int) []byte, request Request) ([]byte, int, error) {
 	if err := d.watchdog.admitRead(); err != nil {
 		return nil, 0, err
 	}
@@ -162,7 +162,7 @@ func (d *Device) readBlob(key, knownEntry []byte, offset int, allocate func(size
 		return nil, 0, ErrOffline
 	}
 	defer d.life.endUse()
-	source, err := d.openBlob(key, knownEntry, allocate != nil, priority)
+	source, err := d.openBlob(key, knownEntry, allocate != nil, request.Priority)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -179,7 +179,7 @@ func (d *Device) readBlob(key, knownEntry []byte, offset int, allocate func(size
 	case source.handle == nil:
 		copy(data, source.inMemory[offset:size])
 	default:
-		if err := source.handle.readAt(data, int64(source.address.offset)+int64(offset), priority); err != nil {
+		if err := source.handle.readForRequest(data, int64(source.address.offset)+int64(offset), request); err != nil {
 			return nil, 0, wrapBlobReadError(key, err)
 		}
 	}
@@ -235,7 +235,7 @@ func (d *Device) openBlob(key, entry []byte, needsBytes bool, priority Priority)
 }
 
 func wrapBlobReadError(key []byte, err error) error {
-	if errors.Is(err, ErrOffline) {
+	if errors.Is(err, ErrOffline) || errors.Is(err, errReadCancelled) {
 		return err
 	}
 	kind := ErrBlobUnreadable

@@ -3,6 +3,8 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -13,8 +15,10 @@ import (
 var ErrStalled = errors.New("the disk does not answer")
 
 const (
-	// maxCallCount bounds the concurrent system calls of each callClass, and so the threads that a hung disk can hold.
+	// maxCallCount bounds the concurrent system calls of each callClass on one drive, and so the threads that a hung disk can hold.
 	maxCallCount = 64
+	// Drive 1 is a separate Options.IndexDirectory, whose calls do not wait behind those of Options.Directory.
+	driveCount = 2
 	// A call shows progress if it returns after more than Options.StallTimeout/progressDivisor, as the calls of a slow
 	// disk do. A faster one may have been served from memory.
 	progressDivisor = 150
@@ -53,6 +57,8 @@ type watchdog struct {
 	mustWait        func() bool
 	observeProgress func()
 	classes         [callClassCount]callTable
+	// drivePrefixes holds the directory of each drive, with a final separator.
+	drivePrefixes [driveCount]string
 	// stalled is closed under mutex. finished is closed by finish.
 	stalled, finished chan struct{}
 
@@ -66,8 +72,9 @@ type watchdog struct {
 
 // callTable holds the running calls of one callClass. watchdog.mutex guards calls and progressCheck.
 type callTable struct {
-	freeIndexes chan int
-	calls       [maxCallCount]runningCall
+	// freeIndexes has maxCallCount indexes of calls for each drive.
+	freeIndexes [driveCount]chan int
+	calls       [driveCount * maxCallCount]runningCall
 	// progressCheck is the watchdog.checkCount at which a call last showed progress.
 	progressCheck int
 	waitingCount  atomic.Int32
@@ -87,13 +94,27 @@ func newWatchdog(life *lifecycle, options Options) *watchdog {
 		stalled: make(chan struct{}), finished: make(chan struct{}),
 	}
 	w.idle.L = &w.mutex
-	for class := range w.classes {
-		w.classes[class].freeIndexes = make(chan int, maxCallCount)
-		for index := range maxCallCount {
-			w.classes[class].freeIndexes <- index
+	for drive, directory := range [driveCount]string{options.Directory, options.IndexDirectory} {
+		w.drivePrefixes[drive] = filepath.Clean(directory) + string(filepath.Separator)
+		for class := range w.classes {
+			w.classes[class].freeIndexes[drive] = make(chan int, maxCallCount)
+			for index := range maxCallCount {
+				w.classes[class].freeIndexes[drive] <- drive*maxCallCount + index
+			}
 		}
 	}
 	return w
+}
+
+// findDrive selects the longest prefix of path, because one directory may contain the other.
+func (w *watchdog) findDrive(path string) (found int) {
+	prefixLength := 0
+	for drive, prefix := range w.drivePrefixes {
+		if len(prefix) > prefixLength && strings.HasPrefix(path, prefix) {
+			found, prefixLength = drive, len(prefix)
+		}
+	}
+	return found
 }
 
 func (w *watchdog) isStalled() bool {
@@ -122,7 +143,7 @@ func (w *watchdog) beginCall(class callClass, path string) (index int, _ error) 
 	table := &w.classes[class]
 	table.waitingCount.Add(1)
 	select {
-	case index = <-table.freeIndexes:
+	case index = <-table.freeIndexes[w.findDrive(path)]:
 	case <-w.stalled:
 	}
 	table.waitingCount.Add(-1)
@@ -152,7 +173,7 @@ func (w *watchdog) endCall(class callClass, index int) {
 		w.idle.Signal()
 	}
 	w.mutex.Unlock()
-	table.freeIndexes <- index
+	table.freeIndexes[index/maxCallCount] <- index
 }
 
 // runCall returns the result of call, which it repeats after EINTR, or ErrOffline once the disk is stalled.
