@@ -202,6 +202,7 @@ func (d *Device) startMaintenance() {
 	d.workers.Go(func() { d.runMaintenance("compact log", d.segments.compactionSignal, d.newCompactor().runStep) })
 	d.workers.Go(d.blobFiles.runCollection)
 	d.workers.Go(d.flusher.runReclamation)
+	d.workers.Go(d.runFormatUpgrade)
 	if d.options.StallTimeout > 0 {
 		d.workers.Go(d.runProbes)
 	}

@@ -24,6 +24,8 @@ type environment struct {
 	watchdog *watchdog
 	// salt keys the checksums of the log, so that the bytes of a blob cannot pass for a frame.
 	salt uint64
+	// isFormat5 is set once the identity file durably states format 5.
+	isFormat5 atomic.Bool
 
 	suspects suspectSet
 }

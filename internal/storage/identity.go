@@ -11,7 +11,9 @@ import (
 )
 
 const (
-	formatVersion = 4
+	// formatVersion needs Options.PermitsFormat5. Until then, a device has formatVersion4.
+	formatVersion  = 5
+	formatVersion4 = 4
 	// formatVersionWithoutWAL is the oldest format that Open upgrades.
 	formatVersionWithoutWAL = 3
 
@@ -30,6 +32,12 @@ type identity struct {
 func (i identity) encode() []byte {
 	encoded, _ := json.Marshal(i) // Strings and numbers always encode.
 	return fmt.Appendf(nil, "%-511s\n", encoded)
+}
+
+func (e *environment) buildIdentity(version int) identity {
+	return identity{
+		FormatVersion: version, ClusterID: e.options.ClusterID, DeviceID: e.options.DeviceID, DeviceNonce: e.options.DeviceNonce, Salt: e.salt,
+	}
 }
 
 // directoryLock owns the directory of a device while it is open.
@@ -79,6 +87,7 @@ func (l *directoryLock) loadIdentity() (identity, error) {
 			ErrWrongIdentity, stored.DeviceNonce, l.options.DeviceNonce, stored.DeviceID)
 	}
 	l.salt = stored.Salt
+	l.isFormat5.Store(stored.FormatVersion == formatVersion)
 	return stored, nil
 }
 
@@ -141,6 +150,7 @@ func (l *directoryLock) checkUnformatted() error {
 // formatDirectory makes an empty log and index durable before the identity file appears.
 func (l *directoryLock) formatDirectory() error {
 	l.salt = rand.Uint64()
+	l.isFormat5.Store(l.options.PermitsFormat5())
 	if err := l.writePendingIdentity(); err != nil {
 		return err
 	}
@@ -168,9 +178,9 @@ func (l *directoryLock) writePendingIdentity() error {
 		return err
 	}
 	defer file.Close()
-	pending := identity{
-		FormatVersion: formatVersion, ClusterID: l.options.ClusterID, DeviceID: l.options.DeviceID, DeviceNonce: l.options.DeviceNonce,
-		Salt: l.salt,
+	pending := l.buildIdentity(formatVersion4)
+	if l.hasFormat5() {
+		pending.FormatVersion = formatVersion
 	}
 	if _, err := file.WriteAt(pending.encode(), 0); err != nil {
 		return err

@@ -46,6 +46,9 @@ type Options struct {
 	StallTimeout time.Duration
 	// MustWait, if set, postpones that failure while it returns true, but not beyond Close. It must not block.
 	MustWait func() bool
+	// PermitsFormat5, if set, reports whether the device may take format 5, which the previous release refuses. It is polled
+	// until it returns true, and must not block.
+	PermitsFormat5 func() bool
 
 	tuning tuning
 }
@@ -94,6 +97,9 @@ func newEnvironment(options Options) *environment {
 	}
 	if options.MustWait == nil {
 		options.MustWait = func() bool { return false }
+	}
+	if options.PermitsFormat5 == nil {
+		options.PermitsFormat5 = func() bool { return false }
 	}
 	e := &environment{
 		options: options,

@@ -130,11 +130,11 @@ func (r *logRecovery) prepareWAL(stored identity, hasWAL bool) error {
 	} else if len(r.records) > 0 {
 		err = r.wal.rewriteRecord(r.records[len(r.records)-1])
 	}
-	if err != nil || stored.FormatVersion == formatVersion {
+	if err != nil || stored.FormatVersion > formatVersionWithoutWAL {
 		return err
 	}
 	// Nothing so far is lost to the previous release, which refuses the device from here on.
-	stored.FormatVersion = formatVersion
+	stored.FormatVersion = formatVersion4
 	return r.paths.replaceFile(identityName, stored.encode())
 }
 

@@ -29,7 +29,7 @@ var storageGroups = []mutationGroup{
 		{"evidence-reads-table", "storage", "readEntry", "return v.confirmIndexEntry(indexKey, entry)", "return nil"},
 		{"segment-size-is-checked", "storage", "hasExpectedSizes", " && c.segments.hasRequiredBytes(c.segmentBytes)", ""},
 		{"blob-file-size-is-checked", "storage", "hasExpectedSizes", "paddedFileBytes == c.applier.appliedState.paddedFileBytes && ", ""},
-		{"upgrade-changes-version", "storage", "prepareWAL", "stored.FormatVersion = formatVersion\n", "\n"},
+		{"upgrade-changes-version", "storage", "prepareWAL", "stored.FormatVersion = formatVersion4\n", "\n"},
 		{"sync-replaced-file", "storage", "replaceFile", "wrapSyncError(file.Sync(), temporaryPath)", "nil"},
 		{"reserve-file-pays-for-writes", "storage", "retryWithReserve", "storageerr.IsOutOfSpace(err) && s.reserve.releaseStep()", "false"},
 		{"sync-blob-parent-directory", "storage", "createBlobDirectory",

@@ -52,6 +52,9 @@ const (
 
 	// GateEncryption adds encrypted versions, uploads and blobs, and the keys of the cluster.
 	GateEncryption = Gate(ClusterVersion4)
+
+	// GateDeviceFormat5 upgrades each device to format 5 of package storage.
+	GateDeviceFormat5 = Gate(ClusterVersion4)
 )
 
 // Permits reports whether a cluster whose active version is v may use gate.
