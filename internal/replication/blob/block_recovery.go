@@ -3,6 +3,8 @@ package blob
 import (
 	"cmp"
 	"time"
+
+	"ringstore/internal/storage"
 )
 
 // fetchSingleBlocks completes r.blocks with one read for each block, so that copies whose corrupt blocks differ can be combined.
@@ -14,7 +16,7 @@ func (r *extentReader) fetchSingleBlocks(deadline time.Time) error {
 	}
 	for index := range divideRoundingUp(r.getStoredSize(), r.ref.Format.storedBlockSize()) {
 		reader := &extentReader{
-			client: r.client, partition: r.partition, owner: r.owner, ref: r.ref, locations: r.locations,
+			client: r.client, partition: r.partition, owner: r.owner, ref: r.ref, locations: r.locations, priority: r.priority,
 			span: span{extent: r.extent, fragments: missing, firstBlock: r.firstBlock + index, blockCount: 1},
 		}
 		err := reader.fetchBlocks(deadline)
@@ -57,7 +59,7 @@ func (c *Client) canReadExtent(status *Status, extent int, header *Header) bool 
 	var copies stripe
 	defer copies.release()
 	fragmentCount := CountDataFragments(status.getPolicy())
-	if c.fetchCopies(status, extent, makeRangeSet(fragmentCount), &copies, c.makeExtentDeadline()) != nil {
+	if c.fetchCopies(status, extent, makeRangeSet(fragmentCount), &copies, storage.PriorityUrgent, c.makeExtentDeadline()) != nil {
 		return false
 	}
 	for fragment := range fragmentCount {

@@ -32,12 +32,14 @@ type Client struct {
 
 	environment           catalog.Environment
 	putHedges, readHedges hedgeSet
+	backgroundHedges      hedgeSet
 	inventoryHedge        quorum.Hedge
 	slowPuts              quorum.SlowRequestCounts
 	cache                 readCache
 	// plainHitRate is the recent share, of fullHitRate, of the reads of small cold blobs that found a plain copy.
 	plainHitRate atomic.Int32
 	slowSources  slowSources
+	lastReadID   atomic.Uint32
 }
 
 // NewClient returns a Client that starts no task while it is idle.

@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -40,6 +41,7 @@ type extentReader struct {
 	span
 	// locations holds the copies that a survey has found, if there was one.
 	locations []Location
+	priority  storage.Priority
 
 	blocks stripe
 	header *Header
@@ -49,6 +51,7 @@ type extentReader struct {
 	sources    []source
 	// reads has the same indexes as sources.
 	reads    *quorum.Fanout[*readRequest, *readReply]
+	readID   uint32
 	lastErr  error
 	mayRetry bool
 	// isRouteStale means that a device has refused the placement epoch of this attempt.
@@ -79,9 +82,10 @@ func (r *extentReader) fetchBlocks(deadline time.Time) error {
 		// The replies to an earlier attempt index another list of sources.
 		r.reads = &quorum.Fanout[*readRequest, *readReply]{
 			Environment: environment, Method: readMethod, Deadline: deadline, IsUnusable: func(reply *readReply) bool { return reply.IsCorrupt },
-			Hedge: r.client.readHedges.selectHedge(r.getStoredSize()), TransferSize: r.getStoredSize(),
-			FaultTolerance: r.partition.Policy().FaultTolerance(),
+			Hedge: r.selectHedge(), TransferSize: r.getStoredSize(),
+			FaultTolerance: r.partition.Policy().FaultTolerance(), ReplacementCount: r.countReplacementReads(),
 		}
+		r.readID = r.client.lastReadID.Add(1)
 		r.reads.Reserve(r.partition.Policy().CopyCount())
 		r.clusterMap, r.mayRetry, r.isRouteStale = environment.Maps.Current(), false, false
 		r.placement, _ = r.clusterMap.FindPlacement(r.partition)
@@ -89,6 +93,7 @@ func (r *extentReader) fetchBlocks(deadline time.Time) error {
 		for !r.hasEnoughFragments() && r.sendRequests() {
 			r.waitForResults()
 		}
+		r.cancelUnansweredReads()
 	}
 	if r.reads != nil {
 		r.reads.RecordSuccess()
@@ -97,6 +102,19 @@ func (r *extentReader) fetchBlocks(deadline time.Time) error {
 		return r.blocks.rebuildFragments(r.ref.Format, r.makeCopyID(0), missing, r.firstBlock)
 	}
 	return nil
+}
+
+// selectHedge keeps the waits of background reads out of the latency and the budget of clients.
+func (r *extentReader) selectHedge() *quorum.Hedge {
+	if r.priority != storage.PriorityClient {
+		return r.client.backgroundHedges.selectHedge(r.getStoredSize())
+	}
+	return r.client.readHedges.selectHedge(r.getStoredSize())
+}
+
+// countReplacementReads returns the further reads that a reconstruction needs if one direct read is late.
+func (r *extentReader) countReplacementReads() int {
+	return max(CountDataFragments(r.partition.Policy())-(r.fragments|r.blocks.collectFragments()).count(), 0) + 1
 }
 
 func (r *extentReader) hasEnoughFragments() bool {
@@ -164,6 +182,7 @@ func (r *extentReader) sendRequests() bool {
 			Route: r.clusterMap.MakeRoute(r.placement, target.device), Owner: r.owner, Blob: r.ref.ID, Extent: uint32(r.extent),
 			Fragment: target.expectedFragment, Alternatives: uint16(acceptable), FirstBlock: uint8(r.firstBlock), BlockCount: uint8(r.blockCount),
 			WithHeader: r.ref.Size == 0, IsUnlisted: !isListed(r.placement, target.device), Format: r.ref.Format,
+			Priority: uint8(r.priority), ReadID: r.readID,
 		}
 		if !acceptable.contains(int(request.Fragment)) {
 			request.Fragment = uint8(acceptable.findLowest())

@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
-//msgp:vartuple putRequest putReply readRequest readReply Name Query inventoryRequest InventoryPage CopyInfo CorruptOwner corruptionReply
+//msgp:vartuple putRequest putReply readRequest readReply cancelRequest Name Query inventoryRequest InventoryPage CopyInfo CorruptOwner corruptionReply
 //msgp:replace Format with:uint8
 //msgp:limit arrays:4096 maps:16
 
@@ -25,6 +25,7 @@ var (
 	readMethod       = rpc.NewMethod[readRequest, readReply](rpc.BlobMethods+2, "blob.read", readerRoles)
 	inventoryMethod  = rpc.NewMethod[inventoryRequest, InventoryPage](rpc.BlobMethods+3, "blob.inventory", readerRoles)
 	corruptionMethod = rpc.NewMethod[rpc.Empty, corruptionReply](rpc.BlobMethods+4, "blob.list_corruption", readerRoles)
+	cancelMethod     = rpc.NewMethod[cancelRequest, rpc.Empty](rpc.BlobMethods+16, "blob.cancel_read", readerRoles)
 )
 
 // putRequest carries a whole copy in its stored form, which the plain copy of a small cold blob may follow.
@@ -60,6 +61,16 @@ type readRequest struct {
 	IsUnlisted bool
 	// Format is that of the blob. With WithHeader, the caller does not know it.
 	Format Format
+	// Priority is a storage.Priority. Earlier releases ignore it and ReadID.
+	Priority uint8
+	// ReadID names the read in a cancelRequest of the same caller.
+	ReadID uint32
+}
+
+// cancelRequest withdraws the reads of its caller with ReadID that still wait for the disk.
+type cancelRequest struct {
+	Device ring.DeviceID
+	ReadID uint32
 }
 
 // IsBulk implements rpc.BulkCarrier.

@@ -491,6 +491,63 @@ func (z *Query) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *cancelRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Device.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Device")
+		return
+	}
+	o = msgp.AppendUint32(o, z.ReadID)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *cancelRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Device.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Device")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReadID, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *cancelRequest) Msgsize() (s int) {
+	s = 1 + z.Device.Msgsize() + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *corruptionReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -918,8 +975,8 @@ func (z *readReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *readRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -943,6 +1000,8 @@ func (z *readRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.WithHeader)
 	o = msgp.AppendBool(o, z.IsUnlisted)
 	o = msgp.AppendUint8(o, uint8(z.Format))
+	o = msgp.AppendUint8(o, z.Priority)
+	o = msgp.AppendUint32(o, z.ReadID)
 	return
 }
 
@@ -1047,6 +1106,22 @@ func (z *readRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Priority, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Priority")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReadID, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1061,6 +1136,6 @@ func (z *readRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *readRequest) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Owner.Msgsize() + z.Blob.Msgsize() + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint16Size + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	s = 1 + z.Route.Msgsize() + z.Owner.Msgsize() + z.Blob.Msgsize() + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint16Size + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint32Size
 	return
 }

@@ -8,6 +8,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -87,7 +88,9 @@ func TestCopiesOfOneFragmentDoNotConfirmColdBlob(t *testing.T) {
 	status := c.surveyBlob(set.Refs[0])
 	var copies stripe
 	defer copies.release()
-	c.requireSuccess(func() error { return c.client.fetchCopies(status, 0, 1, &copies, c.client.makeExtentDeadline()) })
+	c.requireSuccess(func() error {
+		return c.client.fetchCopies(status, 0, 1, &copies, storage.PriorityClient, c.client.makeExtentDeadline())
+	})
 	for _, device := range c.placement.Current[10:12] {
 		m := c.publisher.Latest()
 		request := &putRequest{Route: m.MakeRoute(c.placement, device), Owner: c.owner, Header: *status.Extents[0].header, Payload: copies[0]}

@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -174,7 +175,7 @@ func (c *Client) obtainCopies(repairs []*extentRepair) {
 // completeCopies reads and rebuilds what r.copies lacks. It checks the digests, because a device refuses a whole request
 // for one wrong copy.
 func (c *Client) completeCopies(r *extentRepair) {
-	err := c.fetchCopies(r.status, r.extent, r.fragments, &r.copies, c.makeExtentDeadline())
+	err := c.fetchCopies(r.status, r.extent, r.fragments, &r.copies, selectRepairPriority(r.margin <= 0), c.makeExtentDeadline())
 	for _, put := range r.puts {
 		if err == nil &&
 			r.status.Ref.Format.computeCopyDigest(r.copies[put.Fragment].Data) != r.status.Extents[r.extent].header.Digests[put.Fragment] {
@@ -220,17 +221,26 @@ func (c *Client) distributeCopies(repairs []*extentRepair) (copyCount int) {
 	return copyCount
 }
 
+func selectRepairPriority(isUrgent bool) storage.Priority {
+	if isUrgent {
+		return storage.PriorityUrgent
+	}
+	return storage.PriorityRepair
+}
+
 func (s *Status) makeUnreadableError(extent int) error {
 	return rpc.Errorf(rpc.CodeUnavailable, "too few readable copies: owner=%v blob=%x extent=%d silent_devices=%v",
 		s.Owner, s.Ref.ID, extent, s.SilentDevices)
 }
 
 // fetchCopies adds the whole copies of fragments to copies, which the caller releases, also after an error.
-func (c *Client) fetchCopies(status *Status, extent int, fragments fragmentSet, copies *stripe, deadline time.Time) error {
+func (c *Client) fetchCopies(
+	status *Status, extent int, fragments fragmentSet, copies *stripe, priority storage.Priority, deadline time.Time,
+) error {
 	reader := &extentReader{
 		client: c, partition: status.Placement.Partition, owner: status.Owner, ref: status.Ref, locations: status.Extents[extent].Locations,
 		span:   span{extent: extent, fragments: fragments, blockCount: status.Ref.makeLayout(status.getPolicy(), extent).blockCount()},
-		blocks: *copies,
+		blocks: *copies, priority: priority,
 	}
 	err := reader.fetchBlocks(deadline)
 	*copies = reader.blocks
@@ -304,7 +314,7 @@ func (c *Client) ensureExtent(status *Status, extent int, deadline time.Time) (R
 		return writer.makeReceipts(durable), nil
 	}
 	defer writer.copies.release()
-	if err := c.fetchCopies(status, extent, makeRangeSet(countFragments(policy)), &writer.copies, deadline); err != nil {
+	if err := c.fetchCopies(status, extent, makeRangeSet(countFragments(policy)), &writer.copies, storage.PriorityClient, deadline); err != nil {
 		return nil, err
 	}
 	return writer.storeCopies(deadline)

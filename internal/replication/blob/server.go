@@ -38,8 +38,13 @@ func (s *Server) RemoveDevice(id ring.DeviceID) { s.devices.RemoveValue(id) }
 func (s *Server) Register(mux *rpc.Mux) {
 	putMethod.HandleAsync(mux, s.handlePut)
 	readMethod.HandleAsync(mux, func(caller rpc.Peer, request *readRequest, respond func(*readReply, error)) {
-		respond(s.handleRead(caller, request))
+		if storage.Priority(request.Priority) == storage.PriorityClient {
+			respond(s.handleRead(caller, request))
+		} else {
+			s.environment.Runtime.Go(func() { respond(s.handleRead(caller, request)) })
+		}
 	})
+	cancelMethod.HandleAsync(mux, s.handleCancel)
 	readCopiesMethod.Handle(mux, s.handleReadCopies)
 	putCopiesMethod.Handle(mux, s.handlePutCopies)
 	offerMethod.HandleAsync(mux, s.handleOffer)
@@ -130,7 +135,8 @@ func (s *Server) handleRead(caller rpc.Peer, request *readRequest) (*readReply, 
 			request.FirstBlock, request.BlockCount)
 	}
 	key := Address{request.Route.Partition, request.Owner, CopyID{request.Blob, request.Extent, request.Fragment}}.StorageKey()
-	reply, err := readCopy(device, key, request)
+	view := storage.WithRequest(device.Store, s.makeStorageRequest(caller, request))
+	reply, err := readCopy(device, view, key, request)
 	if alternatives := fragmentSet(request.Alternatives) &^ (1 << request.Fragment); rpc.GetCode(err) == rpc.CodeNotFound &&
 		alternatives != 0 {
 		found, scanErr := device.findFragment(key, alternatives)
@@ -138,19 +144,19 @@ func (s *Server) handleRead(caller rpc.Peer, request *readRequest) (*readReply, 
 			return nil, scanErr
 		}
 		if found {
-			return readCopy(device, key, request)
+			return readCopy(device, view, key, request)
 		}
 	}
 	return reply, err
 }
 
-func readCopy(device *Device, key []byte, request *readRequest) (*readReply, error) {
+func readCopy(device *Device, view storage.Store, key []byte, request *readRequest) (*readReply, error) {
 	reply := &readReply{Fragment: parseCopyID(key).Fragment}
 	bytesPerBlock := request.Format.storedBlockSize()
 	if request.WithHeader {
 		bytesPerBlock = maxStoredBlockSize
 	}
-	header, err := device.readBlocks(device.Store, request.Route.Partition.Policy(), key, int(request.FirstBlock)*bytesPerBlock,
+	header, err := device.readBlocks(view, request.Route.Partition.Policy(), key, int(request.FirstBlock)*bytesPerBlock,
 		func(remainingSize int) []byte {
 			reply.Owner = buffer.Get(min(remainingSize, int(request.BlockCount)*bytesPerBlock))
 			reply.Data = reply.Owner.Data

@@ -77,6 +77,12 @@ type Fanout[Request, Reply rpc.Message] struct {
 	Hedge *Hedge
 	// WriteHedge, if set, names further slow devices, for requests of which only some wait for a write. It requires Hedge.
 	WriteHedge *Hedge
+	// HedgesEarly spends the unused budget of Hedge on the slowest requests that read no blob, before the hedge delay.
+	HedgesEarly bool
+	// ReplacementCount is the number of disk reads that replace one late read of a blob, or 0 if no request reads a blob.
+	ReplacementCount int
+	// BlobSource, unless it is zero, is the only device whose request reads a blob.
+	BlobSource ring.DeviceID
 	// TransferSize is the number of bytes of blob data in each request or its reply.
 	TransferSize int
 	// FaultTolerance is the number of silent devices above which large transfers indicate congestion.
@@ -90,6 +96,8 @@ type Fanout[Request, Reply rpc.Message] struct {
 
 	signal                               sched.Signal
 	startedAt, lastSentAt, hedgeDeadline time.Time
+	hedgeDelay                           time.Duration
+	sentCount                            int
 	// unreplacedCount counts the late requests that no further request has followed.
 	unreplacedCount int
 
@@ -130,7 +138,7 @@ func (f *Fanout[Request, Reply]) clearRequests() bool {
 	}
 	// getSlotLocked finds the callbacks again.
 	f.requests = f.requests[:0]
-	f.startedAt, f.lastLatency = time.Time{}, 0
+	f.startedAt, f.lastLatency, f.sentCount = time.Time{}, 0, 0
 	f.unreplacedCount, f.pendingCount, f.successCount, f.needsAlternative = 0, 0, 0, false
 	return true
 }
@@ -231,14 +239,15 @@ func (f *Fanout[Request, Reply]) beginRequest(index int, device ring.DeviceID, n
 	slot := f.getSlotLocked(index)
 	slot.pendingRequest = pendingRequest[Reply]{device: device, state: Pending, sentAt: now}
 	f.unconfirmedCount++
-	if f.Hedge != nil && f.Hedge.IsSlow(device) || f.WriteHedge != nil && f.WriteHedge.IsSlow(device) {
+	f.sentCount++
+	if f.isLateAtOnce(device) {
 		slot.state, slot.isSlow, f.needsAlternative = Late, true, true
 		f.unreplacedCount++
 		return slot
 	}
 	f.pendingCount++
 	if f.Hedge != nil {
-		f.lastSentAt, f.hedgeDeadline = now, now.Add(f.Hedge.Delay()+f.getTransferTime())
+		f.startHedgeTimerLocked(now)
 	}
 	return slot
 }
@@ -323,39 +332,6 @@ func (f *Fanout[Request, Reply]) publishResultsLocked() {
 	}
 }
 
-// expireHedgeDeadlineLocked makes the Pending requests Late, unless they are large transfers that deserve more time.
-func (f *Fanout[Request, Reply]) expireHedgeDeadlineLocked() {
-	if f.TransferSize >= MinLargeSize {
-		now, peerDeadline := f.Environment.Runtime.Now(), f.lastSentAt.Add(peerLatencyFactor*f.lastLatency)
-		switch {
-		case peerDeadline.After(now):
-			f.hedgeDeadline = peerDeadline
-			return
-		case f.lastLatency == 0 && f.countSilentLocked() > f.FaultTolerance:
-			// So many silent devices indicate congestion, which duplicates would increase.
-			f.hedgeDeadline = now.Add(f.getTransferTime())
-			return
-		}
-	}
-	for index := range f.requests {
-		if request := &f.requests[index]; request.state == Pending && !request.isAnswered {
-			request.state = Late
-			f.unreplacedCount++
-		}
-	}
-	f.pendingCount, f.needsAlternative = 0, true
-}
-
-// countSilentLocked omits the devices that are known to be slow.
-func (f *Fanout[Request, Reply]) countSilentLocked() (count int) {
-	for index := range f.requests {
-		if request := &f.requests[index]; f.IsUnanswered(index) && !request.isAnswered && !request.isSlow {
-			count++
-		}
-	}
-	return count
-}
-
 // RecordSuccess gives Hedge the latency of the reply that has completed the work of the task. So one slow device does
 // not raise the hedge delay, and a slowdown of most devices does. The duration of the whole work would include the
 // hedge delay, and so raise it without bound. Hedge also learns of the late requests that are still unanswered.
@@ -364,6 +340,7 @@ func (f *Fanout[Request, Reply]) RecordSuccess() {
 	defer f.mutex.Unlock()
 	if f.lastLatency > 0 {
 		f.Hedge.AddSample(f.lastLatency)
+		f.Hedge.budget.addCredit()
 	}
 	for index := range f.requests {
 		if request := &f.requests[index]; request.state == Late && !request.isAnswered && !request.isSlow {

@@ -31,6 +31,7 @@ type Hedge struct {
 	replyMean atomic.Int64
 	// scores holds the late minus the prompt replies of each device, and silences its abandoned requests since its last reply.
 	scores, silences deviceCounts
+	budget           hedgeBudget
 }
 
 // deviceCounts holds, in each slot, the ID of the device that was last stored there, and then its count.
@@ -58,6 +59,13 @@ func (h *Hedge) AddSample(latency time.Duration) {
 // Delay returns the current hedge delay.
 func (h *Hedge) Delay() time.Duration {
 	return min(max(time.Duration(2*h.mean.Load()+6*h.deviation.Load()), minHedgeDelay), maxHedgeDelay)
+}
+
+// computeEarlyDelay rises with the debt from twice the typical latency to Delay, so the budget goes to the slowest requests.
+func (h *Hedge) computeEarlyDelay() time.Duration {
+	maxDelay := h.Delay()
+	minDelay := min(max(time.Duration(2*h.replyMean.Load()), minHedgeDelay), maxDelay)
+	return minDelay + (maxDelay-minDelay)*time.Duration(min(max(h.budget.debt.Load(), 0), maxEarlyDebt))/maxEarlyDebt
 }
 
 // recordSilence notes that other devices have done the work of a late request. A hung disk gives no reply to compare.
@@ -95,5 +103,9 @@ func (h *Hedge) RecordReply(device ring.DeviceID, latency time.Duration) {
 // IsSlow reports whether the recent replies of device were late or absent. A caller still sends it the request, which
 // shows when it has recovered, but sends the alternative request at once.
 func (h *Hedge) IsSlow(device ring.DeviceID) bool {
-	return h.scores.loadCount(device) >= slowScore || h.silences.loadCount(device) >= maxSilenceCount
+	return h.scores.loadCount(device) >= slowScore || h.isSilent(device)
+}
+
+func (h *Hedge) isSilent(device ring.DeviceID) bool {
+	return h.silences.loadCount(device) >= maxSilenceCount
 }

@@ -130,7 +130,7 @@ func (r *Round[Request, Reply]) Run(makeRequest func(m *catalog.Map, device ring
 		}
 		r.Wait(r.getMinVoteCount()-len(r.votes), wakeAt)
 		r.collectResults()
-		if r.hasEnough(r.votes.Contains) && (r.IsSufficient == nil || r.IsSufficient(r.votes)) {
+		if r.hasEnough(r.votes.Contains) && (r.IsSufficient == nil || r.IsSufficient(r.votes)) && !r.awaitsBlob() {
 			r.RecordSuccess()
 			return r.votes, nil
 		}
@@ -140,6 +140,11 @@ func (r *Round[Request, Reply]) Run(makeRequest func(m *catalog.Map, device ring
 		}
 		r.scheduleRetries(now)
 	}
+}
+
+// awaitsBlob keeps the hedges of other requests from replacing that of BlobSource without its cost.
+func (r *Round[Request, Reply]) awaitsBlob() bool {
+	return r.BlobSource != 0 && r.getDeviceState(r.BlobSource) == Pending
 }
 
 func (r *Round[Request, Reply]) getMinVoteCount() int {

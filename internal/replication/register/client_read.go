@@ -100,6 +100,13 @@ func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]view
 	}
 	var source ring.DeviceID
 	a.probes.First, source = a.planProbes()
+	a.probes.HedgesEarly, a.probes.BlobSource, a.probes.ReplacementCount = hedge == &a.client.probeHedge, 0, 0
+	if a.options.WithBlob {
+		a.probes.BlobSource, a.probes.ReplacementCount = source, 1
+		if source != 0 {
+			a.probes.ReplacementCount = blob.CountDataFragments(a.placement.Partition.Policy())
+		}
+	}
 	replies, err := runProbes(a, a.probes, func(m *catalog.Map, device ring.DeviceID) *readRequest {
 		isSource := source == 0 || device == source
 		a.requests = append(a.requests, readRequest{

@@ -44,6 +44,9 @@ const (
 	// GateReservedVersionID lets a long copy announce its version ID before its commit.
 	GateReservedVersionID = Gate(ClusterVersion4)
 
+	// GateReadCancellation lets a reader cancel the blob reads that others have replaced.
+	GateReadCancellation = Gate(ClusterVersion4)
+
 	// GateCatalogWitnesses makes the nodes witnesses of the controllers' history.
 	GateCatalogWitnesses = Gate(ClusterVersion4)
 

@@ -1,0 +1,82 @@
+# shellcheck shell=bash
+# The cases in which a burst or a rebuild competes with a steady load.
+# shellcheck disable=SC2154
+
+: "${MASTER_COUNT:=96}" "${BURST_COUNT:=280}" "${REBUILT_KEY_COUNT:=1}"
+
+# count_hedges prints the hedged requests of all nodes since their start, by method.
+count_hedges() {
+	seq -f 'http://127.0.0.1:%.0f/metrics' $((BASE_PORT + 12)) 3 $((BASE_PORT + 11 + 3 * NODE_COUNT)) | { xargs curl --silent || true; } |
+		awk -F '[" ]+' '/^ringstore_hedged_requests_total/ { sums[$2] += $4 } END { for (m in sums) printf "%s=%d ", m, sums[m]; print "" }'
+}
+
+# remove_dead_node INDEX
+remove_dead_node() {
+	stop_processes "daemon-$1" KILL
+	stop_processes "node-$1" KILL
+	"$ringstore" node remove "node-$1" >/dev/null
+}
+
+case_burst() {
+	local flags=(--keys "$MASTER_COUNT" --size 32MiB --cold-share 1 --workload range) load_pid
+	create_cluster
+	run_bench "${flags[@]}" --state "$case_directory/ranges.state" --operations 1 --connections 4 >/dev/null
+	cp "$case_directory/ranges.state" "$case_directory/burst.state"
+	restart_uncached
+	run_bench "${flags[@]}" --state "$case_directory/ranges.state" --no-preload --rate $((40 * disk_count)) \
+		--connections $((20 * disk_count)) --duration "${DURATION}s" --timeline >"$case_directory/ranges.json" &
+	load_pid=$!
+	sleep 5
+	run_bench "${flags[@]}" --state "$case_directory/burst.state" --no-preload --operations "$BURST_COUNT" --connections "$BURST_COUNT" \
+		--seed 2 >/dev/null
+	wait "$load_pid" || fail "ringstore bench has failed: $(jq -r .error "$case_directory/ranges.json")"
+	jq -c --arg hedges "$(count_hedges)" '{errors: .total.live_errors, p99_ms_by_second: [.timeline[].p99_ms | round], $hedges}' \
+		"$case_directory/ranges.json"
+}
+
+case_rebuild() {
+	preload_small_objects
+	run_bench --keys "$MASTER_COUNT" --operations $((MASTER_COUNT / 2)) --size 32MiB --cold-share 0.8 --workload put \
+		--distribution sequential --connections 4 >/dev/null
+	restart_uncached
+	remove_dead_node $((NODE_COUNT - 1))
+	NODE_COUNT=$((NODE_COUNT - 1)) measure_bench rebuild "${small_key_flags[@]}" --workload mix --rate $((40 * disk_count)) \
+		--connections $((20 * disk_count)) --duration "${DURATION}s" |
+		jq -c --arg hedges "$(count_hedges)" --argjson progress "$("$ringstore" ring progress --json)" \
+			'. + {$hedges, remaining_partitions: $progress.remaining_partitions}'
+}
+
+# count_rebuilt_bytes EARLIER_COUNTERS prints the bytes that the disks have written since then, beyond those of the median disk.
+count_rebuilt_bytes() {
+	read_counters | jq --argjson before "$1" '
+		[., $before] | transpose | map(.[0].written_bytes - .[1].written_bytes) | sort | .[length / 2 | floor] as $median
+		| map(. - $median | select(. > $median)) | add // 0'
+}
+
+# has_rebuilt EARLIER_COUNTERS BYTE_COUNT
+has_rebuilt() { (($(count_rebuilt_bytes "$1") >= $2)); }
+
+# The versions of one key fill one cold partition. The load is hot, and no replicator runs, so nothing else is rebuilt.
+case_rebuild-partition() {
+	local index before start start_bytes start_counters load_pid size=$((MASTER_COUNT * 4 << 20))
+	COLD_SHARE=0 preload_small_objects
+	run_bench --keys "$REBUILT_KEY_COUNT" --operations "$MASTER_COUNT" --size 32MiB --cold-share 1 --cold-bucket masters --versioning \
+		--workload put --distribution sequential --connections 1 >/dev/null
+	restart_uncached
+	stop_processes 'daemon-*'
+	for index in $node_indexes; do RINGSTORE_ROLES=reconstructor start_daemon "$index"; done
+	measure_bench load "${small_key_flags[@]}" --workload mix --rate $((40 * disk_count)) --connections $((20 * disk_count)) \
+		--duration "${DURATION}s" >"$case_directory/load.json" &
+	load_pid=$!
+	sleep 2
+	before=$(read_counters)
+	remove_dead_node $(($(jq 'map(.written_bytes) | index(max)' <<<"$before") / DISKS_PER_NODE))
+	wait_until 60 has_rebuilt "$before" $((size / 10))
+	start=$(get_time) start_bytes=$(count_rebuilt_bytes "$before") start_counters=$(read_counters)
+	while ! has_rebuilt "$before" $((size * 9 / 10)) && ! has_exited "$load_pid"; do sleep 0.1; done
+	size=$(($(count_rebuilt_bytes "$before") - start_bytes))
+	jq -cn --argjson costs "$(compute_disk_costs "$start_counters" $((size >> 20)))" \
+		"{rebuilt_mb_per_s: ($size / 1e6 / ($(get_time) - $start) | round), per_mib_with_load: \$costs}" >"$case_directory/rate.json"
+	wait "$load_pid"
+	jq -cs add "$case_directory/rate.json" "$case_directory/load.json"
+}

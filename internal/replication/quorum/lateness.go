@@ -1,0 +1,96 @@
+package quorum
+
+import (
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/ring"
+)
+
+// A request is replaced without budget after overdueFactor hedge delays, but not before minOverdueTime.
+const (
+	overdueFactor  = 4
+	minOverdueTime = time.Second
+)
+
+func (f *Fanout[Request, Reply]) readsBlob(device ring.DeviceID) bool {
+	return f.ReplacementCount > 0 && (f.BlobSource == 0 || f.BlobSource == device)
+}
+
+// computeHedgeCost returns the load that the replacement of the request to device adds.
+func (f *Fanout[Request, Reply]) computeHedgeCost(device ring.DeviceID) int {
+	switch {
+	case device == f.BlobSource:
+		return fanoutCost * f.ReplacementCount
+	case f.readsBlob(device):
+		return fanoutCost * f.ReplacementCount / f.sentCount
+	}
+	return fanoutCost / f.sentCount
+}
+
+// isLateAtOnce reports whether device is slow. Congestion also makes devices appear slow, so one that still replies is
+// replaced by several reads only while the budget lasts.
+func (f *Fanout[Request, Reply]) isLateAtOnce(device ring.DeviceID) bool {
+	if f.Hedge != nil && f.Hedge.IsSlow(device) {
+		return f.ReplacementCount <= 1 || !f.readsBlob(device) || f.Hedge.isSilent(device) || f.Hedge.budget.tryCharge(0, maxDebt)
+	}
+	return f.WriteHedge != nil && f.WriteHedge.IsSlow(device)
+}
+
+func (f *Fanout[Request, Reply]) startHedgeTimerLocked(now time.Time) {
+	f.lastSentAt, f.hedgeDelay = now, f.Hedge.Delay()+f.getTransferTime()
+	f.hedgeDeadline = now.Add(f.hedgeDelay)
+	if f.HedgesEarly {
+		f.hedgeDeadline = now.Add(f.Hedge.computeEarlyDelay() + f.getTransferTime())
+	}
+}
+
+// expireHedgeDeadlineLocked makes the Pending requests Late, unless they are large transfers that deserve more time, or
+// exceed the budget.
+func (f *Fanout[Request, Reply]) expireHedgeDeadlineLocked() {
+	now := f.Environment.Runtime.Now()
+	if f.TransferSize >= MinLargeSize {
+		switch peerDeadline := f.lastSentAt.Add(peerLatencyFactor * f.lastLatency); {
+		case peerDeadline.After(now):
+			f.hedgeDeadline = peerDeadline
+			return
+		case f.lastLatency == 0 && f.countSilentLocked() > f.FaultTolerance:
+			// So many silent devices indicate congestion, which duplicates would increase.
+			f.hedgeDeadline = now.Add(f.getTransferTime())
+			return
+		}
+	}
+	f.hedgeDeadline = now.Add(checkInterval)
+	for index := range f.requests {
+		request := &f.requests[index]
+		if request.state != Pending || request.isAnswered {
+			continue
+		}
+		if age := now.Sub(request.sentAt); f.admitHedge(request.device, age) {
+			request.state, f.needsAlternative = Late, true
+			f.unreplacedCount++
+			f.pendingCount--
+		} else if age < f.hedgeDelay {
+			f.hedgeDeadline = sched.Earliest(f.hedgeDeadline, request.sentAt.Add(f.hedgeDelay))
+		}
+	}
+}
+
+// admitHedge reports whether a request of age may be replaced, and charges the budget unless device appears to have failed.
+func (f *Fanout[Request, Reply]) admitHedge(device ring.DeviceID, age time.Duration) bool {
+	if age < f.hedgeDelay {
+		return !f.readsBlob(device) && f.Hedge.budget.tryCharge(f.computeHedgeCost(device), maxEarlyDebt)
+	}
+	return age >= max(overdueFactor*f.hedgeDelay, minOverdueTime) || f.Hedge.isSilent(device) ||
+		!f.Environment.IsReachable(f.Environment.Maps.Current(), device) || f.Hedge.budget.tryCharge(f.computeHedgeCost(device), maxDebt)
+}
+
+// countSilentLocked omits the devices that are known to be slow.
+func (f *Fanout[Request, Reply]) countSilentLocked() (count int) {
+	for index := range f.requests {
+		if request := &f.requests[index]; f.IsUnanswered(index) && !request.isAnswered && !request.isSlow {
+			count++
+		}
+	}
+	return count
+}
