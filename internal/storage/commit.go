@@ -285,7 +285,7 @@ func (c *committer) commitGroup(group []queuedBatch) {
 		// The failure is recorded before the other worker can write the next frame.
 		_ = c.life.fail(err)
 	} else if isSeal {
-		c.log.requestWriteBehind()
+		c.log.finishSeal()
 	}
 
 	// Taking applyMutex before isWriting is cleared keeps groups in log order.
@@ -318,6 +318,13 @@ func (c *committer) measureWrite(group []queuedBatch, groupBytes int, write func
 	var byteCounts [priorityCount]int
 	for i := range group {
 		byteCounts[group[i].priority] += group[i].size
+	}
+	if c.log.wal.isWithIndex.Load() {
+		// The ioScheduler measures only the disk of the segments.
+		for priority, byteCount := range byteCounts {
+			c.log.unchargedBytes[priority].Add(int64(byteCount))
+		}
+		clear(byteCounts[:])
 	}
 	if byteCounts[PriorityClient] > 0 {
 		defer c.disk.endOperation(c.disk.beginOperation(PriorityClient, byteCounts[PriorityClient]))

@@ -16,6 +16,10 @@ func (d *Device) runProbes() {
 				d.probeFile(d.fs.PathJoin(d.paths.getIndexPath(), names[index]))
 			}
 		}
+		if d.wal.isWithIndex.Load() {
+			// The removal of an absent file waits for a frozen filesystem, and writes nothing.
+			_ = d.fs.Remove(d.paths.getPath(walName + temporarySuffix))
+		}
 		_ = d.wal.updateHeader(func(*walHeader) {}) // An error has taken the device offline.
 	}
 }

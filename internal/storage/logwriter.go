@@ -2,6 +2,8 @@ package storage
 
 import (
 	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -54,6 +56,12 @@ type logWriter struct {
 	writeBehindSignal chan struct{}
 	// largeFrameBudget limits the bytes of the frames above tuning.maxWALFrameBytes that are written twice.
 	largeFrameBudget *rate.Limiter
+	// moveTime is that of the last attempt of moveWAL.
+	moveTime time.Time
+
+	writeBehindMutex sync.Mutex
+	// unchargedBytes has the bytes of each priority whose time on the disk of the segments the next writeBehind reports.
+	unchargedBytes [priorityCount]atomic.Int64
 }
 
 func (w *logWriter) getShareBytes(share int64) int64 { return w.wal.getRingBytes() * share / 16 }
@@ -80,14 +88,20 @@ func (w *logWriter) getWritableBytes(estimate spaceEstimate, share, uncommittedB
 
 // prefersWAL sends a large frame straight to its segment only under a bulk load, whose bandwidth a second write would
 // halve, and only if the filesystem has space for it. That write blocks a thread, and later commits wait for its sync.
+// A write-ahead log on another disk takes no bandwidth from the segments.
 func (w *logWriter) prefersWAL(frameBytes int) bool {
 	tuning := &w.options.tuning
-	return frameBytes <= tuning.maxWALFrameBytes || w.space.measure().getFreeBytes() <= 0 ||
+	return frameBytes <= tuning.maxWALFrameBytes || w.wal.isWithIndex.Load() || w.space.measure().getFreeBytes() <= 0 ||
 		tuning.largeFrameByteRate > 0 && w.largeFrameBudget.AllowN(time.Now(), frameBytes)
 }
 
 // appendFrame completes header and makes frame durable at the end of the log.
 func (w *logWriter) appendFrame(frame frameBuffer, header *frameHeader, class frameClass) error {
+	if class.share == ordinaryShare {
+		if err := w.moveWAL(); err != nil {
+			return err
+		}
+	}
 	header.position, header.sequence = w.position, w.sequence
 	finishFrame(frame.data, header, w.salt)
 	next := header.getNextPosition()
@@ -104,6 +118,13 @@ func (w *logWriter) appendFrame(frame frameBuffer, header *frameHeader, class fr
 		w.files.setEnd(logMark{position: next, walHead: w.wal.head.Load()})
 		// Only a header can show later that the segment has lost this frame.
 		needsWriteBehind = needsWriteBehind || time.Since(w.lastRequestTime) > w.options.tuning.sealDelay
+		if w.wal.isWithIndex.Load() {
+			// logRecovery.checkWALAge relies on this header.
+			if err := w.recordEnd(); err != nil {
+				return err
+			}
+			needsWriteBehind = true
+		}
 	}
 	w.segments.setFileBytes(w.position.segmentID, w.position.offset+int64(len(frame.data)))
 	w.position = next
@@ -111,6 +132,16 @@ func (w *logWriter) appendFrame(frame frameBuffer, header *frameHeader, class fr
 		w.requestWriteBehind()
 	}
 	return nil
+}
+
+// finishSeal follows the frame of an idle device. It leaves the pending frames in a write-ahead log on another disk, because
+// a small write would cost the disk of the segments two seeks.
+func (w *logWriter) finishSeal() {
+	if !w.wal.isWithIndex.Load() {
+		w.requestWriteBehind()
+		return
+	}
+	_ = w.recordEnd() // An error has taken the device offline.
 }
 
 func (w *logWriter) requestWriteBehind() {
@@ -125,10 +156,14 @@ func (w *logWriter) runWriteBehind() {
 
 // writeBehind syncs the pending frames to their segments and frees their records. If it fails, the device has stopped.
 func (w *logWriter) writeBehind() error {
+	w.writeBehindMutex.Lock()
+	defer w.writeBehindMutex.Unlock()
+	startTime := time.Now()
 	synced, err := w.files.writePending(pendingChunk{})
 	if err != nil {
 		return err
 	}
+	w.chargeWriteBehind(time.Since(startTime))
 	if err := w.wal.updateHeader(func(header *walHeader) {
 		w.describeLog(header)
 		header.synced = synced.position
@@ -138,6 +173,21 @@ func (w *logWriter) writeBehind() error {
 	w.wal.tail.Store(synced.walHead)
 	w.segments.setSyncedID(synced.position.segmentID)
 	return nil
+}
+
+// chargeWriteBehind reports duration to the ioScheduler for each background priority in proportion to its bytes.
+func (w *logWriter) chargeWriteBehind(duration time.Duration) {
+	var byteCounts [priorityCount]int64
+	var totalBytes int64
+	for priority := range priorityCount {
+		byteCounts[priority] = w.unchargedBytes[priority].Swap(0)
+		totalBytes += byteCounts[priority]
+	}
+	for priority := PriorityUrgent; priority < priorityCount; priority++ {
+		if byteCounts[priority] > maxDeferredBytes {
+			w.disk.chargeDuration(priority, time.Duration(float64(duration)*float64(byteCounts[priority])/float64(totalBytes)))
+		}
+	}
 }
 
 func (w *logWriter) describeLog(header *walHeader) {

@@ -33,6 +33,8 @@ type logRecovery struct {
 	diskBytes, presentBytes map[uint64]int64
 	// damage describes why the log ends early, or is nil.
 	damage error
+	// unrecordedCount is the number of replayed frames after the last one that the write-ahead log has recorded.
+	unrecordedCount int
 }
 
 // run also upgrades a device whose stored identity has an earlier format.
@@ -60,6 +62,9 @@ func (r *logRecovery) run(stored identity) error {
 		if err := r.reportDamage(start.position); err != nil {
 			return err
 		}
+	}
+	if err := r.checkWALAge(); err != nil {
+		return err
 	}
 	return r.resumeLog(end)
 }
@@ -118,7 +123,7 @@ func (r *logRecovery) readLastAppliedFrame() (frameHeader, error) {
 func (r *logRecovery) prepareWAL(stored identity, hasWAL bool) error {
 	hasLostWAL := !hasWAL && stored.FormatVersion > formatVersionWithoutWAL
 	if hasLostWAL {
-		r.options.Logger.Error("device has lost data: the write-ahead log is missing or damaged", "path", r.paths.getPath(walName))
+		r.options.Logger.Error("device has lost data: the write-ahead log is missing or damaged", "path", r.wal.getPath())
 		r.wal.lossFlags.Store(lostBatchesFlag)
 	}
 	if r.options.ReadOnly {
@@ -129,6 +134,9 @@ func (r *logRecovery) prepareWAL(stored identity, hasWAL bool) error {
 		err = r.wal.createFile()
 	} else if len(r.records) > 0 {
 		err = r.wal.rewriteRecord(r.records[len(r.records)-1])
+	}
+	if err == nil {
+		err = r.wal.removeFormerFile()
 	}
 	if err != nil || stored.FormatVersion > formatVersionWithoutWAL {
 		return err
@@ -143,6 +151,9 @@ func (r *logRecovery) prepareWAL(stored identity, hasWAL bool) error {
 func (r *logRecovery) replayFrames(position logPosition) (logPosition, error) {
 	frame, err := r.recoverFrame(position)
 	for err == nil && frame != nil {
+		if position.compare(r.wal.header.durableEnd) >= 0 && (len(r.records) == 0 || position.compare(r.records[len(r.records)-1].position) > 0) {
+			r.unrecordedCount++
+		}
 		position = frame.header.getNextPosition()
 		var next *recoveredFrame
 		if next, err = r.recoverFrame(position); err == nil && next == nil {
@@ -249,6 +260,16 @@ func (r *logRecovery) reportDamage(appliedState logPosition) error {
 		return fmt.Errorf("%w: the index is at %v but had reached segment=%d, and %w", ErrCorrupt, appliedState, flushedID, r.damage)
 	}
 	r.options.Logger.Error("device has lost data: the log is cut", "error", r.damage)
+	return r.wal.addLossFlag(lostBatchesFlag)
+}
+
+// checkWALAge reports a loss if the disk of the write-ahead log has returned to an earlier state than that of the segments, because
+// it then lacks the frames that were pending. A crash leaves at most one frame unrecorded.
+func (r *logRecovery) checkWALAge() error {
+	if !r.wal.isWithIndex.Load() || r.unrecordedCount <= 1 {
+		return nil
+	}
+	r.options.Logger.Error("device has lost data: the write-ahead log is older than the segments", "path", r.wal.getPath())
 	return r.wal.addLossFlag(lostBatchesFlag)
 }
 

@@ -35,12 +35,13 @@ func (v *uncachedView) confirmLog() bool {
 }
 
 func (v *uncachedView) readWALFrames() (map[logPosition][]byte, error) {
-	file, err := v.openUncached(v.paths.getPath(walName), v.priority)
+	file, err := v.openUncached(v.wal.getPath(), v.priority)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	stored := writeAheadLog{environment: v.environment, fileBytes: v.wal.fileBytes, image: make([]byte, v.wal.fileBytes)}
+	stored := writeAheadLog{environment: v.environment, image: make([]byte, v.wal.fileBytes.Load())}
+	stored.fileBytes.Store(int64(len(stored.image)))
 	if _, err := file.ReadAt(stored.image, 0); err != nil {
 		return nil, err
 	}

@@ -14,12 +14,6 @@ import (
 	"ringstore/internal/storage/directio"
 )
 
-const (
-	// minWALBytes applies to a device that is smaller than walsPerDevice times tuning.walBytes.
-	minWALBytes   = 256 << 10
-	walsPerDevice = 16
-)
-
 // writeAheadLog is a file of a fixed size whose blocks are all written, so that a commit allocates nothing
 // and is one disk write. Its first and last blocks hold walHeader in turn. The blocks between them are a
 // ring of records, each a copy of a frame that the segments do not durably hold yet.
@@ -29,7 +23,9 @@ type writeAheadLog struct {
 	*environment
 	space     *spaceAccount
 	file      vfs.File
-	fileBytes int64
+	fileBytes atomic.Int64
+	// isWithIndex means that the file is in the directory of the index, and so on another disk than the segments.
+	isWithIndex atomic.Bool
 	// recordWriter and headerWriter are nil if the file or the kernel does not support an asyncWriter.
 	recordWriter, headerWriter *directio.AsyncWriter
 	// head and tail are ring offsets, which never wrap. The records between them are live.
@@ -43,7 +39,7 @@ type writeAheadLog struct {
 	header      walHeader
 }
 
-func (w *writeAheadLog) getRingBytes() int64 { return w.fileBytes - 2*directio.BlockBytes }
+func (w *writeAheadLog) getRingBytes() int64 { return w.fileBytes.Load() - 2*directio.BlockBytes }
 
 func (w *writeAheadLog) getUsedBytes() int64 { return w.head.Load() - w.tail.Load() }
 
@@ -52,7 +48,7 @@ func (w *writeAheadLog) getFileOffset(ringOffset int64) int64 {
 }
 
 func (w *writeAheadLog) getHeaderOffset(generation uint64) int64 {
-	return int64(generation%2) * (w.fileBytes - directio.BlockBytes)
+	return int64(generation%2) * (w.fileBytes.Load() - directio.BlockBytes)
 }
 
 // placeRecord returns the ring offsets of the next record, which never spans the end of the file.
@@ -78,7 +74,7 @@ func (w *writeAheadLog) appendRecord(frame frameBuffer, position logPosition) er
 	encodeWALRecordHeader(record, walRecord{ringOffset: start, position: position, frameBytes: len(frame.data)}, w.salt)
 	err := w.space.retryWithReserve(func() error { return w.writeAndSync(w.recordWriter, record, w.getFileOffset(start)) })
 	if err != nil {
-		return fmt.Errorf("write %q: %w", w.paths.getPath(walName), err)
+		return fmt.Errorf("write %q: %w", w.getPath(), err)
 	}
 	w.head.Store(end)
 	return nil
@@ -93,7 +89,7 @@ func (w *writeAheadLog) writeAndSync(writer *directio.AsyncWriter, blocks []byte
 	if _, err := w.file.WriteAt(blocks, offset); err != nil {
 		return err
 	}
-	return wrapSyncError(w.file.SyncData(), w.paths.getPath(walName))
+	return wrapSyncError(w.file.SyncData(), w.getPath())
 }
 
 // writeBlocks takes the device offline if it fails. The caller holds headerMutex, or is the recovery.
@@ -102,7 +98,7 @@ func (w *writeAheadLog) writeBlocks(blocks []byte, offset int64) error {
 		return ErrOffline
 	}
 	if err := w.space.retryWithReserve(func() error { return w.writeAndSync(w.headerWriter, blocks, offset) }); err != nil {
-		return w.life.fail(fmt.Errorf("write %q: %w", w.paths.getPath(walName), err))
+		return w.life.fail(fmt.Errorf("write %q: %w", w.getPath(), err))
 	}
 	return nil
 }
@@ -135,24 +131,28 @@ func (w *writeAheadLog) setDataLoss(lossFlags uint32) error {
 
 // createFile replaces the file with an empty one.
 func (w *writeAheadLog) createFile() error {
-	if err := w.close(); err != nil {
-		return err
+	return w.switchFile(w.isWithIndex.Load() || w.belongsWithIndex(), walHeader{lossFlags: w.lossFlags.Load()})
+}
+
+// switchFile durably creates a file with header and no records, and continues with it.
+func (w *writeAheadLog) switchFile(isWithIndex bool, header walHeader) error {
+	header.fileBytes = w.selectFileBytes(isWithIndex)
+	image := directio.AllocateBlocks(header.fileBytes)
+	for generation, offset := range []int64{0, header.fileBytes - directio.BlockBytes} {
+		header.generation = uint64(generation)
+		encodeWALHeader(image[offset:], &header, w.salt)
 	}
-	w.fileBytes = min(w.options.tuning.walBytes, max(directio.RoundUpToBlock(w.space.measure().totalBytes/walsPerDevice), minWALBytes))
-	w.header = walHeader{fileBytes: w.fileBytes, lossFlags: w.lossFlags.Load()}
-	image := directio.AllocateBlocks(w.fileBytes)
-	for generation := range uint64(2) {
-		w.header.generation = generation
-		encodeWALHeader(image[w.getHeaderOffset(generation):], &w.header, w.salt)
+	if err := w.getLayout(isWithIndex).replaceFile(walName, image); err != nil {
+		return fmt.Errorf("create the write-ahead log of size=%d: %w", header.fileBytes, err)
 	}
-	if err := w.paths.replaceFile(walName, image); err != nil {
-		return fmt.Errorf("create the write-ahead log of size=%d: %w", w.fileBytes, err)
-	}
-	return w.openFile()
+	w.header = header
+	w.isWithIndex.Store(isWithIndex)
+	w.fileBytes.Store(header.fileBytes)
+	return errors.Join(w.close(), w.openFile())
 }
 
 func (w *writeAheadLog) openFile() (err error) {
-	path := w.paths.getPath(walName)
+	path := w.getPath()
 	if w.options.ReadOnly {
 		w.file, err = w.fs.Open(path)
 		return err
@@ -166,27 +166,31 @@ func (w *writeAheadLog) openFile() (err error) {
 // loadRecords returns the live records in the order of their writes, torn ones included. isIntact is
 // false if the file is missing, has another size than it was created with, or has no valid header.
 func (w *writeAheadLog) loadRecords() (records []walRecord, isIntact bool, err error) {
-	info, err := w.fs.Stat(w.paths.getPath(walName))
+	if err := w.locateFile(); err != nil {
+		return nil, false, err
+	}
+	info, err := w.fs.Stat(w.getPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, false, nil
 	}
 	if err != nil {
 		return nil, false, err
 	}
-	w.fileBytes = info.Size()
-	if w.fileBytes%directio.BlockBytes != 0 || w.fileBytes <= 2*directio.BlockBytes || w.fileBytes > maxWALBytes {
+	fileBytes := info.Size()
+	w.fileBytes.Store(fileBytes)
+	if fileBytes%directio.BlockBytes != 0 || fileBytes <= 2*directio.BlockBytes || fileBytes > maxWALBytes {
 		return nil, false, nil
 	}
 	if err := w.openFile(); err != nil {
 		return nil, false, err
 	}
-	image := directio.AllocateBlocks(w.fileBytes)
+	image := directio.AllocateBlocks(fileBytes)
 	if _, err := w.file.ReadAt(image, 0); err != nil {
-		return nil, false, fmt.Errorf("read %q: %w", w.paths.getPath(walName), err)
+		return nil, false, fmt.Errorf("read %q: %w", w.getPath(), err)
 	}
 	for slot := range uint64(2) {
 		header, isValid := decodeWALHeader(image[w.getHeaderOffset(slot):], w.salt)
-		if isValid && header.fileBytes == w.fileBytes && (!isIntact || header.generation > w.header.generation) {
+		if isValid && header.fileBytes == fileBytes && (!isIntact || header.generation > w.header.generation) {
 			w.header, isIntact = header, true
 		}
 	}

@@ -2,7 +2,7 @@ package mutation_test
 
 var storageGroups = []mutationGroup{
 	{[]string{"internal/storage"}, []mutation{
-		{"sync-wal", "storage", "writeAndSync", "wrapSyncError(w.file.SyncData(), w.paths.getPath(walName))", "nil"},
+		{"sync-wal", "storage", "writeAndSync", "wrapSyncError(w.file.SyncData(), w.getPath())", "nil"},
 		{"sync-segment", "storage", "syncSegment", "return s.file.SyncData()", "return nil"},
 		{"sync-segment-asynchronously", "storage", "syncSegment",
 			"syncer, file := s.syncer, s.file", "if s.syncer != nil {\nreturn nil\n}\nsyncer, file := s.syncer, s.file"},
