@@ -2,7 +2,7 @@
 # The cases in which a burst or a rebuild competes with a steady load.
 # shellcheck disable=SC2154
 
-: "${MASTER_COUNT:=96}" "${BURST_COUNT:=280}" "${REBUILT_KEY_COUNT:=1}"
+: "${MASTER_COUNT:=96}" "${BURST_COUNT:=280}"
 
 # count_hedges prints the hedged requests of all nodes since their start, by method.
 count_hedges() {
@@ -60,12 +60,12 @@ has_rebuilt() { (($(count_rebuilt_bytes "$1") >= $2)); }
 case_rebuild-partition() {
 	local index before start start_bytes start_counters load_pid size=$((MASTER_COUNT * 4 << 20))
 	COLD_SHARE=0 preload_small_objects
-	run_bench --keys "$REBUILT_KEY_COUNT" --operations "$MASTER_COUNT" --size 32MiB --cold-share 1 --cold-bucket masters --versioning \
+	run_bench --keys 1 --operations "$MASTER_COUNT" --size 32MiB --cold-share 1 --cold-bucket masters --versioning \
 		--workload put --distribution sequential --connections 1 >/dev/null
 	restart_uncached
 	stop_processes 'daemon-*'
 	for index in $node_indexes; do RINGSTORE_ROLES=reconstructor start_daemon "$index"; done
-	measure_bench load "${small_key_flags[@]}" --workload mix --rate $((40 * disk_count)) --connections $((20 * disk_count)) \
+	run_bench "${small_key_flags[@]}" --no-preload --workload mix --rate $((40 * disk_count)) --connections $((20 * disk_count)) \
 		--duration "${DURATION}s" >"$case_directory/load.json" &
 	load_pid=$!
 	sleep 2
@@ -77,6 +77,7 @@ case_rebuild-partition() {
 	size=$(($(count_rebuilt_bytes "$before") - start_bytes))
 	jq -cn --argjson costs "$(compute_disk_costs "$start_counters" $((size >> 20)))" \
 		"{rebuilt_mb_per_s: ($size / 1e6 / ($(get_time) - $start) | round), per_mib_with_load: \$costs}" >"$case_directory/rate.json"
-	wait "$load_pid"
-	jq -cs add "$case_directory/rate.json" "$case_directory/load.json"
+	wait "$load_pid" || fail "ringstore bench has failed: $(jq -r .error "$case_directory/load.json")"
+	jq -cs '.[0] + (.[1] | {errors: .total.live_errors, p99_ms: .total.p99_ms, no_op_p99_ms: .no_op_probe.p99_ms})' \
+		"$case_directory/rate.json" "$case_directory/load.json"
 }

@@ -6,8 +6,8 @@ import (
 )
 
 // LocateBlobs is WithPriority for a task that is about to read the blobs under keys. It finds them with one scan of the index,
-// which costs a fraction of their lookups if they are adjacent. ReadBlob of the view may return the state at this call,
-// and is not safe for concurrent use.
+// which costs a fraction of their lookups if they are adjacent. Blobs that lie close together on the disk share one read.
+// ReadBlob of the view may return the state at this call, and is not safe for concurrent use.
 func LocateBlobs(store Store, priority Priority, keys [][]byte) Store {
 	store = WithPriority(store, priority)
 	view, isDevice := store.(*deviceView)
@@ -31,6 +31,7 @@ func LocateBlobs(store Store, priority Priority, keys [][]byte) Store {
 	if iterator.Close() != nil {
 		return store
 	}
+	located.reads = planReads(located.entries, max(minGapBytes, int64(view.handles.reads.getServiceTime()/gapTimePerByte)))
 	return located
 }
 
@@ -38,10 +39,16 @@ func LocateBlobs(store Store, priority Priority, keys [][]byte) Store {
 type locatedView struct {
 	*deviceView
 	entries map[string][]byte
+	reads   map[string]*coalescedRead
 	yielder stepYielder
 }
 
 func (v *locatedView) ReadBlob(key []byte, offset int, allocate func(size int) []byte) ([]byte, int, error) {
 	v.yielder.countStep()
+	if offset == 0 && allocate != nil {
+		if header, size, isServed := v.readCoalesced(key, allocate); isServed {
+			return header, size, nil
+		}
+	}
 	return v.readBlob(key, v.entries[string(key)], offset, allocate, v.getRequest())
 }

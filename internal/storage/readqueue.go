@@ -36,6 +36,12 @@ func (q *readQueue) hasCapacityLocked() bool {
 	return q.runningCount < minDiskQueueDepth || q.runningCount < maxCallCount && time.Duration(q.runningCount)*q.serviceTime < diskQueueTime
 }
 
+func (q *readQueue) getServiceTime() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.serviceTime
+}
+
 // beginRead blocks until the read may start. Unless it fails, the caller calls endRead.
 func (q *readQueue) beginRead(w *watchdog, request Request) error {
 	q.mutex.Lock()

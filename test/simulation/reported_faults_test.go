@@ -128,12 +128,13 @@ func TestColdPutStallsBeforeItsCommit(t *testing.T) {
 }
 
 func TestRebuildLosesItsSources(t *testing.T) {
-	// The blob has two extents, and the rebuild of each needs 8 reads. Four cuts leave 7 fragments.
+	// The rebuild of the blob has two rounds, and each needs 8 reads. Four cuts leave 7 fragments.
+	const size = multiExtentSize + 24<<20
 	for _, test := range []struct{ readCount, cutCount int }{{3, 1}, {3, 4}, {12, 1}, {12, 4}} {
 		t.Run(fmt.Sprintf("%d_sources_after_%d_reads", test.cutCount, test.readCount), func(t *testing.T) {
 			s := newScenario(t, ring.Cold)
 			var put *operation
-			s.runTask(func() { put = s.requireCode(s.putObject(s.key, multiExtentSize, object.PutInput{}), "") })
+			s.runTask(func() { put = s.requireCode(s.putObject(s.key, size, object.PutInput{}), "") })
 			s.waitForCollection()
 			var cut []*host
 			readCount := 0

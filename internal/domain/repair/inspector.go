@@ -32,13 +32,13 @@ const (
 	maxReinspectionCount = 4
 	// verifyTimeout covers reading one page of an inventory from a slow disk.
 	verifyTimeout = time.Minute
-	// Blobs share their requests up to maxGroupCopySize bytes for each device, which delays a client's commit by little.
+	// Small blobs share their requests up to maxGroupCopySize bytes for each device, which delays a client's commit by little.
 	maxGroupCopySize = 512 << 10
 	groupConcurrency = 8
-	// repairMemoryLimit bounds the extents that all repairs of one Inspector hold.
-	repairMemoryLimit = 32 << 20
-	minRepairWeight   = 2 << 10
-	maxRepairWeight   = 8 << 20
+	// The extents that all repairs of one Inspector hold take up to baseRepairMemory, plus deviceRepairMemory for each local device.
+	baseRepairMemory   = 64 << 20
+	deviceRepairMemory = 32 << 20
+	minRepairWeight    = 2 << 10
 )
 
 // FirstCursor is the cursor of the first page of a partition.
@@ -70,7 +70,7 @@ type Inspector struct {
 func NewInspector(environment catalog.Environment, records *register.Client, blobs *blob.Client, objects *object.Service) *Inspector {
 	return &Inspector{
 		environment: environment, records: records, blobs: blobs, objects: objects,
-		repairMemory: sched.NewSemaphore(environment.Runtime, repairMemoryLimit),
+		repairMemory: sched.NewSemaphore(environment.Runtime, baseRepairMemory),
 	}
 }
 
@@ -274,7 +274,7 @@ func (i *Inspector) dropRetiredBlobs(partition ring.PartitionID, objects []Objec
 }
 
 func getRepairWeight(status *blob.Status) int64 {
-	return int64(min(max(status.Ref.Size, minRepairWeight), maxRepairWeight))
+	return int64(min(max(status.Ref.Size, minRepairWeight), uint64(blob.GetRepairRoundSize(status.Placement.Partition.Policy()))))
 }
 
 // repairGroup holds blobs that share their requests.
@@ -295,19 +295,31 @@ func groupIncompleteBlobs(objects []Object) (groups []repairGroup) {
 		}
 	}
 	isGrouped := map[*blob.Status]bool{}
+	// lastIndexes holds the index of the last group with each maximal weight.
+	lastIndexes := map[int64]int{}
 	for _, status := range slices.Concat(byMargin[:]...) {
 		if isGrouped[status] {
 			continue
 		}
 		isGrouped[status] = true
-		weight, maxWeight := getRepairWeight(status), int64(maxGroupCopySize*blob.CountDataFragments(status.Placement.Partition.Policy()))
-		if len(groups) == 0 || groups[len(groups)-1].weight+weight > maxWeight {
-			groups = append(groups, repairGroup{})
+		policy := status.Placement.Partition.Policy()
+		weight, maxWeight := getRepairWeight(status), int64(maxGroupCopySize*blob.CountDataFragments(policy))
+		if weight > maxWeight {
+			maxWeight = int64(blob.GetRepairRoundSize(policy))
 		}
-		last := &groups[len(groups)-1]
+		if index, found := lastIndexes[maxWeight]; !found || groups[index].weight+weight > maxWeight {
+			lastIndexes[maxWeight], groups = len(groups), append(groups, repairGroup{})
+		}
+		last := &groups[lastIndexes[maxWeight]]
 		last.statuses, last.weight = append(last.statuses, status), last.weight+weight
 	}
 	return groups
+}
+
+// scaleWeight converts bytes to units of repairMemory, whose capacity is fixed while devices come and go.
+func (i *Inspector) scaleWeight(byteCount int64) int64 {
+	deviceCount := int64(len(i.environment.Maps.Current().ListNodeDevices(i.blobs.LocalNode)))
+	return byteCount * baseRepairMemory / (baseRepairMemory + deviceCount*deviceRepairMemory)
 }
 
 // RepairObjects adds the missing copies, lowest margin first, and updates objects. Unless usesHandoffs
@@ -323,8 +335,9 @@ func (i *Inspector) RepairObjects(objects []Object, usesHandoffs bool, limiter L
 	groups := groupIncompleteBlobs(objects)
 	var totalCount atomic.Int64
 	repairErr := sched.TryEach(i.environment.Runtime, len(groups), groupConcurrency, func(index int) error {
-		i.repairMemory.Acquire(groups[index].weight, time.Time{})
-		defer i.repairMemory.Release(groups[index].weight)
+		weight := i.scaleWeight(groups[index].weight)
+		i.repairMemory.Acquire(weight, time.Time{})
+		defer i.repairMemory.Release(weight)
 		count, err := i.blobs.Repair(groups[index].statuses, needsHandoffs, limiter.RunTransfer)
 		totalCount.Add(int64(count))
 		return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"ringstore/internal/base/buffer"
 	"ringstore/internal/base/sched"
@@ -40,6 +41,8 @@ type Device struct {
 	// quarantine holds the copies that inventories report as corrupt.
 	quarantine quarantine
 	announced  announcedBytes
+	// copyReadCounts holds the read_copies requests in progress, by priority.
+	copyReadCounts [storage.PriorityRepair + 1]atomic.Int32
 
 	// stateMutex guards the fields below. It is taken after orderMutex, and by commit callbacks.
 	stateMutex           sync.Mutex

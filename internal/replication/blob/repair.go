@@ -22,13 +22,18 @@ const (
 	ensureSurveyInterval = 5 * time.Second
 	// fetchConcurrency applies to the blobs of one Repair whose batched reads have failed.
 	fetchConcurrency = 32
+	// repairRunSize is the number of bytes of one blob that a round of Repair moves to one device: those of one disk operation.
+	repairRunSize = 4 << 20
 )
+
+// GetRepairRoundSize returns the number of bytes of one blob that Repair holds in memory, at most.
+func GetRepairRoundSize(policy ring.Policy) int { return repairRunSize * CountDataFragments(policy) }
 
 // Repair copies or rebuilds the copies that the responsive primaries of the target list lack. For a blob for which
 // usesHandoffs holds, it also gives the copies of the other primaries to handoffs. It adds the new copies to statuses,
 // which belong to one placement, and removes nothing. It continues after a failure, and returns the first.
 //
-// It holds one extent of each blob in memory, and moves these with one read and one put for each device.
+// It holds consecutive extents of each blob in memory, and moves these with one read and one put for each device.
 // runTransfer must call transfer once, which then reads and puts copies of size bytes in total.
 func (c *Client) Repair(
 	statuses []*Status, usesHandoffs func(*Status) bool, runTransfer func(size int, transfer func()),
@@ -41,7 +46,11 @@ func (c *Client) Repair(
 				usable &^= 1 << position
 			}
 		}
-		pending = append(pending, &extentRepair{status: status, usable: usable, usesHandoffs: usesHandoffs(status)})
+		shared := &blobRepair{status: status, usable: usable, usesHandoffs: usesHandoffs(status)}
+		stride := GetRepairRoundSize(status.getPolicy()) / getMaxExtentSize(status.getPolicy())
+		for extent := range min(stride, len(status.Extents)) {
+			pending = append(pending, &extentRepair{blobRepair: shared, extent: extent, stride: stride})
+		}
 	}
 	repairs := slices.Clone(pending)
 	// Each round adds a copy to each pending blob, excludes one of its positions, or stops it.
@@ -65,15 +74,20 @@ func (c *Client) Repair(
 	return copyCount, err
 }
 
-// extentRepair is the repair of one blob, which has reached extent.
-type extentRepair struct {
+// blobRepair is the state that the repairs of all extents of one blob share.
+type blobRepair struct {
 	status *Status
 	// usable holds the positions that have answered the survey and refused no put.
-	usable         positionSet
-	usesHandoffs   bool
-	extent, margin int
-	firstErr       error
-	isStopped      bool
+	usable       positionSet
+	usesHandoffs bool
+	firstErr     error
+	isStopped    bool
+}
+
+// extentRepair is the repair of every stride-th extent of one blob. It has reached extent.
+type extentRepair struct {
+	*blobRepair
+	extent, stride, margin int
 
 	// puts holds the device and fragment of each copy that the current round adds, and fragments their set.
 	puts      []Receipt
@@ -89,7 +103,7 @@ func (r *extentRepair) stop(err error) { r.firstErr, r.isStopped = cmp.Or(r.firs
 
 // planNextRound advances to the first extent to which a copy can be added, and reports whether there is one.
 func (r *extentRepair) planNextRound() bool {
-	for ; !r.isStopped && r.extent < len(r.status.Extents); r.extent++ {
+	for ; !r.isStopped && r.extent < len(r.status.Extents); r.extent += r.stride {
 		r.margin = r.status.Extents[r.extent].computeMargin(r.status.getPolicy())
 		if !r.status.Extents[r.extent].isReadable(r.status.getPolicy()) {
 			r.firstErr = cmp.Or(r.firstErr, r.status.makeUnreadableError(r.extent))

@@ -18,6 +18,8 @@ import (
 const (
 	// After readCopiesTimeout, hedged reads of single copies replace the request. It leaves time for the pauses of a busy disk.
 	readCopiesTimeout = 5 * time.Second
+	// busySourceTimeout bounds the repetitions of a request that a device refuses as overloaded.
+	busySourceTimeout = time.Minute
 	// slowSourceDuration is the time for which repairs avoid a device that has delayed a read.
 	slowSourceDuration = 30 * time.Second
 )
@@ -101,8 +103,7 @@ func (c *Client) readPrefix(placement ring.Placement, planned *deviceTransfers) 
 			Owner: t.status.Owner, Blob: t.status.Ref.ID, Extent: uint32(t.extent), Fragment: t.fragment, StoredSize: uint32(t.getStoredSize()),
 		}
 	}
-	deadline := c.environment.Runtime.Now().Add(readCopiesTimeout)
-	reply, err := quorum.CallDevice(c.environment, readCopiesMethod, request.Route, request, deadline)
+	reply, err := c.callReadCopies(request)
 	if err != nil {
 		return 0
 	}
@@ -120,6 +121,17 @@ func (c *Client) readPrefix(placement ring.Placement, planned *deviceTransfers) 
 		remaining = remaining[size:]
 	}
 	return attemptedCount
+}
+
+// callReadCopies repeats a request that a busy device refuses, because single reads would only lengthen its queue.
+func (c *Client) callReadCopies(request *readCopiesRequest) (*readCopiesReply, error) {
+	runtime := c.environment.Runtime
+	for retryCount, deadline := 0, runtime.Now().Add(busySourceTimeout); ; retryCount++ {
+		reply, err := quorum.CallDevice(c.environment, readCopiesMethod, request.Route, request, runtime.Now().Add(readCopiesTimeout))
+		if rpc.GetCode(err) != rpc.CodeOverloaded || !retryBackoff.SleepBefore(runtime, retryCount, deadline) {
+			return reply, err
+		}
+	}
 }
 
 // putCopies returns the incarnation of the device that has stored all copies of planned.

@@ -8,18 +8,20 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// maxReadCopiesDuration ends the reads of one request early, so that a slow disk answers within readCopiesTimeout.
-const maxReadCopiesDuration = time.Second
+// These limits let a slow disk answer within readCopiesTimeout.
+const (
+	// maxReadCopiesDuration ends the reads of one request early.
+	maxReadCopiesDuration = time.Second
+	// maxReadCopiesCount bounds the requests of one priority that wait for the scheduler of a device.
+	maxReadCopiesCount = 24
+)
 
 // selectPriority bypasses the scheduler of an idle node, which would take the commits of the moves for those of clients.
 func (s *Server) selectPriority(isUrgent bool) storage.Priority {
-	switch {
-	case s.IsNodeIdle():
+	if s.IsNodeIdle() {
 		return storage.PriorityClient
-	case isUrgent:
-		return storage.PriorityUrgent
 	}
-	return storage.PriorityRepair
+	return selectRepairPriority(isUrgent)
 }
 
 // handleReadCopies omits each copy that is absent, corrupt or of another size.
@@ -40,8 +42,14 @@ func (s *Server) handleReadCopies(caller rpc.Peer, request *readCopiesRequest) (
 	if totalSize > maxTransferSize {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "read of total_size=%d exceeds the limit of %d bytes", totalSize, maxTransferSize)
 	}
+	priority := s.selectPriority(request.IsUrgent)
+	requestCount := device.copyReadCounts[priority].Add(1)
+	defer device.copyReadCounts[priority].Add(-1)
+	if requestCount > maxReadCopiesCount && priority != storage.PriorityClient {
+		return nil, rpc.Errorf(rpc.CodeOverloaded, "device=%d serves request_count=%d reads of copies", device.ID, maxReadCopiesCount)
+	}
 	reply := &readCopiesReply{IsRead: make([]bool, 0, len(request.Copies)), Payload: rpc.Payload{Owner: buffer.Get(totalSize)}}
-	view := storage.LocateBlobs(device.Store, s.selectPriority(request.IsUrgent), keys)
+	view := storage.LocateBlobs(device.Store, priority, keys)
 	offset, deadline := 0, s.environment.Runtime.Now().Add(maxReadCopiesDuration)
 	for index := 0; index < len(request.Copies) && (index == 0 || s.environment.Runtime.Now().Before(deadline)); index++ {
 		name := &request.Copies[index]
