@@ -46,7 +46,7 @@ func decodeAppliedState(encoded []byte) appliedState {
 	}
 }
 
-// loadState reads the applied state and the state of each segment.
+// loadState reads the applied state and the state of each segment and container.
 func (a *applier) loadState() error {
 	encoded, err := a.index.readTables([]byte(appliedStateKey))
 	if err != nil {
@@ -62,6 +62,9 @@ func (a *applier) loadState() error {
 	a.stamps.floor = a.appliedState.maxStamp
 	a.segments.flushedID.Store(a.appliedState.flushedID)
 	a.space.blobFileBytes.Store(a.appliedState.blobFileBytes)
+	if err := a.containers.load(); err != nil {
+		return err
+	}
 	return a.index.scan([]byte(segmentKeyPrefix), []byte(segmentKeyLimit), func(key, value []byte) bool {
 		state := segmentChange{
 			segmentID: byteOrder.Uint64(key[len(segmentKeyPrefix):]), liveBytes: int64(byteOrder.Uint64(value)), requiredBytes: unknownRequiredBytes,
@@ -97,6 +100,7 @@ func (a *applier) writeAppliedState(buffer *writeBuffer) {
 		buffer.addEntry(makeNumberKey(segmentKeyPrefix, segmentID), value, value == nil)
 	}
 	clear(a.changedSegments)
+	a.containers.writeStates(buffer)
 	a.appliedState.flushedID = a.segments.flushedID.Load()
 	buffer.addEntry([]byte(appliedStateKey), appendAppliedState(nil, &a.appliedState), false)
 }

@@ -13,10 +13,11 @@ import (
 // applier turns durable frames into index changes. Commits and recovery share it.
 type applier struct {
 	*environment
-	index     *index
-	segments  *segmentTable
-	space     *spaceAccount
-	blobFiles *blobFiles
+	index      *index
+	segments   *segmentTable
+	space      *spaceAccount
+	blobFiles  *blobFiles
+	containers *containerTable
 
 	// The remaining fields are guarded by index.applyMutex.
 	appliedState appliedState
@@ -29,6 +30,7 @@ type applier struct {
 	segmentChanges   []segmentChange
 	deletedBlobFiles []uint64
 	deadLocations    []location
+	containerChanges []containerChange
 	// key and entry are scratch space.
 	key, entry []byte
 }
@@ -46,6 +48,7 @@ func (a *applier) applyFrame(header *frameHeader, frame []byte) error {
 		return err
 	}
 	a.segmentChanges, a.deletedBlobFiles, a.deadLocations = a.segmentChanges[:0], a.deletedBlobFiles[:0], a.deadLocations[:0]
+	a.containerChanges = a.containerChanges[:0]
 	buffers := a.index.buffers.Load()
 	a.views = bufferViews{{buffer: buffers.active, end: allEntries}, buffers.flushing.getView()}
 	data, operations := splitFrame(frame, header)
@@ -63,6 +66,7 @@ func (a *applier) applyFrame(header *frameHeader, frame []byte) error {
 	a.index.sequence.Store(header.sequence)
 	a.space.blobFileBytes.Store(a.appliedState.blobFileBytes)
 	a.segments.recordFrame(header, a.segmentChanges, a.deadLocations)
+	a.containers.recordFrame(a.containerChanges)
 	a.blobFiles.queueRemovals(a.deletedBlobFiles)
 	if a.index.isBufferAbove(1) {
 		notify(a.segments.flushSignal)
@@ -106,8 +110,10 @@ func (a *applier) applyOperation(operation loggedOperation, frameData []byte) er
 	}
 	next := a.computeBlobEntry(previous, operation)
 	if bytes.Equal(previous, next) {
-		if operation.kind == operationRelocateBlob {
-			// The blob died after compaction had read it, so its copy is never live.
+		// A relocated blob has died since it was read, so its copy is never live.
+		if operation.location.isContainer {
+			a.containerChanges = append(a.containerChanges, containerChange{address: operation.location})
+		} else if operation.kind == operationRelocateBlob {
 			a.deadLocations = append(a.deadLocations, operation.location)
 		}
 		return nil
@@ -195,6 +201,11 @@ func (a *applier) countBlob(key, entry []byte, sign int64) {
 	}
 	address := decodeLocation(entry)
 	if address.isInline {
+		return
+	}
+	if address.isContainer {
+		a.containerChanges = append(a.containerChanges, containerChange{address: address, sign: sign})
+		a.addEntry(makeContainerRecordKey(address), entry[:max(sign, 0)*locationBytes], sign < 0)
 		return
 	}
 	if address.isInSegment() {

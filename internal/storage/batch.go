@@ -21,14 +21,17 @@ const (
 
 // PreparedBlob holds the bytes of a blob that is not committed yet.
 type PreparedBlob struct {
-	// Data holds the bytes if they are written to the segment log.
+	// Data holds the bytes, which the commit writes to the log. Store.PrepareBlobs replaces it with address if it is large.
 	Data []byte
-	// FileID names the synced file that holds the bytes otherwise, and FileSize is its length.
-	FileID   uint64
-	FileSize int
+	// address locates bytes that are already durable.
+	address *location
 	// Stamp, such as a creation time, must be the same in every put of one key. If the stamps of new keys
 	// mostly rise, storing a blob needs no index lookup. Violating the rule leaks space, never data.
 	Stamp uint64
+	// RunKeyLength, unless it is zero, is the length of a prefix of the key that other large blobs share, which are written and
+	// read at about the same time. A hard disk stores them next to each other. EndsRun means that none follows.
+	RunKeyLength uint16
+	EndsRun      bool
 }
 
 // Operation is one change in a Batch.
@@ -116,9 +119,8 @@ type queuedBatch struct {
 	done       func(error)
 	// dataBytes counts the blob bytes that go into the log. size bounds all bytes that do.
 	dataBytes, size int
-	// blobFileBytes counts the bytes in prepared files, whose space PrepareBlob has reserved.
-	blobFileBytes int
-	hasBlobFiles  bool
+	// preparedBytes is the space that PrepareBlobs has reserved for large blobs.
+	preparedBytes int
 	// share is the part of the write-ahead log that the batch may use.
 	share    int64
 	priority Priority
@@ -134,9 +136,8 @@ func measureBatch(operations []Operation, done func(error)) queuedBatch {
 	for i := range operations {
 		operation := &operations[i]
 		batch.size += maxOperationOverhead + len(operation.Key) + len(operation.Value)
-		if usesBlobFile(operation) {
-			batch.hasBlobFiles = true
-			batch.blobFileBytes += operation.Blob.FileSize
+		if address := operation.getPreparedAddress(); address != nil {
+			batch.preparedBytes += int(address.getPreparedBytes())
 		} else if hasLocation(operation.Kind) {
 			batch.dataBytes += len(operation.Blob.Data)
 		}
@@ -145,8 +146,20 @@ func measureBatch(operations []Operation, done func(error)) queuedBatch {
 	return batch
 }
 
-func usesBlobFile(operation *Operation) bool {
-	return operation.Kind == OperationPutBlob && operation.Blob.FileID != 0
+// getPreparedAddress returns nil unless o stores a blob whose bytes are already durable.
+func (o *Operation) getPreparedAddress() *location {
+	if !hasLocation(o.Kind) {
+		return nil
+	}
+	return o.Blob.address
+}
+
+// getPreparedBytes returns the space that a large blob counts for.
+func (l location) getPreparedBytes() int64 {
+	if l.isBlobFile {
+		return int64(l.size)
+	}
+	return l.getRecordRange().getSize()
 }
 
 // Validate returns the error with which every Store refuses b, or nil.

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ringstore/internal/base/sched"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -24,7 +23,7 @@ func openDevice(t testing.TB, options Options) *Device {
 }
 
 func openTemporaryDevice(t testing.TB) *Device {
-	device := openDevice(t, Options{Directory: t.TempDir(), AllowEmpty: true})
+	device := openDevice(t, Options{Directory: t.TempDir(), AllowEmpty: true, PermitsFormat5: permitFormat5})
 	t.Cleanup(func() { testutil.RequireNoError(t, device.Close()) })
 	return device
 }
@@ -128,13 +127,7 @@ func BenchmarkLargeBlob(b *testing.B) {
 	device, data, directory := openTemporaryDevice(b), make([]byte, 4<<20), b.TempDir()
 	for name, write := range map[string]func(name string) error{
 		"device": func(name string) error {
-			blob, err := device.PrepareBlob(data)
-			if err != nil {
-				return err
-			}
-			var batch Batch
-			batch.PutBlob([]byte(name), nil, blob)
-			return CommitAndWait(sched.System{}, device, &batch)
+			return putBlob(device, name, data)
 		},
 		"file": func(name string) error {
 			file, err := os.Create(filepath.Join(directory, name))

@@ -31,10 +31,21 @@ type blobCheck struct {
 	dropped   []Operation
 }
 
-// run reads the blob entries only if the sizes of the files differ from those that the index has recorded.
-// Format 3 recorded none.
 func (c *blobCheck) run() error {
-	if isExpected, err := c.hasExpectedSizes(); err != nil || isExpected {
+	containers, err := c.applier.containers.checkContainers()
+	if err != nil {
+		return err
+	}
+	if err := c.dropLostBlobs(containers); err != nil {
+		return err
+	}
+	return containers.finishCheck()
+}
+
+// dropLostBlobs reads the blob entries only if a container lacks a record, or the sizes of the other files differ from
+// those that the index has recorded. Format 3 recorded none.
+func (c *blobCheck) dropLostBlobs(containers *containerCheck) error {
+	if isExpected, err := c.hasExpectedSizes(); err != nil || isExpected && !containers.hasLostRecords() {
 		return err
 	}
 	requiredBytes := map[uint64]int64{}
@@ -52,8 +63,8 @@ func (c *blobCheck) run() error {
 			presentBytes, visitErr = c.measureBlobFile(address.id)
 		}
 		switch {
-		case visitErr != nil || address.isInline:
-		case end > presentBytes:
+		case visitErr != nil || address.isInline || address.isContainer && !containers.isLost(address):
+		case address.isContainer || end > presentBytes:
 			visitErr = c.dropBlob(key[len(blobKeyPrefix):], address)
 		case address.isBlobFile:
 			paddedFileBytes += presentBytes

@@ -109,4 +109,6 @@ func (v *locatedView) readCoalesced(key []byte, allocate func(size int) []byte) 
 	return header, int(address.size), true
 }
 
-func (v *locatedView) hasMoved(member locatedBlob) bool { return !member.address.isInSegment() }
+func (v *locatedView) hasMoved(member locatedBlob) bool {
+	return v.confirmLocation([]byte(member.key), member.address) != nil
+}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"runtime"
 	"sync"
 	"time"
@@ -29,12 +30,13 @@ var maxCommitDelays = [priorityCount]time.Duration{PriorityRepair: 20 * time.Mil
 // applies the previous group. A group stays on one goroutine from its write to its callbacks.
 type committer struct {
 	*environment
-	log       *logWriter
-	applier   *applier
-	index     *index
-	space     *spaceAccount
-	segments  *segmentTable
-	blobFiles *blobFiles
+	log        *logWriter
+	applier    *applier
+	index      *index
+	space      *spaceAccount
+	segments   *segmentTable
+	blobFiles  *blobFiles
+	containers *containerTable
 
 	mutex       sync.Mutex
 	changed     sync.Cond
@@ -142,8 +144,9 @@ func (c *committer) enqueueLocked(batch queuedBatch) error {
 	if len(c.batches) >= maxDelayedRequestCount && (c.watchdog.isDelayed(writeCall) || c.watchdog.isDelayed(readCall)) {
 		return ErrOverloaded
 	}
-	if batch.hasBlobFiles {
-		if err := c.blobFiles.claimPrepared(batch.operations); err != nil {
+	if batch.preparedBytes > 0 {
+		// One PrepareBlobs gives all its blobs to the same one of these.
+		if err := errors.Join(c.containers.claimPrepared(batch.operations), c.blobFiles.claimPrepared(batch.operations)); err != nil {
 			return err
 		}
 	}
@@ -253,10 +256,10 @@ func (c *committer) takeGroup(spare []queuedBatch) []queuedBatch {
 
 func (c *committer) commitGroup(group []queuedBatch) {
 	header, class := frameHeader{kind: frameKindGroup}, frameClass{}
-	groupBytes, blobFileBytes := 0, 0
+	groupBytes, preparedBytes := 0, 0
 	for i := range group {
 		batch := &group[i]
-		blobFileBytes += batch.blobFileBytes
+		preparedBytes += batch.preparedBytes
 		groupBytes += batch.size
 		header.dataBytes += uint32(batch.dataBytes)
 		class.share = max(class.share, batch.share)
@@ -276,7 +279,7 @@ func (c *committer) commitGroup(group []queuedBatch) {
 		var duration time.Duration
 		duration, err = c.measureWrite(group, groupBytes, func() error { return c.writeGroup(group, &frame, &header, class) })
 		if observe := c.options.ObserveCommit; observe != nil && err == nil {
-			observe(duration, len(frame.data)-frameHeaderBytes+blobFileBytes)
+			observe(duration, len(frame.data)-frameHeaderBytes+preparedBytes)
 		}
 	} else if err == nil && isSeal {
 		err = c.log.recordEnd()
@@ -302,7 +305,7 @@ func (c *committer) commitGroup(group []queuedBatch) {
 		c.options.ObserveSequence(header.sequence)
 		err = c.applier.applyFrame(&header, frame.data)
 	}
-	c.space.reservedBytes.Add(-int64(groupBytes + blobFileBytes))
+	c.space.reservedBytes.Add(-int64(groupBytes + preparedBytes))
 	if err != nil {
 		err = c.life.fail(err)
 	} else if groupBytes > 0 {
@@ -369,9 +372,8 @@ func (c *committer) writeGroup(group []queuedBatch, buffer *frameBuffer, header 
 		for i := range batch.operations {
 			operation := &batch.operations[i]
 			var address location
-			if usesBlobFile(operation) {
-				address.fileName = fileName{isBlobFile: true, id: operation.Blob.FileID}
-				address.size = uint32(operation.Blob.FileSize)
+			if prepared := operation.getPreparedAddress(); prepared != nil {
+				address = *prepared
 			} else if hasLocation(operation.Kind) {
 				address = c.locateLoggedBlob(dataOffset, len(operation.Blob.Data))
 				dataOffset += copy(frame[dataOffset:], operation.Blob.Data)

@@ -38,6 +38,7 @@ func runOnEachStore(t *testing.T, test func(f *storeFixture)) {
 	})
 	t.Run("device", func(t *testing.T) {
 		options := storage.Options{Directory: t.TempDir(), ClusterID: "cluster", DeviceID: 1, AllowEmpty: true}
+		options.PermitsFormat5 = func() bool { return true }
 		f := &storeFixture{T: t}
 		device, err := storage.Open(options)
 		f.check(err)
@@ -69,9 +70,10 @@ func (f *storeFixture) commit(build func(batch *storage.Batch)) {
 
 func (f *storeFixture) prepare(data []byte) storage.PreparedBlob {
 	f.Helper()
-	blob, err := f.PrepareBlob(data)
-	f.check(err)
-	return blob
+	var batch storage.Batch
+	batch.PutBlob(nil, nil, storage.PreparedBlob{Data: data})
+	f.check(f.PrepareBlobs(&batch))
+	return batch.Operations[0].Blob
 }
 
 func (f *storeFixture) expectValue(key, expected string) {

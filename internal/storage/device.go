@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -28,6 +29,8 @@ type Device struct {
 	handles      *handleCache
 	index        *index
 	blobFiles    *blobFiles
+	containers   *containerTable
+	appender     *containerWriter
 	segmentFiles *segmentFiles
 	wal          *writeAheadLog
 	log          *logWriter
@@ -35,6 +38,8 @@ type Device struct {
 	flusher      *flusher
 	committer    *committer
 	views        [priorityCount]deviceView
+	// writingBytes is the size of the large blobs that PrepareBlobs is writing.
+	writingBytes atomic.Int64
 
 	workers  sync.WaitGroup
 	released chan struct{}
@@ -57,6 +62,8 @@ func newDevice(e *environment) *Device {
 	d.space.countBufferBytes = d.index.countBufferBytes
 	d.index.cache.initialize(e.options.CacheBytes)
 	d.blobFiles = &blobFiles{environment: e, space: d.space, index: d.index, handles: d.handles, changed: make(chan struct{}, 1)}
+	d.containers = newContainerTable(d)
+	d.appender = newContainerWriter(d.containers)
 	d.segmentFiles = &segmentFiles{environment: e, space: d.space, handles: d.handles}
 	d.wal = &writeAheadLog{environment: e, space: d.space}
 	d.log = &logWriter{
@@ -65,11 +72,12 @@ func newDevice(e *environment) *Device {
 	}
 	d.applier = &applier{
 		environment: e, index: d.index, segments: d.segments, space: d.space, blobFiles: d.blobFiles,
-		changedSegments: map[uint64]struct{}{},
+		containers: d.containers, changedSegments: map[uint64]struct{}{},
 	}
 	d.flusher = &flusher{environment: e, index: d.index, applier: d.applier, segments: d.segments, space: d.space}
 	d.committer = &committer{
 		environment: e, log: d.log, applier: d.applier, index: d.index, space: d.space, segments: d.segments, blobFiles: d.blobFiles,
+		containers: d.containers,
 	}
 	d.committer.changed.L = &d.committer.mutex
 	for priority := range priorityCount {
@@ -200,7 +208,9 @@ func (d *Device) startMaintenance() {
 	d.workers.Go(d.log.runWriteBehind)
 	notify(d.segments.flushSignal)
 	d.workers.Go(func() { d.runMaintenance("compact log", d.segments.compactionSignal, d.newCompactor().runStep) })
+	d.workers.Go(d.containers.runReclamation)
 	d.workers.Go(d.blobFiles.runCollection)
+	d.workers.Go(d.runBlobMigration)
 	d.workers.Go(d.flusher.runReclamation)
 	d.workers.Go(d.runFormatUpgrade)
 	if d.options.StallTimeout > 0 {
@@ -243,6 +253,7 @@ func (d *Device) releaseResources() {
 	d.workers.Wait()
 	d.life.waitUntilUnused()
 	d.handles.closeAll()
+	d.appender.closeFiles()
 	if err := errors.Join(d.log.close(d.life.isOpen.Load() && !d.options.ReadOnly), d.index.close()); err != nil {
 		_ = d.life.fail(err) // Close reports the cause.
 	}
@@ -250,11 +261,9 @@ func (d *Device) releaseResources() {
 	close(d.released)
 }
 
-// PrepareBlob implements Store. A file that is not committed within a minute is removed, and Commit
-// then refuses it. Each result can be committed once.
-func (d *Device) PrepareBlob(data []byte) (PreparedBlob, error) {
-	return d.blobFiles.prepareBlob(data, PriorityClient)
-}
+// PrepareBlobs implements Store. A large blob that is not committed within a minute is removed, and Commit
+// then refuses it. Each one can be committed once.
+func (d *Device) PrepareBlobs(batch *Batch) error { return d.prepareBlobs(batch, PriorityClient) }
 
 // Commit implements Store. Keys of the key-value space must start with a byte other than zero.
 func (d *Device) Commit(batch *Batch, done func(error)) error {

@@ -51,7 +51,7 @@ func (f *loopFilesystem) mount() error {
 
 func (f *loopFilesystem) openDevice() *Device {
 	device := openDevice(f.t, Options{
-		Directory: filepath.Join(f.directory, "device"), AllowEmpty: true, Logger: slog.New(slog.DiscardHandler),
+		Directory: filepath.Join(f.directory, "device"), AllowEmpty: true, PermitsFormat5: permitFormat5, Logger: slog.New(slog.DiscardHandler),
 	})
 	// A commit that waits for space would otherwise block the test forever.
 	timeout := time.AfterFunc(3*time.Minute, device.life.stop)

@@ -29,6 +29,8 @@ type inode struct {
 	data, durableData []byte
 	dirtySectors      []int
 	preallocatedBytes int
+	// holes lists the sectors that PunchHole has freed, and durableHoles those that stay free after a power loss.
+	holes, durableHoles map[int]bool
 	// truncatedSize is the lowest size that a truncation has set since the last sync, plus one, or 0.
 	truncatedSize           int
 	entries, durableEntries map[string]*inode
@@ -54,6 +56,9 @@ func (n *inode) persist(isSelected func(index int) bool) {
 		if start, end := sector*sectorBytes, min((sector+1)*sectorBytes, len(n.data)); start < end && isSelected(sector) {
 			n.durableData = extendBytes(n.durableData, end)
 			copy(n.durableData[start:], n.data[start:end])
+			if n.holes[sector] {
+				n.durableHoles[sector] = true
+			}
 		}
 	}
 	hasLostChange := false
@@ -73,6 +78,7 @@ func selectNone(int) bool { return false }
 func (n *inode) losePower(isSelected func(index int) bool) {
 	n.persist(isSelected)
 	n.data, n.entries = bytes.Clone(n.durableData), maps.Clone(n.durableEntries)
+	n.holes = maps.Clone(n.durableHoles)
 	for _, name := range slices.Sorted(maps.Keys(n.entries)) {
 		n.entries[name].losePower(isSelected)
 	}
@@ -91,7 +97,7 @@ func (n *inode) clone(clones map[*inode]*inode) *inode {
 	}
 	clones[n] = &inode{
 		data: bytes.Clone(n.data), durableData: bytes.Clone(n.durableData), dirtySectors: slices.Clone(n.dirtySectors),
-		preallocatedBytes: n.preallocatedBytes, truncatedSize: n.truncatedSize,
+		preallocatedBytes: n.preallocatedBytes, truncatedSize: n.truncatedSize, holes: maps.Clone(n.holes), durableHoles: maps.Clone(n.durableHoles),
 		entries: cloneEntries(n.entries), durableEntries: cloneEntries(n.durableEntries),
 	}
 	for _, change := range n.unsyncedChanges {
@@ -121,6 +127,7 @@ type faultFS struct {
 	intercept func(call, name string) error
 	// unreadablePrefix selects the files whose reads return EIO, unless it is empty.
 	unreadablePrefix string
+	prefetched       []byteRange
 }
 
 func newFaultFS() *faultFS {
@@ -177,7 +184,7 @@ func (f *faultFS) changeParent(name string, change directoryChange) error {
 }
 
 func (f *faultFS) countUsedBytes() (usedBytes int) {
-	f.root.visitFiles("", func(_ string, file *inode) { usedBytes += max(len(file.data), file.preallocatedBytes) })
+	f.root.visitFiles("", func(_ string, file *inode) { usedBytes += file.countAllocatedBytes() })
 	return usedBytes
 }
 
@@ -347,8 +354,42 @@ func (f *faultFile) Truncate(size int64) error {
 			n.truncatedSize = int(size) + 1
 		}
 		n.data, n.preallocatedBytes = extendBytes(n.data, int(size))[:size], 0
+		maps.DeleteFunc(n.holes, func(sector int, _ bool) bool { return sector*sectorBytes >= int(size) })
 		return nil
 	})
+}
+
+func (n *inode) countAllocatedBytes() int {
+	return max(len(n.data), n.preallocatedBytes) - len(n.holes)*sectorBytes
+}
+
+// PunchHole persists sector by sector, like a write.
+func (f *faultFile) PunchHole(offset, length int64) error {
+	return f.fs.runChange("punch", f.name, func() error {
+		n := f.node
+		if n.holes == nil {
+			n.holes, n.durableHoles = map[int]bool{}, map[int]bool{}
+		}
+		for start := int(offset); start+sectorBytes <= min(int(offset+length), len(n.data)); start += sectorBytes {
+			clear(n.data[start:][:sectorBytes])
+			n.holes[start/sectorBytes], n.dirtySectors = true, append(n.dirtySectors, start/sectorBytes)
+		}
+		return nil
+	})
+}
+
+func (f *faultFile) FindHole(offset int64) (int64, error) {
+	f.fs.runLocked(func() {
+		for int(offset) < len(f.node.data) && !f.node.holes[int(offset)/sectorBytes] {
+			offset += sectorBytes
+		}
+	})
+	return offset, nil
+}
+
+func (f *faultFile) PrefetchRange(offset, length int64) error {
+	f.fs.runLocked(func() { f.fs.prefetched = append(f.fs.prefetched, byteRange{start: offset, end: offset + length}) })
+	return nil
 }
 
 type faultFileInfo struct {
@@ -361,7 +402,7 @@ func (i faultFileInfo) Sys() any { return &syscall.Stat_t{Blocks: int64(i.alloca
 func (f *faultFile) Stat() (_ vfs.FileInfo, err error) {
 	var info faultFileInfo
 	f.fs.runLocked(func() {
-		info.allocatedBytes = max(len(f.node.data), f.node.preallocatedBytes)
+		info.allocatedBytes = f.node.countAllocatedBytes()
 		info.FileInfo, err = vfs.NewMemFile(f.node.data).Stat()
 	})
 	return info, err

@@ -56,10 +56,10 @@ func (p logPosition) String() string {
 	return fmt.Sprintf("segment=%d offset=%d", p.segmentID, p.offset)
 }
 
-// fileName identifies a segment or the file of a large blob.
+// fileName identifies a segment, a container, or the file of one large blob.
 type fileName struct {
-	isBlobFile bool
-	id         uint64
+	isBlobFile, isContainer bool
+	id                      uint64
 }
 
 // location is the address of the bytes of a blob.
@@ -69,37 +69,47 @@ type location struct {
 	// offset is relative to the blob bytes of the frame in a logged operation, and zero in an entry.
 	isInline     bool
 	offset, size uint32
+	// runOffset is the start of the blob's run in its container. It is encoded as the upper half of the ID.
+	runOffset uint32
 }
 
 const (
 	locationKindSegment byte = iota
 	locationKindBlobFile
 	locationKindInline
+	locationKindContainer
 )
 
-func (l location) isInSegment() bool { return !l.isBlobFile && !l.isInline }
+func (l location) isInSegment() bool { return !l.isBlobFile && !l.isContainer && !l.isInline }
 
 func (l location) getEnd() int64 { return int64(l.offset) + int64(l.size) }
 
 func appendLocation(encoded []byte, address location) []byte {
 	kind := locationKindSegment
-	if address.isBlobFile {
+	switch {
+	case address.isBlobFile:
 		kind = locationKindBlobFile
-	} else if address.isInline {
+	case address.isInline:
 		kind = locationKindInline
+	case address.isContainer:
+		kind = locationKindContainer
 	}
-	encoded = byteOrder.AppendUint64(append(encoded, kind), address.id)
+	encoded = byteOrder.AppendUint64(append(encoded, kind), uint64(address.runOffset)<<32|address.id)
 	return byteOrder.AppendUint32(byteOrder.AppendUint32(encoded, address.offset), address.size)
 }
 
 // decodeLocation requires len(encoded) >= locationBytes.
 func decodeLocation(encoded []byte) location {
-	return location{
+	address := location{
 		fileName: fileName{isBlobFile: encoded[0] == locationKindBlobFile, id: byteOrder.Uint64(encoded[1:])},
 		isInline: encoded[0] == locationKindInline,
 		offset:   byteOrder.Uint32(encoded[9:]),
 		size:     byteOrder.Uint32(encoded[13:]),
 	}
+	if encoded[0] == locationKindContainer {
+		address.fileName, address.runOffset = makeContainerName(address.id&math.MaxUint32), uint32(address.id>>32)
+	}
+	return address
 }
 
 type frameHeader struct {

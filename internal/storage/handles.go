@@ -92,7 +92,12 @@ func (c *handleCache) acquire(name fileName) (*fileHandle, error) {
 	if handle != nil {
 		return handle, nil
 	}
-	file, err := c.fs.Open(c.paths.getFilePath(name))
+	var options []vfs.OpenOption
+	if name.isContainer {
+		// The kernel would read ahead into the records of other objects.
+		options = append(options, vfs.RandomReadsOption)
+	}
+	file, err := c.fs.Open(c.paths.getFilePath(name), options...)
 	if err != nil {
 		return nil, err
 	}

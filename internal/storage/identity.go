@@ -137,7 +137,7 @@ func (l *directoryLock) checkUnformatted() error {
 	if wasInterrupted, err := l.paths.hasPath(l.paths.getPath(pendingIdentityName)); err != nil || wasInterrupted {
 		return err
 	}
-	for _, path := range append(l.getDataPaths(), l.paths.getPath(walName)) {
+	for _, path := range append(l.getDataPaths(), l.paths.getPath(walName), l.paths.getPath(containerDirectoryName)) {
 		if exists, err := l.paths.hasPath(path); err != nil {
 			return err
 		} else if exists {

@@ -46,6 +46,9 @@ func (l layout) getBlobDirectoryPath(directoryID uint64) string {
 }
 
 func (l layout) getFilePath(name fileName) string {
+	if name.isContainer {
+		return l.fs.PathJoin(l.directory, containerDirectoryName, formatID(name.id))
+	}
 	if name.isBlobFile {
 		return l.fs.PathJoin(l.getBlobDirectoryPath(name.id/filesPerDirectory), formatID(name.id))
 	}

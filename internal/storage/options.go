@@ -64,6 +64,9 @@ type tuning struct {
 	writeBufferBytes    int64
 	maxInlineBytes      int
 	fileThresholdBytes  int
+	containerBytes      int64
+	laneAllocationBytes int64
+	runDelay            time.Duration
 	sealDelay           time.Duration
 	maintenanceInterval time.Duration
 	preparedFileTimeout time.Duration
@@ -79,6 +82,9 @@ var defaultTuning = tuning{
 	writeBufferBytes:    16 << 20,
 	maxInlineBytes:      256,
 	fileThresholdBytes:  512 << 10,
+	containerBytes:      4<<30 - 256<<20, // The last group must end below 4 GiB, because offsets have 32 bits.
+	laneAllocationBytes: 64 << 20,
+	runDelay:            100 * time.Millisecond,
 	sealDelay:           time.Second,
 	maintenanceInterval: 100 * time.Millisecond,
 	preparedFileTimeout: time.Minute,

@@ -51,6 +51,7 @@ func TestReplacedDirectoryTakesDeviceOffline(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			options := Options{Directory: t.TempDir(), IndexDirectory: t.TempDir(), AllowEmpty: true, tuning: defaultTuning}
+			options.PermitsFormat5 = permitFormat5
 			options.tuning.maintenanceInterval, options.tuning.sealDelay = time.Hour, time.Hour
 			device := openDevice(t, options)
 			testutil.RequireNoError(t, errors.Join(putBlob(device, "old", data), device.Close()))

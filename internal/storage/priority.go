@@ -19,7 +19,7 @@ const (
 // WithPriority returns a view of store whose I/O has priority, without an allocation. A Store that has no
 // scheduler is its own view. An unknown priority stands for PriorityMaintenance.
 //
-// Below PriorityClient, ReadBlob and PrepareBlob block until the disk has spare capacity, so call them only from a task
+// Below PriorityClient, ReadBlob and PrepareBlobs block until the disk has spare capacity, so call them only from a task
 // that may block. Commit still never blocks and keeps the order of all batches, but while clients write, the batch
 // waits for one of theirs for up to maxCommitDelays[priority], and shares its disk write.
 func WithPriority(store Store, priority Priority) Store {
@@ -65,9 +65,7 @@ func (v *deviceView) ReadBlob(key []byte, offset int, allocate func(size int) []
 	return v.readBlob(key, nil, offset, allocate, v.getRequest())
 }
 
-func (v *deviceView) PrepareBlob(data []byte) (PreparedBlob, error) {
-	return v.blobFiles.prepareBlob(data, v.priority)
-}
+func (v *deviceView) PrepareBlobs(batch *Batch) error { return v.prepareBlobs(batch, v.priority) }
 
 func (v *deviceView) Commit(batch *Batch, done func(error)) error {
 	return v.committer.commit(batch, v.priority, done)

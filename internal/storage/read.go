@@ -182,6 +182,11 @@ func (d *Device) readBlob(key, knownEntry []byte, offset int, allocate func(size
 		if err := source.handle.readForRequest(data, int64(source.address.offset)+int64(offset), request); err != nil {
 			return nil, 0, wrapBlobReadError(key, err)
 		}
+		if err := d.confirmLocation(key, source.address); errors.Is(err, errBlobMoved) {
+			return d.repeatRead(key, offset, data, size, request)
+		} else if err != nil {
+			return nil, 0, err
+		}
 	}
 	return source.header, size, nil
 }
@@ -206,7 +211,8 @@ func (s *blobSource) release() {
 func (d *Device) openBlob(key, entry []byte, needsBytes bool, priority Priority) (source blobSource, err error) {
 	indexKey := appendBlobKey(make([]byte, 0, stackKeyBytes), key)
 	for missing := (location{}); ; missing, entry = source.address, nil {
-		if entry == nil {
+		// An earlier entry may name a record that has become a hole.
+		if entry == nil || decodeLocation(entry).isContainer {
 			entry, err = d.index.lookUp(indexKey, priority == PriorityClient)
 		}
 		if err != nil {

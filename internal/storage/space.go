@@ -26,9 +26,10 @@ type spaceAccount struct {
 	segments *segmentTable
 	reserve  reserveFile
 	// reservedBytes belongs to admitted writes that no other counter includes yet.
-	reservedBytes atomic.Int64
-	blobFileBytes atomic.Int64
-	indexBytes    atomic.Int64
+	reservedBytes  atomic.Int64
+	blobFileBytes  atomic.Int64
+	containerBytes atomic.Int64
+	indexBytes     atomic.Int64
 	// tableBytes is the part of indexBytes that a compaction may rewrite.
 	tableBytes atomic.Int64
 	// countBufferBytes returns the size of the index's write buffers.

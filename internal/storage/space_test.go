@@ -180,23 +180,22 @@ func TestFullDiskRefusesWritesAndServesReads(t *testing.T) {
 }
 
 func TestUncommittedBlobFileIsRemoved(t *testing.T) {
-	for _, timeout := range []time.Duration{time.Millisecond, time.Hour} {
+	for index, timeout := range []time.Duration{time.Millisecond, time.Hour, time.Millisecond, time.Hour} {
 		options := buildFaultOptions(newFaultFS())
+		options.PermitsFormat5 = func() bool { return index >= 2 }
 		options.tuning.preparedFileTimeout = timeout
 		device := openDevice(t, options)
-		blob, err := device.PrepareBlob(make([]byte, 5000))
-		testutil.RequireNoError(t, err)
+		batch := makePutBatch("key", make([]byte, options.tuning.containerBytes))
+		testutil.RequireNoError(t, device.PrepareBlobs(batch))
 		if timeout == time.Hour {
 			testutil.RequireNoError(t, device.Close())
 			device = openDevice(t, options)
 		}
 		testutil.RequireNoError(t, waitUntil("the file is removed", func() bool {
-			exists, _ := device.paths.hasPath(device.paths.getFilePath(fileName{isBlobFile: true, id: blob.FileID}))
+			exists, _ := device.paths.hasPath(device.paths.getFilePath(batch.Operations[0].Blob.address.fileName))
 			return !exists
 		}))
-		var batch Batch
-		batch.PutBlob([]byte("key"), nil, blob)
-		if CommitAndWait(sched.System{}, device, &batch) == nil {
+		if CommitAndWait(sched.System{}, device, batch) == nil {
 			t.Errorf("timeout=%v: Commit accepted a removed file", timeout)
 		}
 		testutil.RequireNoError(t, device.Close())

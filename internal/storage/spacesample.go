@@ -44,5 +44,5 @@ func (s *spaceAccount) takeSample() {
 }
 
 func (s *spaceAccount) getWrittenBytes() int64 {
-	return s.segments.fileBytes.Load() + s.blobFileBytes.Load() + s.indexBytes.Load()
+	return s.segments.fileBytes.Load() + s.blobFileBytes.Load() + s.containerBytes.Load() + s.indexBytes.Load()
 }

@@ -46,9 +46,9 @@ type Store interface {
 	ReadBlob(key []byte, offset int, allocate func(size int) []byte) (header []byte, size int, err error)
 	// EvictBlob is a hint that the blob under key is no longer worth caching. It changes no result, and does not block.
 	EvictBlob(key []byte)
-	// PrepareBlob readies data for Batch.PutBlob. It blocks while it writes and syncs a blob that
-	// is large enough for its own file. data must not change until the batch has committed.
-	PrepareBlob(data []byte) (PreparedBlob, error)
+	// PrepareBlobs precedes the Commit of a batch that may put large blobs. It blocks while it writes and syncs those, so that
+	// they do not pass through the log. The bytes of the others must not change until the batch has committed.
+	PrepareBlobs(batch *Batch) error
 
 	// Commit queues batch and never blocks. If it returns an error, nothing was written and done
 	// is not called. Otherwise batches become durable and then visible, atomically and in the order

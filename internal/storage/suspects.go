@@ -33,7 +33,7 @@ func (s *suspectSet) addKey(key []byte) {
 // addFrame adds every blob whose bytes are in the frame with operations. One checksum covers all of them.
 func (s *suspectSet) addFrame(operations []byte) error {
 	return decodeOperations(operations, func(operation loggedOperation) error {
-		if hasLocation(operation.kind) && !operation.location.isBlobFile {
+		if hasLocation(operation.kind) && (operation.location.isInSegment() || operation.location.isInline) {
 			s.addKey(operation.key)
 		}
 		return nil

@@ -111,6 +111,9 @@ func (v *uncachedView) readEntry(indexKey, entry []byte, offset int, data []byte
 		_, err = file.ReadAt(data, int64(address.offset)+int64(offset))
 		_ = file.Close() // The file was only read.
 	}
+	if err == nil {
+		err = v.confirmLocation(indexKey[len(blobKeyPrefix):], address)
+	}
 	if err != nil {
 		return wrapBlobReadError(indexKey[len(blobKeyPrefix):], err)
 	}

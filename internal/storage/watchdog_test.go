@@ -86,7 +86,7 @@ var storedBlob = bytes.Repeat([]byte("blob"), 1000)
 func newHangFixture(t *testing.T, stallTimeout time.Duration) *hangFixture {
 	filesystem := &hangingFS{FS: systemFS, resumed: make(chan struct{})}
 	filesystem.resumeCalls = sync.OnceFunc(func() { close(filesystem.resumed) })
-	device := testutil.MustSucceed(Open(Options{Directory: t.TempDir(), AllowEmpty: true}))
+	device := testutil.MustSucceed(Open(Options{Directory: t.TempDir(), AllowEmpty: true, PermitsFormat5: permitFormat5}))
 	testutil.RequireNoError(t, errors.Join(putBlob(device, "stored", storedBlob), device.log.writeBehind(), device.Close()))
 	device = testutil.MustSucceed(Open(Options{Directory: device.options.Directory, FS: filesystem, StallTimeout: stallTimeout}))
 	t.Cleanup(func() {
@@ -167,12 +167,11 @@ func TestHungWritesAreBoundedAndAnswered(t *testing.T) {
 		return err
 	}
 	prepareBlob := func(size int) {
-		_, err := f.PrepareBlob(make([]byte, size))
-		results <- err
+		results <- f.PrepareBlobs(makePutBatch("large", make([]byte, size)))
 	}
 	testutil.RequireNoError(t, commitBatch())
 	go prepareBlob(maxDelayedBytes)
-	f.waitUntil("both writes hang", func() bool { return f.filesystem.hungCount.Load() >= 2 && f.blobFiles.writingBytes.Load() > 0 })
+	f.waitUntil("both writes hang", func() bool { return f.filesystem.hungCount.Load() >= 2 && f.writingBytes.Load() > 0 })
 	f.runChecks(delayCheckCount)
 	for commitBatch() == nil {
 		if queuedCount > 3*maxDelayedRequestCount {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	walPath          = testDirectory + "/" + walName
 )
 
+func permitFormat5() bool { return true }
+
 func buildFaultOptions(filesystem *faultFS) Options {
 	return Options{
 		Directory: testDirectory, IndexDirectory: "/flash", ClusterID: "cluster", DeviceID: 1, AllowEmpty: true,
@@ -25,7 +28,7 @@ func buildFaultOptions(filesystem *faultFS) Options {
 		tuning: tuning{
 			// The workload wraps the ring twice, and its larger frames go straight to their segments.
 			walBytes: 64 << 10, maxWALFrameBytes: 2000, reserveStepBytes: 4 << 10,
-			writeBufferBytes: 2 * arenaChunkBytes, minSegmentBytes: 4 << 10, maxInlineBytes: 3, fileThresholdBytes: 2000,
+			writeBufferBytes: 2 * arenaChunkBytes, minSegmentBytes: 4 << 10, maxInlineBytes: 3, fileThresholdBytes: 2000, containerBytes: 12 << 10,
 			sealDelay: 20 * time.Millisecond, maintenanceInterval: time.Millisecond, preparedFileTimeout: time.Minute,
 		},
 	}
@@ -77,16 +80,17 @@ func generateWorkload(batchCount int) (batches []Batch, states []contents) {
 	return batches, states
 }
 
-// prepareAndCommit passes the blobs of operations through PrepareBlob and commits them.
-func prepareAndCommit(device *Device, operations ...Operation) (err error) {
-	var batch Batch
-	for _, operation := range operations {
-		if operation.Blob, err = device.PrepareBlob(operation.Blob.Data); err != nil {
-			return err
-		}
-		batch.Operations = append(batch.Operations, operation)
+// prepareAndCommit passes operations through PrepareBlobs and commits them.
+func prepareAndCommit(device *Device, operations ...Operation) error {
+	batch := Batch{Operations: slices.Clone(operations)}
+	if err := device.PrepareBlobs(&batch); err != nil {
+		return err
 	}
 	return CommitAndWait(sched.System{}, device, &batch)
+}
+
+func makePutBatch(key string, data []byte) *Batch {
+	return &Batch{Operations: []Operation{{Kind: OperationPutBlob, Key: []byte(key), Blob: PreparedBlob{Data: data}}}}
 }
 
 func putBlob(device *Device, key string, data []byte) error {

@@ -52,9 +52,9 @@ func TestCorruptionFoundByLogReplayIsRepaired(t *testing.T) {
 	})
 }
 
-func TestShortBlobFileDoesNotVoidVotes(t *testing.T) {
+func TestShortContainerDoesNotVoidVotes(t *testing.T) {
 	t.Parallel()
-	h := restartWithDamage(t, "600KiB", "blobs/*/*", func(contents []byte) []byte { return contents[:4096] })
+	h := restartWithDamage(t, "600KiB", "containers/*", func(contents []byte) []byte { return contents[:4096] })
 	for device := range testutil.MustSucceed(h.Admin.FetchMap(t.Context())).AllDevices() {
 		if device.LostIncarnation != 0 {
 			t.Errorf("device=%d counts as having lost its records", device.ID)

@@ -21,9 +21,9 @@ func TestDevicesWithMissingFilesAreRepaired(t *testing.T) {
 	for index, damageFile := range []func(path string) error{os.Remove, func(path string) error { return os.Truncate(path, 4096) }} {
 		node := h.Nodes()[index]
 		h.requireNoError(node.Stop())
-		paths := testutil.MustSucceed(filepath.Glob(filepath.Join(node.DataDirectory, devcluster.DeviceName, "blobs", "*", "*")))
+		paths := testutil.MustSucceed(filepath.Glob(filepath.Join(node.DataDirectory, devcluster.DeviceName, "containers", "*")))
 		if len(paths) == 0 {
-			t.Fatalf("%s has no blob file", node.Name)
+			t.Fatalf("%s has no container", node.Name)
 		}
 		for _, path := range paths {
 			h.requireNoError(damageFile(path))

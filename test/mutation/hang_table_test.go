@@ -10,7 +10,7 @@ var hangGroups = []mutationGroup{
 		{"hang-keeps-directory-locked", "storage", "finish", "for w.runningCount > 0 {", "for false {"},
 		{"hang-bounds-reads", "storage", "admitRead", "if w.isDelayed(readCall) &&", "if false &&"},
 		{"hang-bounds-commits", "storage", "enqueueLocked", "len(c.batches) >= maxDelayedRequestCount", "false"},
-		{"hang-bounds-blob-files", "storage", "prepareBlob", "writingBytes > maxDelayedBytes", "false"},
+		{"hang-bounds-large-blobs", "storage", "writeLargeBlobs", "writingBytes > maxDelayedBytes", "false"},
 		{"hang-is-no-corruption", "storage", "wrapBlobReadError", "errors.Is(err, ErrOffline)", "false"},
 		{"hang-is-probed", "storage", "runProbes", "d.probeFile(d.paths.getPath(identityName))", ""},
 		{"hang-of-statfs-is-bypassed", "storage", "refreshSampleLocked", "s.totalBytes > 0", "false"},

@@ -33,22 +33,31 @@ func (d *Device) beginCopies(priority storage.Priority) *copyBatch {
 	return b
 }
 
-// prepareCopy blocks for a copy that has its own file, and below storage.PriorityClient.
+// prepareCopy verifies a copy and adds it to b, which then aliases data.
 func (b *copyBatch) prepareCopy(partition ring.PartitionID, owner catalog.Key, header *Header, data []byte) error {
 	if err := verifyCopy(partition.Policy(), header, data); err != nil {
 		return err
 	}
-	prepared, err := b.store.PrepareBlob(data)
-	if err != nil {
-		return err
-	}
 	b.device.OnPut(partition, header.Fragment)
-	addLiveCopy(&b.batch, Address{Partition: partition, Owner: owner, CopyID: header.CopyID()}, *header, prepared)
+	addLiveCopy(&b.batch, Address{Partition: partition, Owner: owner, CopyID: header.CopyID()}, *header, storage.PreparedBlob{Data: data})
 	return nil
 }
 
+// joinRun asks the store to keep the last copy of b next to the other extents and parts of its object, if there are any.
+func (b *copyBatch) joinRun(header *Header, isLastExtent bool) {
+	isPart := header.Origin.Upload != nil
+	if put := &b.batch.Operations[len(b.batch.Operations)-1]; isPart || header.Extent > 0 || !isLastExtent {
+		put.Blob.RunKeyLength, put.Blob.EndsRun = uint16(len(put.Key)-copyIDSize), isLastExtent && !isPart
+	}
+}
+
 // commitCopies stores the copies atomically and calls respond once, when they are durable or have failed. It ends the use of b.
+// It blocks for a large copy, and below storage.PriorityClient.
 func (b *copyBatch) commitCopies(respond func(*putReply, error)) {
+	if err := b.store.PrepareBlobs(&b.batch); err != nil {
+		respond(nil, err)
+		return
+	}
 	d := b.device
 	b.respond = respond
 	d.orderMutex.Lock()

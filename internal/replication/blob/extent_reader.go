@@ -42,6 +42,8 @@ type extentReader struct {
 	// locations holds the copies that a survey has found, if there was one.
 	locations []Location
 	priority  storage.Priority
+	// isSequential is readRequest.IsSequential.
+	isSequential bool
 
 	blocks stripe
 	header *Header
@@ -182,7 +184,7 @@ func (r *extentReader) sendRequests() bool {
 			Route: r.clusterMap.MakeRoute(r.placement, target.device), Owner: r.owner, Blob: r.ref.ID, Extent: uint32(r.extent),
 			Fragment: target.expectedFragment, Alternatives: uint16(acceptable), FirstBlock: uint8(r.firstBlock), BlockCount: uint8(r.blockCount),
 			WithHeader: r.ref.Size == 0, IsUnlisted: !isListed(r.placement, target.device), Format: r.ref.Format,
-			Priority: uint8(r.priority), ReadID: r.readID,
+			Priority: uint8(r.priority), ReadID: r.readID, IsSequential: r.isSequential,
 		}
 		if !acceptable.contains(int(request.Fragment)) {
 			request.Fragment = uint8(acceptable.findLowest())

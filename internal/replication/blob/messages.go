@@ -65,6 +65,8 @@ type readRequest struct {
 	Priority uint8
 	// ReadID names the read in a cancelRequest of the same caller.
 	ReadID uint32
+	// IsSequential means that the caller, or a parallel request of its client, will probably read the adjacent extents too.
+	IsSequential bool
 }
 
 // cancelRequest withdraws the reads of its caller with ReadID that still wait for the disk.

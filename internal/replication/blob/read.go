@@ -17,6 +17,8 @@ const (
 	readWindow = 2
 	// maxHotSpanSize lets the disk read, the transfer and the response of one extent overlap.
 	maxHotSpanSize = 1 << 20
+	// minSequentialSize is the smallest part, and so the smallest range into which clients split a download.
+	minSequentialSize = 5 << 20
 )
 
 // ReadRange writes length bytes from offset of the concatenation of refs to writer, and returns writer's
@@ -55,6 +57,7 @@ func (c *Client) readSpans(writer io.Writer, owner catalog.Key, refs []Ref, offs
 			continue
 		}
 		reader := &rangeReader{extentReader: extentReader{client: c, partition: placement.Partition, owner: owner, ref: refs[0]}}
+		reader.isSequential = length > maxHotSpanSize && length >= min(size, minSequentialSize)
 		start += reader.selectSpan(start, end)
 		reader.addProbedFragments(copies)
 		if start == end && len(transfers.pending) == 0 && throttle == nil {

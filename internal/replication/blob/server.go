@@ -85,7 +85,7 @@ func (s *Server) handlePut(caller rpc.Peer, request *putRequest, respond func(*p
 	case err != nil:
 		respond(nil, err)
 	case request.IsBulk():
-		// Store.PrepareBlob blocks for a copy that has its own file.
+		// Store.PrepareBlobs blocks for a large copy.
 		s.environment.Runtime.Go(func() { s.storeCopy(device, request, respond) })
 	default:
 		s.storeCopy(device, request, respond)
@@ -122,6 +122,7 @@ func (s *Server) storeCopy(device *Device, request *putRequest, respond func(*pu
 		respond(nil, err)
 		return
 	}
+	batch.joinRun(&request.Header, request.FollowingBytes == 0)
 	batch.commitCopies(respond)
 }
 
@@ -155,6 +156,9 @@ func readCopy(device *Device, view storage.Store, key []byte, request *readReque
 	bytesPerBlock := request.Format.storedBlockSize()
 	if request.WithHeader {
 		bytesPerBlock = maxStoredBlockSize
+	}
+	if request.IsSequential {
+		storage.ReadAhead(device.Store, key)
 	}
 	header, err := device.readBlocks(view, request.Route.Partition.Policy(), key, int(request.FirstBlock)*bytesPerBlock,
 		func(remainingSize int) []byte {

@@ -3,7 +3,9 @@ package directio
 
 import (
 	"errors"
+	"net"
 	"reflect"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -11,8 +13,8 @@ import (
 const (
 	// BlockBytes is the alignment of direct I/O, and the most that a torn write is assumed to damage around itself.
 	BlockBytes = 4096
-	// stagingBytes takes a replica of 4 MiB with its block checksums in one write.
-	stagingBytes       = 4<<20 + BlockBytes
+	// stagingBytes takes four fragments of 1 MiB with their block checksums in one write.
+	stagingBytes       = 4<<20 + 4*BlockBytes
 	stagingBufferCount = 3
 )
 
@@ -47,21 +49,22 @@ func NewWriter() Writer {
 	return w
 }
 
-// WriteFile pads the file with zeros to a whole block.
-func (w Writer) WriteFile(file vfs.File, data []byte) error {
-	Enable(file)
+// WriteBlocks writes the concatenation of pieces at the aligned offset, and pads it with zeros to a whole block.
+func (w Writer) WriteBlocks(file vfs.File, offset int64, pieces ...[]byte) error {
 	staging := <-w.idleBuffers
 	defer func() { w.idleBuffers <- staging }()
 	if staging.data == nil && !staging.mapHugePages() {
 		staging.data = AllocateBlocks(stagingBytes)
 	}
-	for offset := 0; offset < len(data); offset += stagingBytes {
-		length := copy(staging.data, data[offset:])
+	for source := net.Buffers(slices.Clone(pieces)); ; offset += stagingBytes {
+		length, _ := source.Read(staging.data) // Its only error is io.EOF.
+		if length == 0 {
+			return nil
+		}
 		paddedLength := RoundUpToBlock(int64(length))
 		clear(staging.data[length:paddedLength])
-		if _, err := file.WriteAt(staging.data[:paddedLength], int64(offset)); err != nil {
+		if _, err := file.WriteAt(staging.data[:paddedLength], offset); err != nil {
 			return err
 		}
 	}
-	return nil
 }

@@ -39,3 +39,12 @@ func (b *stagingBuffer) mapHugePages() bool {
 	_ = unix.Madvise(b.data, unix.MADV_HUGEPAGE)
 	return true
 }
+
+func deallocateRange(descriptor uintptr, offset, length int64) error {
+	return unix.Fallocate(int(descriptor), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+}
+
+// adviseWillNeed replaces vfs.File.Prefetch, which returns a non-nil error for a success.
+func adviseWillNeed(descriptor uintptr, offset, length int64) error {
+	return unix.Fadvise(int(descriptor), offset, length, unix.FADV_WILLNEED)
+}

@@ -25,3 +25,8 @@ func (*AsyncWriter) Close() {}
 func EnableCachedReads(vfs.File) uintptr { return vfs.InvalidFd }
 
 func ReadCached(uintptr, []byte, int64) bool { return false }
+
+// deallocateRange does nothing, so the space of a file returns only with its removal.
+func deallocateRange(uintptr, int64, int64) error { return nil }
+
+func adviseWillNeed(uintptr, int64, int64) error { return nil }

@@ -23,7 +23,8 @@ func TestDirectWriterPadsWithZeros(t *testing.T) {
 			path := filepath.Join(directory, strconv.Itoa(size))
 			file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 			if err == nil {
-				err = errors.Join(writer.WriteFile(file, expected[:size]), file.Close())
+				Enable(file)
+				err = errors.Join(writer.WriteBlocks(file, 0, expected[:size/3], nil, expected[size/3:size]), file.Close())
 			}
 			if actual, readErr := os.ReadFile(path); err != nil || !bytes.Equal(actual, expected) {
 				t.Errorf("size=%d: the file with file_size=%d differs, error=%v", size, len(actual), errors.Join(err, readErr))

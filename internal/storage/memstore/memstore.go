@@ -145,11 +145,11 @@ func (s *Store) checkWritableLocked(usesReserve bool) error {
 	return err
 }
 
-// PrepareBlob implements storage.Store.
-func (s *Store) PrepareBlob(data []byte) (storage.PreparedBlob, error) {
+// PrepareBlobs implements storage.Store.
+func (s *Store) PrepareBlobs(*storage.Batch) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return storage.PreparedBlob{Data: data}, s.checkWritableLocked(false)
+	return s.checkWritableLocked(false)
 }
 
 // Commit implements storage.Store.

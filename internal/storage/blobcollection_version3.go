@@ -35,26 +35,11 @@ func (f *blobFiles) runCollection() {
 			}
 		}
 		if err == nil && (!f.life.sleep(f.options.tuning.maintenanceInterval) ||
-			len(unsweptIDs) == 0 && !f.waitForGarbageFiles(nextExpiry)) {
+			len(unsweptIDs) == 0 && !f.life.waitForSignalUntil(f.changed, nextExpiry)) {
 			return
 		}
 	}
 	_ = f.life.fail(fmt.Errorf("collect blob files: %w", err))
-}
-
-// waitForGarbageFiles returns false if the device stops. The zero nextExpiry never arrives.
-func (f *blobFiles) waitForGarbageFiles(nextExpiry time.Time) bool {
-	var expired <-chan time.Time
-	if !nextExpiry.IsZero() {
-		expired = time.After(time.Until(nextExpiry))
-	}
-	select {
-	case <-f.changed:
-	case <-expired:
-	case <-f.life.stopped:
-		return false
-	}
-	return true
 }
 
 func (f *blobFiles) removeGarbageFiles() (nextExpiry time.Time, err error) {

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ringstore/internal/base/storageerr"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ringstore/internal/storage/directio"
@@ -33,7 +31,7 @@ type preparedFile struct {
 	expiry time.Time
 }
 
-// blobFiles tracks the files of large blobs that the index does not name.
+// blobFiles stores each large blob in a file of its own, as devices do before format 5. It tracks the files that the index does not name.
 type blobFiles struct {
 	*environment
 	space   *spaceAccount
@@ -43,8 +41,6 @@ type blobFiles struct {
 	// never be committed anymore, so those that the index does not name are garbage.
 	firstDirectoryID uint64
 	writer           directio.Writer
-	// writingBytes is the size of the files that prepareBlob is writing.
-	writingBytes atomic.Int64
 
 	mutex     sync.Mutex
 	nextID    uint64
@@ -64,46 +60,25 @@ func (f *blobFiles) load(maxFileID uint64) error {
 	return wrapMissing(err)
 }
 
-// prepareBlob is Store.PrepareBlob.
-func (f *blobFiles) prepareBlob(data []byte, priority Priority) (PreparedBlob, error) {
-	if !f.life.beginUse() {
-		return PreparedBlob{}, ErrOffline
-	}
-	defer f.life.endUse()
-	switch {
-	case f.options.ReadOnly:
-		return PreparedBlob{}, ErrReadOnly
-	case len(data) > MaxBatchBytes:
-		return PreparedBlob{}, fmt.Errorf("%w: blob size=%d exceeds the limit of %d bytes", ErrInvalid, len(data), MaxBatchBytes)
-	case len(data) < f.options.tuning.fileThresholdBytes:
-		f.disk.waitForAdmission(priority)
-		return PreparedBlob{Data: data}, nil
-	}
-	writingBytes := f.writingBytes.Add(int64(len(data)))
-	defer f.writingBytes.Add(-int64(len(data)))
-	if writingBytes > maxDelayedBytes && f.watchdog.isDelayed(writeCall) {
-		return PreparedBlob{}, fmt.Errorf("%w: writing_bytes=%d wait for the disk", ErrOverloaded, writingBytes)
-	}
-	if err := f.space.reserveOrdinary(int64(len(data))); err != nil {
-		return PreparedBlob{}, err
-	}
-	fileID, directory := f.allocateFile()
-	operation := f.disk.beginOperation(priority, len(data))
-	err := f.writeBlobFile(fileID, directory, data)
-	f.disk.endOperation(operation)
-	if err == nil {
+// writeBlobFiles makes each blob of puts durable in a file of its own.
+func (f *blobFiles) writeBlobFiles(puts []*Operation, priority Priority) error {
+	for _, put := range puts {
+		data := put.Blob.Data
+		if err := f.space.reserveOrdinary(int64(len(data))); err != nil {
+			return err
+		}
+		fileID, directory := f.allocateFile()
+		operation := f.disk.beginOperation(priority, len(data))
+		err := f.writeBlobFile(fileID, directory, data)
+		f.disk.endOperation(operation)
+		if err != nil {
+			f.setExpiry(fileID, len(data), time.Now())
+			return f.space.convertWriteError(err)
+		}
 		f.setExpiry(fileID, len(data), time.Now().Add(f.options.tuning.preparedFileTimeout))
-		return PreparedBlob{FileID: fileID, FileSize: len(data)}, nil
+		put.Blob.Data, put.Blob.address = nil, &location{fileName: fileName{isBlobFile: true, id: fileID}, size: uint32(len(data))}
 	}
-	f.setExpiry(fileID, len(data), time.Now())
-	switch {
-	case storageerr.IsOutOfSpace(err):
-		f.space.recordOutOfSpace()
-		return PreparedBlob{}, ErrNoSpace
-	case isResourceExhausted(err):
-		return PreparedBlob{}, fmt.Errorf("%w: %w", ErrOverloaded, err)
-	}
-	return PreparedBlob{}, f.life.fail(fmt.Errorf("write blob file: %w", err))
+	return nil
 }
 
 func (f *blobFiles) allocateFile() (uint64, *blobDirectory) {
@@ -132,11 +107,11 @@ func (f *blobFiles) claimPrepared(operations []Operation) error {
 	defer f.mutex.Unlock()
 	var fileIDs []uint64
 	for i := range operations {
-		if blob := operations[i].Blob; usesBlobFile(&operations[i]) {
-			if file := f.prepared[blob.FileID]; file.size == 0 || file.size != blob.FileSize || slices.Contains(fileIDs, blob.FileID) {
-				return fmt.Errorf("%w: file_id=%d", ErrBlobExpired, blob.FileID)
+		if blob := operations[i].getPreparedAddress(); blob != nil && blob.isBlobFile {
+			if file := f.prepared[blob.id]; file.size == 0 || file.size != int(blob.size) || slices.Contains(fileIDs, blob.id) {
+				return fmt.Errorf("%w: file_id=%d", ErrBlobExpired, blob.id)
 			}
-			fileIDs = append(fileIDs, blob.FileID)
+			fileIDs = append(fileIDs, blob.id)
 		}
 	}
 	for _, fileID := range fileIDs {
@@ -155,7 +130,8 @@ func (f *blobFiles) writeBlobFile(fileID uint64, directory *blobDirectory, data 
 		return err
 	}
 	createdCount := directory.createdCount.Add(1)
-	if err = f.writer.WriteFile(file, data); err == nil {
+	directio.Enable(file)
+	if err = f.writer.WriteBlocks(file, 0, data); err == nil {
 		err = wrapSyncError(file.Sync(), path)
 	}
 	if err = errors.Join(err, file.Close()); err != nil {

@@ -1,0 +1,128 @@
+package storage
+
+import (
+	"errors"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"ringstore/internal/storage/directio"
+)
+
+// holeSequenceName is the file that holds the hole sequence and its checksum. Every batch that has
+// caused a hole has at most that Status.Sequence. A hole changes no file size, so this is how Open notices that a cut log
+// or an old index names records that are gone.
+const holeSequenceName = "hole-sequence"
+
+// readHoleSequence returns the highest possible value if the file is missing or damaged.
+func (t *containerTable) readHoleSequence() uint64 {
+	file, err := t.fs.Open(t.paths.getPath(holeSequenceName))
+	if err != nil {
+		return math.MaxUint64
+	}
+	defer file.Close()
+	var encoded [16]byte
+	if _, err := file.ReadAt(encoded[:], 0); err != nil || byteOrder.Uint64(encoded[8:]) != xxh3.HashSeed(encoded[:8], t.salt) {
+		return math.MaxUint64
+	}
+	return byteOrder.Uint64(encoded[:])
+}
+
+// advanceHoleSequence durably sets the hole sequence to that of the last visible batch. It overwrites, and so needs no free space.
+func (t *containerTable) advanceHoleSequence() error {
+	t.holeSequenceMutex.Lock()
+	defer t.holeSequenceMutex.Unlock()
+	// The entries of a frame become visible before its sequence.
+	t.index.applyMutex.Lock()
+	encoded := byteOrder.AppendUint64(nil, t.index.sequence.Load())
+	t.index.applyMutex.Unlock()
+	file, err := t.fs.OpenReadWrite(t.paths.getPath(holeSequenceName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(byteOrder.AppendUint64(encoded, xxh3.HashSeed(encoded, t.salt)), 0); err == nil {
+		err = wrapSyncError(file.SyncData(), t.paths.getPath(holeSequenceName))
+	}
+	return errors.Join(err, file.Close())
+}
+
+// containerCheck finds the live records that the containers lack while a device opens. For an intact device,
+// it costs one stat for each container.
+type containerCheck struct {
+	*containerTable
+	// isBehindHoles means that the index may lack a batch that has caused a hole.
+	isBehindHoles bool
+	// shortSizes has the size of each container that ends before a live blob does.
+	shortSizes map[uint64]int64
+	// holes has the live records that start with a hole.
+	holes map[location]bool
+}
+
+func (t *containerTable) checkContainers() (*containerCheck, error) {
+	c := &containerCheck{containerTable: t, shortSizes: map[uint64]int64{}, holes: map[location]bool{}}
+	containerIDs := t.listIDs()
+	c.isBehindHoles = len(containerIDs) > 0 && t.readHoleSequence() > t.index.sequence.Load()
+	for _, containerID := range containerIDs {
+		if state := t.getState(containerID); state.liveBytes > 0 {
+			if err := c.checkContainer(containerID, state.requiredBytes); err != nil {
+				return nil, err
+			}
+			t.options.ObserveProgress()
+		}
+	}
+	return c, nil
+}
+
+func (c *containerCheck) checkContainer(containerID uint64, requiredBytes int64) error {
+	path, size := c.paths.getFilePath(makeContainerName(containerID)), int64(0)
+	info, err := c.fs.Stat(path)
+	if err == nil {
+		size = info.Size()
+	}
+	if ignoreMissing(err) != nil || size >= requiredBytes && !c.isBehindHoles {
+		return err
+	}
+	if size == 0 {
+		c.shortSizes[containerID] = 0
+		return nil
+	}
+	file, err := c.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// The bytes from the last queried offset up to nextHole are data.
+	var nextHole int64
+	scanErr := c.scanRecords(containerID, 0, func(address location) bool {
+		if address.getEnd() > size {
+			c.shortSizes[containerID] = size
+			return false
+		}
+		if start := address.getRecordRange().start; start >= nextHole {
+			if nextHole, err = directio.FindHole(file, start); nextHole == start {
+				c.holes[address] = true
+			}
+		}
+		return err == nil
+	})
+	return errors.Join(err, scanErr)
+}
+
+func (c *containerCheck) hasLostRecords() bool { return len(c.shortSizes) > 0 || len(c.holes) > 0 }
+
+func (c *containerCheck) isLost(address location) bool {
+	size, isShort := c.shortSizes[address.id]
+	return isShort && address.getEnd() > size || c.holes[address]
+}
+
+// finishCheck follows the removal of the lost blobs from the index. Without free space, the next Open repeats the check.
+func (c *containerCheck) finishCheck() error {
+	if !c.isBehindHoles || c.options.ReadOnly {
+		return nil
+	}
+	if err := c.advanceHoleSequence(); !isResourceExhausted(err) {
+		return ignoreMissing(err)
+	}
+	return nil
+}

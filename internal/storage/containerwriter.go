@@ -1,0 +1,264 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ringstore/internal/storage/directio"
+)
+
+// appendPolicy adapts the containerWriter to the disk.
+type appendPolicy struct {
+	// groupCount groups are written at once, and each chooses among laneCount lanes.
+	groupCount, laneCount int
+	// maxGroupBytes ends a group, which always takes at least one request.
+	maxGroupBytes int64
+}
+
+var (
+	// flashPolicy uses several files, because ext4 serializes the appends to one.
+	flashPolicy = appendPolicy{groupCount: 3, laneCount: 1, maxGroupBytes: 3 << 20}
+	// hardDiskPolicy delays a read by at most the 100 ms that a group takes.
+	hardDiskPolicy = appendPolicy{groupCount: 1, laneCount: 8, maxGroupBytes: 16 << 20}
+)
+
+// appendRequest holds the large blobs of one batch.
+type appendRequest struct {
+	operations []*Operation
+	byteCount  int64
+	priority   Priority
+	// dueTime ends the wait for further requests.
+	dueTime time.Time
+	done    chan error
+}
+
+// containerWriter appends the requests that are queued together as one group, with one write and one sync for each lane.
+// On a hard disk each of those is a seek. The caller that finds lanes idle writes the next group.
+type containerWriter struct {
+	*containerTable
+	policy    appendPolicy
+	writer    directio.Writer
+	idleLanes chan laneSet
+	// arrivalSignal wakes the caller that waits for the due time.
+	arrivalSignal chan struct{}
+
+	queueMutex sync.Mutex
+	requests   []*appendRequest
+
+	directoryMutex sync.Mutex
+	hasDirectory   bool
+}
+
+func newContainerWriter(table *containerTable) *containerWriter {
+	w := &containerWriter{containerTable: table, policy: flashPolicy, writer: directio.NewWriter(), arrivalSignal: make(chan struct{}, 1)}
+	if table.space.hasSeparateIndex() {
+		w.policy = hardDiskPolicy
+	}
+	w.idleLanes = make(chan laneSet, w.policy.groupCount)
+	for range w.policy.groupCount {
+		w.idleLanes <- make(laneSet, w.policy.laneCount)
+	}
+	return w
+}
+
+// appendBlobs makes the blobs of operations durable, and gives each its record. It takes over their reserved space.
+func (w *containerWriter) appendBlobs(operations []*Operation, byteCount int64, priority Priority) error {
+	request := &appendRequest{operations: operations, byteCount: byteCount, priority: priority, done: make(chan error, 1)}
+	if priority != PriorityClient {
+		defer w.disk.endOperation(w.disk.beginOperation(priority, int(byteCount)))
+	} else if w.policy == hardDiskPolicy && operations[0].Blob.RunKeyLength > 0 {
+		request.dueTime = time.Now().Add(w.options.tuning.runDelay)
+	}
+	w.queueMutex.Lock()
+	w.requests = append(w.requests, request)
+	w.queueMutex.Unlock()
+	notify(w.arrivalSignal)
+	for {
+		select {
+		case err := <-request.done:
+			return err
+		case lanes := <-w.idleLanes:
+			group := w.waitForGroup(request)
+			w.appendGroup(lanes, group)
+			w.idleLanes <- lanes
+			if len(group) == 0 {
+				return <-request.done
+			}
+		}
+	}
+}
+
+// waitForGroup returns the oldest requests once one of them is due or they fill a group. It returns none unless own is queued.
+func (w *containerWriter) waitForGroup(own *appendRequest) []*appendRequest {
+	w.queueMutex.Lock()
+	defer w.queueMutex.Unlock()
+	for slices.Contains(w.requests, own) {
+		count, groupBytes, dueTime := 0, int64(0), w.requests[0].dueTime
+		for ; count < len(w.requests) && groupBytes < w.policy.maxGroupBytes; count++ {
+			groupBytes += w.requests[count].byteCount
+			if w.requests[count].dueTime.Before(dueTime) {
+				dueTime = w.requests[count].dueTime
+			}
+		}
+		if groupBytes >= w.policy.maxGroupBytes || !time.Now().Before(dueTime) || w.life.isStopped() {
+			group := slices.Clone(w.requests[:count])
+			w.requests = slices.Delete(w.requests, 0, count)
+			return group
+		}
+		w.queueMutex.Unlock()
+		w.life.waitForSignalUntil(w.arrivalSignal, dueTime)
+		w.queueMutex.Lock()
+	}
+	return nil
+}
+
+// appendGroup completes the requests of group, all with the same result.
+func (w *containerWriter) appendGroup(lanes laneSet, group []*appendRequest) {
+	var operations []*Operation
+	var clientBytes int64
+	for _, request := range group {
+		operations = append(operations, request.operations...)
+		if request.priority == PriorityClient {
+			clientBytes += request.byteCount
+		}
+	}
+	if clientBytes > 0 {
+		defer w.disk.endOperation(w.disk.beginOperation(PriorityClient, int(clientBytes)))
+	}
+	// The blobs of a run share a prefix of their keys.
+	slices.SortFunc(operations, func(a, b *Operation) int { return bytes.Compare(a.Key, b.Key) })
+	err := w.writeRecords(lanes, operations)
+	expiry := time.Now()
+	if err == nil {
+		expiry = expiry.Add(w.options.tuning.preparedFileTimeout)
+	} else {
+		// A failed sync takes the device offline before another caller can use the lanes.
+		err = w.space.convertWriteError(err)
+		w.closeLanes(lanes)
+	}
+	for _, operation := range operations {
+		if operation.Blob.address == nil {
+			w.space.reservedBytes.Add(-getRecordBytes(operation))
+		} else {
+			w.setExpiry(*operation.Blob.address, expiry)
+		}
+		if err == nil {
+			operation.Blob.Data = nil
+		} else {
+			operation.Blob.address = nil
+		}
+	}
+	for _, request := range group {
+		request.done <- err
+	}
+}
+
+func (w *containerWriter) writeRecords(lanes laneSet, operations []*Operation) error {
+	if err := w.life.getFailure(); err != nil {
+		return err
+	}
+	for _, operation := range operations {
+		selected := lanes.selectLane(operation)
+		if selected.file == nil {
+			if err := w.createContainer(selected); err != nil {
+				return err
+			}
+		}
+		operation.Blob.address = new(selected.addRecord(operation, w.salt))
+		w.addPrepared(*operation.Blob.address)
+	}
+	// All writes precede the syncs, so that these share one commit of the filesystem's journal.
+	for _, step := range []func(*lane) error{w.writeLane, w.syncLane} {
+		for i := range lanes {
+			if len(lanes[i].pieces) > 0 {
+				if err := step(&lanes[i]); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// writeLane allocates blocks ahead while the device has space, or the filesystem would interleave those of all lanes.
+func (w *containerWriter) writeLane(l *lane) error {
+	aheadBytes, laneCount := w.options.tuning.laneAllocationBytes, int64(w.policy.laneCount)
+	if laneCount > 1 && aheadBytes > 0 && l.end > l.allocatedEnd && w.space.measure().getFreeBytes() > 16*laneCount*aheadBytes {
+		l.allocatedEnd = l.end + aheadBytes
+		_ = l.file.Preallocate(l.syncedEnd, l.allocatedEnd-l.syncedEnd) // Otherwise the write allocates its blocks.
+	}
+	return w.writer.WriteBlocks(l.file, l.syncedEnd, l.pieces...)
+}
+
+func (w *containerWriter) syncLane(l *lane) error {
+	if err := l.file.SyncData(); err != nil {
+		return wrapSyncError(err, w.paths.getFilePath(makeContainerName(l.containerID)))
+	}
+	l.pieces, l.syncedEnd = nil, l.end
+	if l.end >= w.options.tuning.containerBytes {
+		w.closeLane(l)
+	}
+	return nil
+}
+
+// createContainer gives l an empty file whose name is durable.
+func (w *containerWriter) createContainer(l *lane) (err error) {
+	w.directoryMutex.Lock()
+	defer w.directoryMutex.Unlock()
+	// The failure is recorded under the mutex, because the next sync of the directory could succeed without having written anything.
+	defer func() {
+		if err != nil && !isResourceExhausted(err) {
+			err = w.life.fail(err)
+		}
+	}()
+	directory := w.paths.getPath(containerDirectoryName)
+	if !w.hasDirectory {
+		if err := w.createDirectory(directory); err != nil {
+			return err
+		}
+		w.hasDirectory = true
+	}
+	l.containerID = w.addContainer()
+	if l.file, err = w.fs.Create(w.paths.getFilePath(makeContainerName(l.containerID)), vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	directio.Enable(l.file)
+	return w.paths.syncDirectory(directory)
+}
+
+func (w *containerWriter) createDirectory(directory string) error {
+	if err := w.fs.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	if err := w.advanceHoleSequence(); err != nil {
+		return err
+	}
+	return w.paths.syncDirectory(w.options.Directory)
+}
+
+func (w *containerWriter) closeLane(l *lane) {
+	if l.file != nil {
+		_ = l.file.Close() // Only records that were synced are used.
+	}
+	if l.containerID != 0 {
+		w.unpinContainer(l.containerID)
+	}
+	*l = lane{}
+}
+
+func (w *containerWriter) closeLanes(lanes laneSet) {
+	for i := range lanes {
+		w.closeLane(&lanes[i])
+	}
+}
+
+// closeFiles follows the last appendBlobs.
+func (w *containerWriter) closeFiles() {
+	for range w.policy.groupCount {
+		w.closeLanes(<-w.idleLanes)
+	}
+}
