@@ -19,7 +19,8 @@ type mutationGroup struct {
 	mutations []mutation
 }
 
-var groups = slices.Concat(proposalGroups, barrierGroups, registerGroups, startGroups, removalGroups, requestGroups, accessGroups,
+var groups = slices.Concat(confirmationGroups,
+	proposalGroups, barrierGroups, registerGroups, startGroups, removalGroups, requestGroups, accessGroups,
 	controllerGroups, controlPlaneGroups, breakerGroups, verdictGroups, storageGroups, gatewayGroups, healthGroups, hangGroups,
 	writeGroups, restoreGroups, witnessGroups, continuityGroups, keyringGroups,
 	encryptionGroups)

@@ -35,7 +35,6 @@ var requestGroups = []mutationGroup{
 		{"bucket-name-characters", "cluster/catalog", "ValidateBucketName", "!bucketNamePattern.MatchString(name)", "false"},
 	}},
 	{[]string{"internal/replication/register"}, []mutation{
-		{"write-confirms-access", "replication/register", "applyUpdates", "err = c.checkAccessOnQuorum(key, d.accesses)", ""},
 		{"unauthorized-proposal-is-dropped", "replication/register", "selectDropPolicy", "c.mayHaveLostAuthority(key, v.record)", "false"},
 		{"older-map-may-lack-bucket", "replication/register", "isBucketFinished",
 			"bucket != nil && bucket.IsFinished()", "bucket.IsFinished()"},

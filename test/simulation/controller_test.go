@@ -28,6 +28,8 @@ type controllers struct {
 	revisions []*catalog.Map
 	// enforcedRevision is that of the latest restricting change that has returned.
 	enforcedRevision catalog.Revision
+	// hasStoppedLeaseClocks means that no catalog lease lapses.
+	hasStoppedLeaseClocks bool
 	// settledRevisions holds, for each bucket, the revision of its latest change that a returned one has settled.
 	settledRevisions map[catalog.BucketID]catalog.Revision
 	// masterKey is on every controller, and outlasts the loss of their state.

@@ -24,6 +24,7 @@ type follower struct {
 	leaderID        uint32
 	isFetching      bool
 	isConnected     bool
+	isCatalogFrozen bool
 	lease           controlapi.CatalogLease
 }
 
@@ -75,6 +76,9 @@ func (f *follower) pollLeader(isLinearizable bool) bool {
 }
 
 func (f *follower) advanceRevision(revision catalog.Revision) {
+	for f.isCatalogFrozen && revision > f.current.Revision {
+		f.Sleep(100 * time.Millisecond)
+	}
 	f.current = f.controllers.listRevisions(max(revision, f.current.Revision))[0]
 }
 
@@ -101,6 +105,12 @@ func (f *follower) RequestRevision(revision catalog.Revision, holder rpc.Peer) {
 }
 
 func (f *follower) HoldsCatalogLease() bool {
+	if f.controllers.hasStoppedLeaseClocks {
+		if f.current.Revision < f.controllers.enforcedRevision {
+			f.controllers.Counts["catalog_lease.stale"]++
+		}
+		return true
+	}
 	isLive := f.lease.IsLive(f.current.Revision, f.Now())
 	if enforced := f.controllers.enforcedRevision; isLive && f.current.Revision < enforced {
 		f.controllers.reportViolation("a catalog lease is live at revision=%d, below enforced_revision=%d", f.current.Revision, enforced)

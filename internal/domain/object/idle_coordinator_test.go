@@ -1,7 +1,6 @@
 package object
 
 import (
-	"reflect"
 	"testing"
 	"time"
 
@@ -56,9 +55,8 @@ func TestCoordinatorConfirmsItsBallotAfterSuspension(t *testing.T) {
 		f.putObject(f.makeData(100))
 		measurePut := func() (requestCount int) {
 			f.runtime.Sleep(100 * time.Millisecond)
-			f.cluster.Network.Intercept = func(from, _ rpc.Peer, method *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
-				// The confirmation of the access, which every write takes, reads no history.
-				if from.Role == rpc.RoleNode && method.Name == "register.fetch" && reflect.ValueOf(request).Elem().FieldByName("WithHistory").Bool() {
+			f.cluster.Network.Intercept = func(from, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+				if from.Role == rpc.RoleNode && method.Name == "register.fetch" {
 					requestCount++
 				}
 				return 0, false

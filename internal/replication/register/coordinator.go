@@ -11,7 +11,6 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
-	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/register/rules"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
@@ -39,6 +38,9 @@ type coordinator struct {
 	startedAt  time.Time
 	// obsoleteRanges holds those of the promises.
 	obsoleteRanges rules.ObsoleteRanges
+	// refutedVersions holds those of the promises, and promisedRevision is their highest Revision.
+	refutedVersions  []version.Version
+	promisedRevision catalog.Revision
 
 	// isClosed means that the ballot starts no further proposal. isEnded implies it.
 	isClosed, isEnded atomic.Bool
@@ -279,13 +281,4 @@ func makeStatusRequest(h header) *header { return &h }
 func (c *coordinator) confirmBallot() error {
 	_, err := callDevices(c, statusMethod, nil, makeStatusRequest)
 	return err
-}
-
-// isIdle reports whether a write must first confirm the ballot. Under one that was replaced over historyAge ago, its outcome
-// would stay unknown.
-func (c *coordinator) isIdle() bool {
-	now := c.server.environment.Runtime.BootNow()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return now.Sub(c.confirmedAt) >= record.HistoryAge/2
 }

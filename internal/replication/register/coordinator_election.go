@@ -280,6 +280,8 @@ func (s *Server) prepareBallot(
 	}
 	for _, promise := range promises {
 		c.obsoleteRanges = rules.MergeObsoleteRanges(version.Version{}, c.obsoleteRanges, promise.Reply.ObsoleteRanges)
+		c.refutedVersions = append(c.refutedVersions, promise.Reply.RefutedVersions...)
+		c.promisedRevision = max(c.promisedRevision, promise.Reply.Revision)
 	}
 	s.recordStatuses(d, promises)
 	s.counters.ballots.Add(1)

@@ -29,8 +29,13 @@ func TestCoordinatorRefusesReceiptThatItsMapSupersedes(t *testing.T) {
 
 // The round holds the lock of a key, which the recovery may need.
 func TestRoundThatNeedsRecoveringVoterEndsEarly(t *testing.T) {
+	checkRoundWithRecoveringVoter(t, newClusterWithConfirmation(t), rpc.CodeOverloaded, "register.update")
+	// A failed Accept has an unknown outcome, so the next attempt starts with a request for a higher ballot.
+	checkRoundWithRecoveringVoter(t, newScriptedCluster(t, swapMachine{}), rpc.CodeUnavailable, "register.observe")
+}
+
+func checkRoundWithRecoveringVoter(t *testing.T, c *scriptedCluster, expected rpc.Code, retryMethod string) {
 	const maxDuration = quorum.UnreachableTimeout + time.Second
-	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	write := c.beginWrite(firstKey)
 	c.Kill(4)
@@ -39,13 +44,13 @@ func TestRoundThatNeedsRecoveringVoterEndsEarly(t *testing.T) {
 	c.Restart(3)
 	c.World.RunFor(2 * c.Publisher.MaxDelay)
 	var updateTimes []time.Time
-	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
-		if method.Name == "register.update" {
+	c.Network.Intercept = func(from, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		if method.Name == "register.update" || method.Name == retryMethod && from.Role == rpc.RoleGateway && updateTimes != nil {
 			updateTimes = append(updateTimes, c.World.Now())
 		}
 		return 0, method.Name == "register.recover"
 	}
-	c.requireCode(c.commitWrite(write, 2, nil), rpc.CodeOverloaded)
+	c.requireCode(c.commitWrite(write, 2, nil), expected)
 	if len(updateTimes) < 2 || updateTimes[1].Sub(updateTimes[0]) > maxDuration {
 		t.Errorf("update_times=%v, expected a refusal and a second attempt within %v", updateTimes, maxDuration)
 	}

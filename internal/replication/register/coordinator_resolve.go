@@ -131,6 +131,11 @@ func (c *coordinator) readQuorum(keys []catalog.Key, targets ring.List) ([]view,
 	if err != nil {
 		return nil, err
 	}
+	return c.evaluateQuorum(keys, replies)
+}
+
+// evaluateQuorum returns a view of each of keys from the replies of a quorum that has promised the ballot.
+func (c *coordinator) evaluateQuorum(keys []catalog.Key, replies quorum.Votes[*readReply]) ([]view, error) {
 	views, err := evaluateKeys(c.placement, replies, len(keys))
 	if err != nil {
 		return nil, err

@@ -223,7 +223,9 @@ func TestJointReadNeedsQuorumOfBothLists(t *testing.T) {
 func TestFailedConditionConfirmsBallot(t *testing.T) {
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
-	c.dropRequests("register.status", 2, 3, 4, 5)
+	c.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		return 0, to.ID > 1 && (method.Name == "register.fetch" || method.Name == "register.status")
+	}
 	if c.runOperation(failingCondition) == nil {
 		t.Error("the coordinator answered without a quorum")
 	}

@@ -106,7 +106,7 @@ func (c *coordinator) selectDropPolicy(key catalog.Key, v view) (rules.DropPolic
 	if rules.IsProvenObsolete(c.getObsoleteRanges(), key, v.record.Version, v.record.Version) {
 		return rules.DropObsolete, nil
 	}
-	if rules.IsObsolete(c.getObsoleteRanges(), v.record.Version) {
+	if rules.IsObsolete(c.getObsoleteRanges(), v.record.Version) || slices.Contains(c.refutedVersions, v.record.Version) {
 		policy, err := c.surveyIntroducedBlobs(key, v.record)
 		return max(policy, rules.DropAwaitsIntact), err
 	}

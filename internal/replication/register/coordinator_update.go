@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register/record"
+	"ringstore/internal/replication/register/rules"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -156,31 +157,36 @@ func (c *coordinator) newDraft(current view) *draft {
 // applyUpdates evaluates updates in order, and answers them. They share one proposal unless it lacks space.
 func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 	s := c.server
-	views, err := c.loadForUpdate(key)
-	if err == nil {
-		err = c.proposeIntent(key, &views[0], updates)
-	}
+	current, err := c.loadWithIntent(key, updates)
 	if err != nil {
 		c.answerUpdates(updates, toRefusal(err))
 		return
 	}
-	d := c.newDraft(views[0])
+	d := c.newDraft(current)
 	previousSize := len(d.record.State.Value)
 	evaluated := slices.DeleteFunc(updates, func(update *queuedUpdate) bool {
+		update.reply = updateReply{}
 		err := c.evaluateUpdate(d, update)
 		if err != nil {
 			update.respond(nil, err)
 		}
 		return err != nil
 	})
-	// The catalog lease cannot replace this round: it outlasts a pause that stops every clock of the host.
-	err = c.checkAccessOnQuorum(key, d.accesses)
+	if len(evaluated) == 0 {
+		return
+	}
+	var restored *view
+	since, isConfirmed := s.environment.Runtime.Now(), c.needsConfirmation(d)
+	if isConfirmed {
+		restored, err = c.confirmOnQuorum(key, current, d.accesses)
+	}
 	switch {
-	case len(evaluated) == 0:
 	case err != nil:
 		c.answerUpdates(evaluated, toRefusal(err))
+	case restored != nil:
+		c.applyUpdates(key, evaluated)
 	case !d.isRequired:
-		c.answerWithoutChange(Entry{Key: key, Record: views[0].record}, evaluated)
+		c.answerWithoutChange(Entry{Key: key, Record: current.record}, since, evaluated)
 	case d.deadline != 0 && s.environment.Maps.ReferenceTime().UnixMilli() > d.deadline:
 		c.answerUpdates(evaluated, rpc.Errorf(rpc.CodeOverloaded, "a write to key=%v has passed its deadline since its evaluation", key))
 	default:
@@ -189,7 +195,10 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 			d.record.WrittenAt = s.environment.GetStampTime()
 		}
 		request, since := d.makeAcceptRequest(key, previousSize), s.environment.Runtime.Now()
-		d.evidence.previous, request.Proposals[0].Predecessor = views[0].record.GetVersion(), c.makePredecessorVersion(views[0].record)
+		d.evidence.previous, request.Proposals[0].Predecessor = current.record.GetVersion(), c.makePredecessorVersion(current.record)
+		if !isConfirmed && rules.MayBeOutdated(current.toHeldVersion()) {
+			request.Proposals[0].Checkpoint = new(current.markers.CompleteThrough)
+		}
 		err := c.propose(request, &d.evidence, func() {
 			c.replica.device.Blobs.EvictPlainCopies(d.retired)
 			if s.OnRetirement != nil && (len(d.retired) > 0 || d.retiresUnlisted) {
@@ -198,12 +207,11 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 			s.feed.PublishRecord(c.placement.Partition, Entry{Key: key, Record: &d.record}, since, c.makeFeedCallback(evaluated))
 		})
 		if rpc.HasUnknownOutcome(err) {
-			c.retainAfterFailure(request.Proposals[0], views[0].record)
+			c.retainAfterFailure(request.Proposals[0], current.record)
 		}
 		if rpc.GetCode(err) == rpc.CodeNoSpace && !request.UsesReserve && len(evaluated) > 1 {
 			// No device has stored the proposal, and a delete among its updates may use the reserve.
 			for _, update := range evaluated {
-				update.reply = updateReply{}
 				c.applyUpdates(key, []*queuedUpdate{update})
 			}
 		} else if err != nil {
@@ -232,32 +240,14 @@ func (d *draft) makeAcceptRequest(key catalog.Key, previousSize int) acceptReque
 }
 
 // answerWithoutChange answers updates that leave current as it is. The Feed may not have delivered a recent
-// record yet, and a listing must reflect a repeated DELETE even while the first is unanswered.
-func (c *coordinator) answerWithoutChange(current Entry, updates []*queuedUpdate) {
+// record yet, and a listing must reflect a repeated DELETE even while the first is unanswered. since precedes the confirmation.
+func (c *coordinator) answerWithoutChange(current Entry, since time.Time, updates []*queuedUpdate) {
 	environment := c.server.environment
-	since := environment.Runtime.Now()
-	err := toRefusal(c.confirmBallot())
-	if err != nil || current.Record == nil || current.Record.WrittenAt < environment.Maps.ReferenceTime().Add(-maxFeedDelay).UnixMilli() {
-		c.answerUpdates(updates, err)
+	if current.Record == nil || current.Record.WrittenAt < environment.Maps.ReferenceTime().Add(-maxFeedDelay).UnixMilli() {
+		c.answerUpdates(updates, nil)
 		return
 	}
 	c.server.feed.PublishRecord(c.placement.Partition, current, since, c.makeFeedCallback(updates))
-}
-
-// checkAccessOnQuorum fails if a restricting change that returned before the call voids one of accesses. The
-// check of an Accept is too late for that, because a proposal on a minority may have to be completed.
-func (c *coordinator) checkAccessOnQuorum(key catalog.Key, accesses []catalog.Access) error {
-	for _, access := range accesses {
-		r := newBallotRound(c, fetchMethod, nil)
-		r.Check = func(m *catalog.Map) error {
-			return checkAccess(m, m.MakeRoute(c.placement, c.ballot.Device), key, access)
-		}
-		_, err := runBallotRound(c, r, func(h header) *readRequest { return &readRequest{Header: h, Keys: []catalog.Key{key}, Access: access} })
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (c *coordinator) answerUpdates(updates []*queuedUpdate, err error) {
@@ -388,35 +378,27 @@ func (s *Server) handleRaiseFence(caller rpc.Peer, request *fenceRequest) (*fenc
 	})
 }
 
-// loadForUpdate is loadChosen for one key whose record is about to be replaced. If a quorum holds a later record that the local
-// checkpoint covers, the local replica has silently lost that. It is proposed again, because the update would discard it permanently.
-// The same round confirms the ballot of an idle coordinator.
-func (c *coordinator) loadForUpdate(key catalog.Key) ([]view, error) {
-	changes := []change{{Key: key}}
-	views, err := c.loadChosen(changes)
-	if err != nil || !views[0].record.GetVersion().Less(views[0].markers.CompleteThrough) && !c.isIdle() {
-		return views, err
-	}
-	remoteViews, err := c.readQuorum([]catalog.Key{key}, nil)
-	if err != nil {
-		return nil, err
-	}
-	local, remote := views[0], remoteViews[0].record
-	// Each primary reclaims a tombstone at its own time.
-	if !local.record.GetVersion().Less(remote.GetVersion()) || local.markers.CompleteThrough.Less(remote.Version) ||
-		local.record == nil && remote.State.IsTombstone {
-		return views, nil
-	}
-	return remoteViews, c.repropose(changes, []int{0}, remoteViews)
-}
-
 func (u *queuedUpdate) isInternal() bool { return u.Access == catalog.Access{} }
+
+// loadWithIntent returns the chosen record of key to which updates apply.
+func (c *coordinator) loadWithIntent(key catalog.Key, updates []*queuedUpdate) (view, error) {
+	if !slices.ContainsFunc(updates, (*queuedUpdate).isInternal) {
+		views, err := c.loadChosen([]change{{Key: key}})
+		if err != nil {
+			return view{}, err
+		}
+		return views[0], nil
+	}
+	views, err := c.loadForUpdate(key)
+	if err != nil {
+		return view{}, err
+	}
+	err = c.proposeIntent(key, &views[0], updates)
+	return views[0], err
+}
 
 // proposeIntent replaces current, the chosen record of key, with an intent if an internal one of updates would change it.
 func (c *coordinator) proposeIntent(key catalog.Key, current *view, updates []*queuedUpdate) error {
-	if !slices.ContainsFunc(updates, (*queuedUpdate).isInternal) {
-		return nil
-	}
 	trial := c.newDraft(*current)
 	trial.hasIntent = true
 	for _, update := range updates {

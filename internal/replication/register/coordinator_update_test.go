@@ -11,7 +11,7 @@ import (
 
 // The coordinator evaluates the write after 17 s, and its round that confirms the access ends after 23 s.
 func TestWriteDoesNotStartIfItsDeadlinePassesDuringTheConfirmation(t *testing.T) {
-	c := newScriptedCluster(t, swapMachine{})
+	c := newClusterWithConfirmation(t)
 	c.writeValue(firstKey, 1)
 	write, client := c.beginWrite(firstKey), c.NewClient(rpc.RoleGateway)
 	delayedCount := 0
@@ -31,7 +31,6 @@ func TestWriteDoesNotStartIfItsDeadlinePassesDuringTheConfirmation(t *testing.T)
 	client.Process.Pause()
 	c.Network.Intercept, delayedCount = nil, 0
 	c.World.RunFor(10 * time.Second)
-	// This write keeps the ballot from becoming idle, which would add a round before the evaluation.
 	c.writeValue(secondKey, 1)
 	delayRequests("register.fetch", 6*time.Second)
 	c.World.RunFor(20 * time.Second)
@@ -44,7 +43,7 @@ func TestWriteDoesNotStartIfItsDeadlinePassesDuringTheConfirmation(t *testing.T)
 
 // A delayed write and a recent one queue behind a third. The first one's deadline passes while their batch is confirmed.
 func TestBatchHasTheEarliestDeadlineOfItsWrites(t *testing.T) {
-	c := newScriptedCluster(t, swapMachine{})
+	c := newClusterWithConfirmation(t)
 	c.writeValue(firstKey, 1)
 	delays := map[string]time.Duration{}
 	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {

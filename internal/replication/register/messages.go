@@ -125,6 +125,10 @@ type statusReply struct {
 	IsCurrent bool
 	// Accepted is replica.accepted.
 	Accepted []versionSpan
+	// Revision is set in a promise. The node has read it after storing that.
+	Revision catalog.Revision
+	// RefutedVersions is replica.refutedVersions.
+	RefutedVersions []version.Version
 }
 
 // settlementRequest stores ObsoleteRanges and SkippedKeys or, once a quorum has done that, states that the partition is
@@ -160,6 +164,9 @@ type proposal struct {
 	// Predecessor is the version of the chosen record that Record changes, which is zero for an absent key. It is nil
 	// for a re-proposal and for the listing index.
 	Predecessor *version.Version
+	// Checkpoint, from rpc.GateSettlementBarrier, is that of the replica from which Predecessor was read. Unless it is nil,
+	// the voter applies rules.IsOutdated.
+	Checkpoint *version.Version
 }
 
 // predecessorRequest asks for the chosen record that the proposal of version Proposed has replaced.

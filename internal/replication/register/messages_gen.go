@@ -2673,8 +2673,8 @@ func (z *progress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *proposal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -2707,6 +2707,15 @@ func (z *proposal) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Predecessor.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Predecessor")
+			return
+		}
+	}
+	if z.Checkpoint == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Checkpoint.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Checkpoint")
 			return
 		}
 	}
@@ -2804,6 +2813,25 @@ func (z *proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Checkpoint = nil
+		} else {
+			if z.Checkpoint == nil {
+				z.Checkpoint = new(version.Version)
+			}
+			bts, err = z.Checkpoint.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Checkpoint")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2836,6 +2864,11 @@ func (z *proposal) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Predecessor.Msgsize()
+	}
+	if z.Checkpoint == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Checkpoint.Msgsize()
 	}
 	return
 }
@@ -3850,8 +3883,8 @@ func (z *stageRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Markers.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Markers")
@@ -3952,6 +3985,19 @@ func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Accepted[za0005].Through.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Accepted", za0005, "Through")
+			return
+		}
+	}
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RefutedVersions)))
+	for za0006 := range z.RefutedVersions {
+		o, err = z.RefutedVersions[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "RefutedVersions", za0006)
 			return
 		}
 	}
@@ -4284,6 +4330,39 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Revision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RefutedVersions")
+			return
+		}
+		if zb0011 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.RefutedVersions) >= int(zb0011) {
+			z.RefutedVersions = (z.RefutedVersions)[:zb0011]
+		} else {
+			z.RefutedVersions = make([]version.Version, zb0011)
+		}
+		for za0006 := range z.RefutedVersions {
+			bts, err = z.RefutedVersions[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RefutedVersions", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4317,6 +4396,10 @@ func (z *statusReply) Msgsize() (s int) {
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0005 := range z.Accepted {
 		s += 1 + z.Accepted[za0005].After.Msgsize() + z.Accepted[za0005].Through.Msgsize()
+	}
+	s += z.Revision.Msgsize() + msgp.ArrayHeaderSize
+	for za0006 := range z.RefutedVersions {
+		s += z.RefutedVersions[za0006].Msgsize()
 	}
 	return
 }

@@ -70,6 +70,8 @@ type replica struct {
 	pending map[catalog.Key]*Entry
 	// retainedVersions holds the proposals whose predecessors the replica has stored or queued.
 	retainedVersions []version.Version
+	// refutedVersions holds the latest proposals that checkPredecessorLocked has refused. Its elements never change.
+	refutedVersions []version.Version
 	// highest is at or above every entry of the change index.
 	highest           version.Version
 	mayHoldTombstones bool
@@ -206,19 +208,25 @@ func (r *replica) voteLocked(batch *replicaBatch, h header) error {
 // readVersionLocked returns the version of the latest stored or queued record of key.
 func (r *replica) readVersionLocked(key catalog.Key) (version.Version, error) {
 	held, _, err := r.readHeadLocked(key)
-	return held, err
+	return held.Version, err
 }
 
-// readHeadLocked is readVersionLocked with the State.ProbeBlob of that record, or zero.
-func (r *replica) readHeadLocked(key catalog.Key) (_ version.Version, probeBlob blob.ID, _ error) {
+// readHeadLocked is readVersionLocked with the State.ProbeBlob of that record, or zero. Encoded is nil for a queued record.
+// For a stored one it has the History too, and aliases the memory of the store.
+func (r *replica) readHeadLocked(key catalog.Key) (_ heldRecord, probeBlob blob.ID, _ error) {
 	if entry := r.pending[key]; entry != nil {
 		if entry.Record != nil && entry.Record.State.ProbeBlob != nil {
 			probeBlob = *entry.Record.State.ProbeBlob
 		}
-		return entry.Record.GetVersion(), probeBlob, nil
+		return heldRecord{Version: entry.Record.GetVersion(), IsTombstone: !entry.Record.IsLive()}, probeBlob, nil
 	}
-	held, probeBlob, err := r.readHeld(key, false)
-	return held.Version, probeBlob, err
+	encoded, err := r.peekRecord(key)
+	if err != nil {
+		return heldRecord{}, blob.ID{}, err
+	}
+	held, probeBlob, err := inspectRecord(encoded, false)
+	held.Encoded = encoded
+	return held, probeBlob, err
 }
 
 // putRecordLocked adds to batch the replacement of the record of key, whose version is held.
@@ -414,16 +422,17 @@ func (r *replica) accept(request *acceptRequest, check func() error, done func(e
 		if err != nil {
 			return err
 		}
-		if held == p.Record.Version {
+		if held.Version == p.Record.Version {
 			continue
 		}
-		if bound := version.Max(held, version.Max(r.state.Markers.Floor, r.state.SealedThrough)); !bound.Less(p.Record.Version) {
+		if bound := version.Max(held.Version, version.Max(r.state.Markers.Floor, r.state.SealedThrough)); !bound.Less(p.Record.Version) {
 			return rpc.Errorf(rpc.CodeConflict, "partition=%v version=%v is not above %v", r.partition, p.Record.Version, bound)
 		}
-		if err := r.retainPredecessorLocked(batch, p, held); err != nil {
+		if err := r.checkPredecessorLocked(p, held); err != nil {
 			return err
 		}
-		r.putRecordLocked(batch, p.Key, held, p.Record)
+		r.retainPredecessorLocked(batch, p, held)
+		r.putRecordLocked(batch, p.Key, held.Version, p.Record)
 		if next := p.Record.State.ProbeBlob; heldBlob != (blob.ID{}) && (next == nil || *next != heldBlob) {
 			r.device.Blobs.EvictSmallCopy(r.partition, p.Key.Owner(), heldBlob)
 		}
@@ -510,7 +519,7 @@ func (r *replica) getStatus(m *catalog.Map) (*statusReply, error) {
 		IsRecovering: isRecovering, IsFull: status.IsFull,
 		IsIntact: r.isIntactLocked(m), ObsoleteRanges: r.state.ObsoleteRanges, ActiveIncarnation: activeIncarnation,
 		Progress: r.progress.clone(), RepairedThrough: r.state.RepairedThrough, IsCoordinating: c != nil && c.IsCurrent(),
-		LostKeys: r.listLostKeysLocked(), Accepted: slices.Clone(r.accepted),
+		LostKeys: r.listLostKeysLocked(), Accepted: slices.Clone(r.accepted), RefutedVersions: r.refutedVersions,
 		IsCurrent: isRecovering && m.ClusterVersion.Permits(rpc.GateTrustedQuorum) &&
 			r.device.Continuity.IsCurrentSince(activeIncarnation),
 	}, nil

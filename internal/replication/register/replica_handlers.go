@@ -95,7 +95,12 @@ func (s *Server) handlePrepare(caller rpc.Peer, request *prepareRequest) (*statu
 	if err == nil {
 		err = d.prepare(request, d.placement)
 	}
-	return d.replyWithStatus(err)
+	reply, err := d.replyWithStatus(err)
+	if err == nil {
+		// A settlement may have been stored since d.m was read.
+		reply.Revision = s.environment.Maps.Current().Revision
+	}
+	return reply, err
 }
 
 func checkEntry(m *catalog.Map, route catalog.Route, entry Entry) error {

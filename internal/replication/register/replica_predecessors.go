@@ -35,21 +35,17 @@ func (d *device) loadRetainedVersions() error {
 	})
 }
 
-// retainPredecessorLocked adds the record of version held to batch if it is the predecessor of p. On a full device,
+// retainPredecessorLocked adds held, the result of readHeadLocked, to batch if it is the predecessor of p. On a full device,
 // that uses the reserve like the rest of batch.
-func (r *replica) retainPredecessorLocked(batch *replicaBatch, p proposal, held version.Version) error {
-	if p.Predecessor == nil || *p.Predecessor != held || held.IsZero() {
-		return nil
+func (r *replica) retainPredecessorLocked(batch *replicaBatch, p proposal, held heldRecord) {
+	if p.Predecessor == nil || *p.Predecessor != held.Version || held.Version.IsZero() {
+		return
 	}
 	if entry := r.pending[p.Key]; entry != nil {
 		r.putPredecessor(batch, p.Record.Version, appendRecord(nil, entry.Record))
-		return nil
+	} else {
+		r.putPredecessor(batch, p.Record.Version, slices.Clone(held.Encoded))
 	}
-	encoded, err := r.device.Store.Get(makeRecordKey(r.partition, p.Key))
-	if err == nil {
-		r.putPredecessor(batch, p.Record.Version, encoded)
-	}
-	return err
 }
 
 func (r *replica) putPredecessor(batch *replicaBatch, proposed version.Version, encoded []byte) {

@@ -161,7 +161,7 @@ func TestReproposalDoesNotReplaceAnAbsentKey(t *testing.T) {
 
 // Node 1 reclaims the tombstone between the evaluation of the write and its accept.
 func TestFailedRoundRetainsAReclaimedPredecessor(t *testing.T) {
-	c := newScriptedCluster(t, swapMachine{})
+	c := newClusterWithConfirmation(t)
 	c.writeValue(firstKey, 1)
 	c.writeValue(firstKey, 0)
 	c.requireNoError(c.takeCheckpoint())

@@ -30,11 +30,16 @@ func (r *replica) acquireRecordKey(key catalog.Key) *[]byte {
 	return storageKey
 }
 
-// readHeld returns the results of inspectRecord for the durable record of key. They alias the memory of the store.
-func (r *replica) readHeld(key catalog.Key, withHistory bool) (heldRecord, blob.ID, error) {
+// peekRecord returns the durable record of key in the memory of the store, or nil.
+func (r *replica) peekRecord(key catalog.Key) ([]byte, error) {
 	storageKey := r.acquireRecordKey(key)
 	defer recordKeyPool.Put(storageKey)
-	encoded, err := r.device.Store.Peek(*storageKey)
+	return r.device.Store.Peek(*storageKey)
+}
+
+// readHeld returns the results of inspectRecord for the durable record of key. They alias the memory of the store.
+func (r *replica) readHeld(key catalog.Key, withHistory bool) (heldRecord, blob.ID, error) {
+	encoded, err := r.peekRecord(key)
 	if err != nil {
 		return heldRecord{}, blob.ID{}, err
 	}

@@ -1,0 +1,110 @@
+package register
+
+import (
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/register/record"
+	"ringstore/internal/replication/register/rules"
+	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
+)
+
+// A coordinator evaluates a command with its own ballot, catalog and record, and a quorum must confirm all three. The Accept of a
+// client's write normally does that. A separate round does it if there is no proposal, for an internal update, and
+// if rules.NeedsConfirmation holds.
+
+// maxRefutedVersionCount bounds replica.refutedVersions.
+const maxRefutedVersionCount = 256
+
+// needsConfirmation reports whether confirmOnQuorum must follow the evaluation of d.
+func (c *coordinator) needsConfirmation(d *draft) bool {
+	maps := c.server.environment.Maps
+	m := maps.Current()
+	return !d.isRequired || d.record.Stage == StageExecution || rules.NeedsConfirmation(rules.BallotEvidence{
+		HasBarrier: !m.NeedsReadSettlement(), Revision: m.Revision, PromisedRevision: c.promisedRevision,
+		IsRecent: maps.HoldsCatalogLease() && !c.isIdle(),
+	})
+}
+
+// isIdle reports whether the ballot may long have been replaced. Under one that was replaced over record.HistoryAge ago, the
+// outcome of a proposal would stay unknown.
+func (c *coordinator) isIdle() bool {
+	now := c.server.environment.Runtime.BootNow()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return now.Sub(c.confirmedAt) >= record.HistoryAge/2
+}
+
+// confirmOnQuorum fails if a higher ballot had chosen a record, or a restricting change that voids one of accesses had returned,
+// before the call. If the quorum shows that local is outdated, it proposes the later record again, and returns its view.
+func (c *coordinator) confirmOnQuorum(key catalog.Key, local view, accesses []catalog.Access) (restored *view, err error) {
+	if len(accesses) == 0 {
+		accesses = []catalog.Access{{}}
+	}
+	request := readRequest{Keys: []catalog.Key{key}, WithHistory: rules.MayBeOutdated(local.toHeldVersion())}
+	var replies quorum.Votes[*readReply]
+	for _, request.Access = range accesses {
+		replies, err = c.fetchWithAccess(request)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if !request.WithHistory {
+		return nil, nil
+	}
+	views, err := c.evaluateQuorum(request.Keys, replies)
+	if err != nil {
+		return nil, err
+	}
+	if !rules.IsOutdated(local.toHeldVersion(), views[0].toHeldVersion()) {
+		return nil, nil
+	}
+	return &views[0], c.repropose(makeChanges(request.Keys), []int{0}, views)
+}
+
+// fetchWithAccess sends request, which has one key, to a quorum. It fails if a restricting change that returned before the
+// call voids request.Access.
+func (c *coordinator) fetchWithAccess(request readRequest) (quorum.Votes[*readReply], error) {
+	r := newBallotRound(c, fetchMethod, nil)
+	r.Check = func(m *catalog.Map) error {
+		return checkAccess(m, m.MakeRoute(c.placement, c.ballot.Device), request.Keys[0], request.Access)
+	}
+	return runBallotRound(c, r, func(h header) *readRequest {
+		request.Header = h
+		return new(request)
+	})
+}
+
+// loadForUpdate is loadChosen for one key whose record a node is about to replace, in a proposal that has no Checkpoint.
+func (c *coordinator) loadForUpdate(key catalog.Key) ([]view, error) {
+	views, err := c.loadChosen([]change{{Key: key}})
+	if err != nil || !rules.MayBeOutdated(views[0].toHeldVersion()) && !c.isIdle() {
+		return views, err
+	}
+	restored, err := c.confirmOnQuorum(key, views[0], nil)
+	if restored != nil {
+		views[0] = *restored
+	}
+	return views, err
+}
+
+func (v view) toHeldVersion() rules.HeldVersion {
+	return rules.HeldVersion{Version: v.record.GetVersion(), IsTombstone: !v.record.IsLive(), CompleteThrough: v.markers.CompleteThrough}
+}
+
+// checkPredecessorLocked refuses p if held shows that its predecessor is outdated. rpc.CodeNotLeader ends the round before it
+// reaches the handoffs, and the next promise reports p, so that the next ballot does not complete it.
+func (r *replica) checkPredecessorLocked(p proposal, held heldRecord) error {
+	if p.Checkpoint == nil || p.Predecessor == nil || !rules.IsOutdated(
+		rules.HeldVersion{Version: *p.Predecessor, CompleteThrough: *p.Checkpoint},
+		rules.HeldVersion{Version: held.Version, IsTombstone: held.IsTombstone, CompleteThrough: r.state.Markers.CompleteThrough},
+	) {
+		return nil
+	}
+	kept := r.refutedVersions[max(len(r.refutedVersions)+1-maxRefutedVersionCount, 0):]
+	r.refutedVersions = slices.Concat(kept, []version.Version{p.Record.Version})
+	return rpc.Errorf(rpc.CodeNotLeader, "proposal for key=%v replaces version=%v, but checkpoint=%v covers version=%v",
+		p.Key, *p.Predecessor, *p.Checkpoint, held.Version)
+}
