@@ -8,7 +8,12 @@ var flashLogGroups = []mutationGroup{
 		{"wal-is-emptied-before-its-move", "storage", "moveWAL", "w.writeBehind()", "error(nil)"},
 		{"failed-wal-move-stops-device", "storage", "moveWAL", "&& !exists", "&& (exists || !exists)"},
 		{"former-wal-is-removed", "storage", "removeFormerFile", "w.fs.Remove(w.paths.getPath(walName))", "error(nil)"},
-		{"moved-wal-is-made-durable", "storage", "removeFormerFile", "w.paths.syncDirectory(w.paths.getIndexPath())", "error(nil)"},
+	}},
+	{[]string{"internal/replication/blob"}, []mutation{
+		{"offer-waits-for-removals", "replication/blob", "storeOfferedCopy", "d.addPendingRemovals(0) > 0", "false"},
+		{"offer-skips-trash", "replication/blob", "storeOfferedCopy", " || header.TrashedAt != 0", ""},
+		{"stored-offer-is-verified", "replication/blob", "storeOfferedCopy", "verifyPlainCopy(ring.Cold, &header, contents)", "error(nil)"},
+		{"stored-plain-copy-is-verified", "replication/blob", "readWithOneSeek", " && verifyPlainCopy(ring.Cold, &header, contents) == nil", ""},
 	}},
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -219,12 +220,24 @@ func (d *Device) readBlocks(
 ) (Header, error) {
 	var header Header
 	var data []byte
+	maxSize := math.MaxInt
+	if mayHavePlainCopy(policy, parseCopyID(key)) {
+		header, _, err := findStoredPlainCopy(view, key)
+		if err == nil {
+			maxSize = header.makeLayout(policy).storedSize()
+		} else if rpc.GetCode(err) != rpc.CodeCorrupt {
+			return header, err
+		}
+	}
 	encoded, size, err := view.ReadBlob(key, offset, func(size int) []byte {
-		data = allocate(max(size-offset, 0))
+		data = allocate(max(min(size, maxSize)-offset, 0))
 		return data
 	})
 	if err == nil {
 		header, err = decodeHeader(key, encoded)
+	}
+	if err == nil && header.hasPlainCopy(policy, size) {
+		size = maxSize
 	}
 	if expectedSize := header.makeLayout(policy).storedSize(); err == nil && size != expectedSize {
 		err = rpc.Errorf(rpc.CodeCorrupt, "%v: size=%d expected_size=%d", parseStorageKey(key), size, expectedSize)

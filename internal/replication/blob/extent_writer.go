@@ -167,7 +167,7 @@ func (w *extentWriter) sendCopies(planned assignment) {
 			Payload: w.copies[attempt.fragment], FollowingBytes: w.followingBytes,
 		}
 		request.Header.Fragment = attempt.fragment
-		if attempt.device == holder {
+		if attempt.device == holder || w.sendsPlainCopy && attempt.fragment == 0 {
 			request.Payload = w.copies.joinPlainCopy(attempt.fragment)
 			defer request.Payload.Owner.Release()
 		}

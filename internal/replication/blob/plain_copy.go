@@ -13,6 +13,7 @@ import (
 	"ringstore/internal/base/lru"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -20,7 +21,7 @@ import (
 // first reachable primary caches it in memory and returns it with a probe, so that a read needs no fragment.
 //
 // Invariants:
-//   - A plain copy counts for no durability. No receipt, inventory or repair sees it.
+//   - A plain copy counts for no durability. No receipt or margin includes it.
 //   - A reader uses it only if it matches the digest in the record.
 const (
 	maxPlainCopySize = MaxInlineSize
@@ -113,15 +114,17 @@ func (d *Device) addPlainCopy(policy ring.Policy, header *Header, contents []byt
 // readSmallColdCopy prefers the plain copy to the local fragment. The caller must not modify the result.
 func (d *Device) readSmallColdCopy(partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
 	c := d.plainCopies
-	if c == nil {
-		return d.readSmallFragment(partition, owner, id)
+	if c != nil {
+		if plain, found := c.entries.Find(id); found {
+			c.hitCount.Add(1)
+			return plain, nil
+		}
 	}
-	if plain, found := c.entries.Find(id); found {
-		c.hitCount.Add(1)
-		return plain, nil
+	if storage.HasCostlySeeks(d.Store) {
+		return d.readWithOneSeek(partition, owner, id)
 	}
 	fragment, err := d.readSmallFragment(partition, owner, id)
-	if fragment != nil && getPlainCopySize(ring.Cold, &fragment.Header) > 0 {
+	if c != nil && fragment != nil && getPlainCopySize(ring.Cold, &fragment.Header) > 0 {
 		fragment.RequestsPlainCopy = c.recentMisses.RecordMiss(xxh3.Hash(id[:]))
 	}
 	return fragment, err
@@ -129,31 +132,29 @@ func (d *Device) readSmallColdCopy(partition ring.PartitionID, owner catalog.Key
 
 func (s *Server) handleOffer(caller rpc.Peer, request *putRequest, respond func(*rpc.Empty, error)) {
 	device, err := s.findOwnerDevice(caller, request.Route, request.Owner, false)
-	if err == nil {
+	id := request.Header.CopyID()
+	if err == nil && mayHavePlainCopy(request.Route.Partition.Policy(), id) && storage.HasCostlySeeks(device.Store) {
+		err = device.storeOfferedCopy(Address{Partition: request.Route.Partition, Owner: request.Owner, CopyID: id}, request.Data)
+	} else if err == nil {
 		err = device.addPlainCopy(request.Route.Partition.Policy(), &request.Header, request.Data)
 	}
 	respond(&rpc.Empty{}, err)
 }
 
-// splitPlainCopy returns the stored copy in the payload of r, and the plain copy that follows it, if any.
-func (r *putRequest) splitPlainCopy() (stored, plain []byte) {
-	policy := r.Route.Partition.Policy()
-	storedSize := r.Header.makeLayout(policy).storedSize()
-	if len(r.Data) != storedSize+getPlainCopySize(policy, &r.Header) {
-		return r.Data, nil
+// splitPlainCopy returns the stored copy in payload, and the plain copy that follows it, if any.
+func splitPlainCopy(policy ring.Policy, header *Header, payload []byte) (stored, plain []byte) {
+	storedSize := header.makeLayout(policy).storedSize()
+	if len(payload) != storedSize+getPlainCopySize(policy, header) {
+		return payload, nil
 	}
-	return r.Data[:storedSize:storedSize], r.Data[storedSize:]
+	return payload[:storedSize:storedSize], payload[storedSize:]
 }
 
 // joinPlainCopy returns the one-block fragment followed by the plain copy, in a buffer that the caller releases.
 func (s *stripe) joinPlainCopy(fragment uint8) rpc.Payload {
 	payloadSize := len(s[fragment].Data) - checksumSize
 	joined := buffer.Get(len(s[fragment].Data) + ring.DataFragmentCount*payloadSize)
-	offset := copy(joined.Data, s[fragment].Data)
-	for index := range ring.DataFragmentCount {
-		offset += copy(joined.Data[offset:], s[index].Data[:payloadSize])
-	}
-	return rpc.Payload{Data: joined.Data, Owner: joined}
+	return rpc.Payload{Data: s.appendPlainCopy(append(joined.Data[:0], s[fragment].Data...)), Owner: joined}
 }
 
 // findPlainCopyHolder returns the first reachable record primary, which is usually the coordinator, or 0.

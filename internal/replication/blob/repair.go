@@ -158,6 +158,10 @@ func (r *extentRepair) planReads(plan *transferPlan, slowDevices ring.List) {
 			break
 		}
 	}
+	if source := r.findPlainCopySource(slowDevices); source != 0 && r.fragments&^existing != 0 {
+		plan.addTransfer(source, transfer{extentRepair: r})
+		return
+	}
 	selected := r.fragments & existing
 	for r.fragments&^existing != 0 && selected != existing && selected.count() < requiredCount {
 		selected |= 1 << (existing &^ selected).findLowest()

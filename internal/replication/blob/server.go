@@ -112,9 +112,8 @@ func (s *Server) storeCopy(device *Device, request *putRequest, respond func(*pu
 		respond(nil, err)
 		return
 	}
-	stored, plain := request.splitPlainCopy()
 	batch := device.beginCopies(storage.PriorityClient)
-	err := batch.prepareCopy(request.Route.Partition, request.Owner, &request.Header, stored)
+	plain, err := batch.preparePayload(request.Route.Partition, request.Owner, &request.Header, request.Data)
 	if err == nil && len(plain) > 0 {
 		err = device.addPlainCopy(request.Route.Partition.Policy(), &request.Header, plain)
 	}

@@ -30,6 +30,7 @@ type ExtentStatus struct {
 type Location struct {
 	Receipt
 	IsCorrupt, IsTrashed bool
+	hasPlainCopy         bool
 }
 
 // IsLive reports whether the copy counts towards redundancy.
@@ -53,7 +54,10 @@ func (s *Status) addCopy(receipt Receipt, info *CopyInfo) {
 	} else if info.IsCorrupt && !isInvalid {
 		extent.quarantinedHeader = header
 	}
-	extent.Locations = append(extent.Locations, Location{Receipt: receipt, IsCorrupt: isCorrupt, IsTrashed: header.TrashedAt != 0})
+	extent.Locations = append(extent.Locations, Location{
+		Receipt: receipt, IsCorrupt: isCorrupt, IsTrashed: header.TrashedAt != 0,
+		hasPlainCopy: header.hasPlainCopy(s.getPolicy(), int(info.StoredSize)),
+	})
 }
 
 // checkBlobDigest marks all copies corrupt if their headers do not describe the blob of the record.

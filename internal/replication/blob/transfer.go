@@ -65,7 +65,7 @@ type deviceTransfers struct {
 type transferPlan []deviceTransfers
 
 func (p *transferPlan) addTransfer(device ring.DeviceID, added transfer) {
-	size := added.getStoredSize()
+	size := added.getStoredSize() + added.getPlainCopySize()
 	index := slices.IndexFunc(*p, func(request deviceTransfers) bool {
 		return request.device == device && len(request.transfers) < maxTransferCount && request.size+size <= maxTransferSize
 	})
@@ -101,6 +101,7 @@ func (c *Client) readPrefix(placement ring.Placement, planned *deviceTransfers) 
 	for index, t := range planned.transfers {
 		request.Copies[index] = copyName{
 			Owner: t.status.Owner, Blob: t.status.Ref.ID, Extent: uint32(t.extent), Fragment: t.fragment, StoredSize: uint32(t.getStoredSize()),
+			PlainCopySize: uint32(t.getPlainCopySize()),
 		}
 	}
 	reply, err := c.callReadCopies(request)
@@ -119,6 +120,13 @@ func (c *Client) readPrefix(placement ring.Placement, planned *deviceTransfers) 
 			t.copies[t.fragment] = rpc.Payload{Data: remaining[:size:size], Owner: reply.Owner}
 		}
 		remaining = remaining[size:]
+		if _, hasPlainCopy := slices.BinarySearch(reply.PlainCopyIndexes, uint16(index)); hasPlainCopy {
+			header, plain := t.status.Extents[t.extent].header, remaining[:min(t.getPlainCopySize(), len(remaining))]
+			if verifyPlainCopy(t.status.getPolicy(), header, plain) == nil {
+				t.copies.addPlainCopy(header, plain)
+			}
+			remaining = remaining[len(plain):]
+		}
 	}
 	return attemptedCount
 }
@@ -143,15 +151,20 @@ func (c *Client) putCopies(placement ring.Placement, planned *deviceTransfers) (
 	for index, t := range planned.transfers {
 		request.Copies[index] = ownedHeader{Owner: t.status.Owner, Header: *t.status.Extents[t.extent].header}
 		request.Copies[index].Header.Fragment = t.fragment
+		request.Copies[index].HasPlainCopy = t.getPlainCopySize() > 0 && dataFragments&^t.copies.collectFragments() == 0 &&
+			c.environment.Maps.Current().ClusterVersion.Permits(rpc.GateDeviceFormat5)
 	}
-	if first := planned.transfers[0]; len(planned.transfers) == 1 {
+	if first := planned.transfers[0]; len(planned.transfers) == 1 && !request.Copies[0].HasPlainCopy {
 		request.Payload = first.copies[first.fragment]
 	} else {
 		request.Owner = buffer.Get(planned.size)
 		defer request.Owner.Release()
 		request.Data = request.Owner.Data[:0]
-		for _, t := range planned.transfers {
+		for index, t := range planned.transfers {
 			request.Data = append(request.Data, t.copies[t.fragment].Data...)
+			if request.Copies[index].HasPlainCopy {
+				request.Data = t.copies.appendPlainCopy(request.Data)
+			}
 		}
 	}
 	reply, err := quorum.CallDevice(c.environment, putCopiesMethod, request.Route, request, c.makeExtentDeadline())

@@ -27,6 +27,8 @@ type copyName struct {
 	Extent     uint32
 	Fragment   uint8
 	StoredSize uint32
+	// PlainCopySize, unless it is 0, also requests the plain copy if the device stores one.
+	PlainCopySize uint32
 }
 
 type readCopiesRequest struct {
@@ -44,13 +46,17 @@ func (*readCopiesRequest) IsBulk() bool { return true }
 // readCopiesReply carries the stored forms of the copies that were read, in the order of the request.
 type readCopiesReply struct {
 	// IsRead has one element for each of the first copies. A slow device omits the others.
-	IsRead      []bool
-	rpc.Payload `msg:"-"`
+	IsRead []bool
+	// PlainCopyIndexes lists, in ascending order, the copies that a plain copy follows.
+	PlainCopyIndexes []uint16
+	rpc.Payload      `msg:"-"`
 }
 
 type ownedHeader struct {
 	Owner  catalog.Key
 	Header Header
+	// HasPlainCopy means that the plain copy follows the stored form. It needs rpc.GateDeviceFormat5.
+	HasPlainCopy bool
 }
 
 // putCopiesRequest carries the stored forms of Copies, in their order. The device stores all or none.

@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *copyName) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Owner.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Owner")
@@ -30,6 +30,7 @@ func (z *copyName) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Extent)
 	o = msgp.AppendUint8(o, z.Fragment)
 	o = msgp.AppendUint32(o, z.StoredSize)
+	o = msgp.AppendUint32(o, z.PlainCopySize)
 	return
 }
 
@@ -82,6 +83,14 @@ func (z *copyName) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PlainCopySize, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PlainCopySize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -96,15 +105,15 @@ func (z *copyName) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *copyName) Msgsize() (s int) {
-	s = 1 + z.Owner.Msgsize() + z.Blob.Msgsize() + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint32Size
+	s = 1 + z.Owner.Msgsize() + z.Blob.Msgsize() + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ownedHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Owner.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Owner")
@@ -115,6 +124,7 @@ func (z *ownedHeader) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Header")
 		return
 	}
+	o = msgp.AppendBool(o, z.HasPlainCopy)
 	return
 }
 
@@ -143,6 +153,14 @@ func (z *ownedHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasPlainCopy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasPlainCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -157,7 +175,7 @@ func (z *ownedHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ownedHeader) Msgsize() (s int) {
-	s = 1 + z.Owner.Msgsize() + z.Header.Msgsize()
+	s = 1 + z.Owner.Msgsize() + z.Header.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -173,8 +191,8 @@ func (z *putCopiesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Copies[za0001].Owner.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Copies", za0001, "Owner")
@@ -185,6 +203,7 @@ func (z *putCopiesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Copies", za0001, "Header")
 			return
 		}
+		o = msgp.AppendBool(o, z.Copies[za0001].HasPlainCopy)
 	}
 	o = msgp.AppendBool(o, z.IsUrgent)
 	return
@@ -246,6 +265,14 @@ func (z *putCopiesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
+				z.Copies[za0001].HasPlainCopy, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Copies", za0001, "HasPlainCopy")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
 				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -282,7 +309,7 @@ func (z *putCopiesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *putCopiesRequest) Msgsize() (s int) {
 	s = 1 + z.Route.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Copies {
-		s += 1 + z.Copies[za0001].Owner.Msgsize() + z.Copies[za0001].Header.Msgsize()
+		s += 1 + z.Copies[za0001].Owner.Msgsize() + z.Copies[za0001].Header.Msgsize() + msgp.BoolSize
 	}
 	s += msgp.BoolSize
 	return
@@ -291,11 +318,15 @@ func (z *putCopiesRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *readCopiesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IsRead)))
 	for za0001 := range z.IsRead {
 		o = msgp.AppendBool(o, z.IsRead[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PlainCopyIndexes)))
+	for za0002 := range z.PlainCopyIndexes {
+		o = msgp.AppendUint16(o, z.PlainCopyIndexes[za0002])
 	}
 	return
 }
@@ -334,6 +365,31 @@ func (z *readCopiesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PlainCopyIndexes")
+			return
+		}
+		if zb0003 > zfb88a423limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.PlainCopyIndexes) >= int(zb0003) {
+			z.PlainCopyIndexes = (z.PlainCopyIndexes)[:zb0003]
+		} else {
+			z.PlainCopyIndexes = make([]uint16, zb0003)
+		}
+		for za0002 := range z.PlainCopyIndexes {
+			z.PlainCopyIndexes[za0002], bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PlainCopyIndexes", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -348,7 +404,7 @@ func (z *readCopiesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *readCopiesReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.IsRead) * (msgp.BoolSize))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.IsRead) * (msgp.BoolSize)) + msgp.ArrayHeaderSize + (len(z.PlainCopyIndexes) * (msgp.Uint16Size))
 	return
 }
 

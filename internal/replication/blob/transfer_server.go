@@ -36,7 +36,7 @@ func (s *Server) handleReadCopies(caller rpc.Peer, request *readCopiesRequest) (
 		if err := checkOwner(m, request.Route, name.Owner); err != nil {
 			return nil, err
 		}
-		totalSize += int(name.StoredSize)
+		totalSize += int(name.StoredSize) + int(name.PlainCopySize)
 		keys[index] = Address{Partition: partition, Owner: name.Owner, CopyID: name.getCopyID()}.StorageKey()
 	}
 	if totalSize > maxTransferSize {
@@ -53,6 +53,14 @@ func (s *Server) handleReadCopies(caller rpc.Peer, request *readCopiesRequest) (
 	offset, deadline := 0, s.environment.Runtime.Now().Add(maxReadCopiesDuration)
 	for index := 0; index < len(request.Copies) && (index == 0 || s.environment.Runtime.Now().Before(deadline)); index++ {
 		name := &request.Copies[index]
+		if name.PlainCopySize > 0 {
+			data := reply.Owner.Data[offset:][:int(name.StoredSize)+int(name.PlainCopySize)]
+			if readWithPlainCopy(view, partition.Policy(), keys[index], data) {
+				reply.IsRead, reply.PlainCopyIndexes = append(reply.IsRead, true), append(reply.PlainCopyIndexes, uint16(index))
+				offset += len(data)
+				continue
+			}
+		}
 		var data []byte
 		_, err := device.readBlocks(view, partition.Policy(), keys[index], 0, func(size int) []byte {
 			if size == int(name.StoredSize) {
@@ -85,8 +93,12 @@ func (s *Server) handlePutCopies(caller rpc.Peer, request *putCopiesRequest) (*p
 		if err := checkOwner(m, request.Route, owned.Owner); err != nil {
 			return nil, err
 		}
-		size := min(owned.Header.makeLayout(partition.Policy()).storedSize(), len(remaining))
-		if err := batch.prepareCopy(partition, owned.Owner, &owned.Header, remaining[:size:size]); err != nil {
+		size := owned.Header.makeLayout(partition.Policy()).storedSize()
+		if owned.HasPlainCopy {
+			size += getPlainCopySize(partition.Policy(), &owned.Header)
+		}
+		size = min(size, len(remaining))
+		if _, err := batch.preparePayload(partition, owned.Owner, &owned.Header, remaining[:size:size]); err != nil {
 			return nil, err
 		}
 		remaining = remaining[size:]

@@ -22,6 +22,8 @@ type Options struct {
 	// OnDurable runs after each non-empty batch has become visible and before its callback. It may
 	// read the Store and must not block.
 	OnDurable func(batch *storage.Batch)
+	// HasCostlySeeks is the result of storage.HasCostlySeeks.
+	HasCostlySeeks bool
 }
 
 type queuedBatch struct {
@@ -56,6 +58,9 @@ func New(runtime sched.Runtime, options Options) *Store {
 func Open(runtime sched.Runtime, snapshot *Snapshot, options Options) *Store {
 	return &Store{runtime: runtime, options: options, state: snapshot.clone()}
 }
+
+// HasCostlySeeks implements storage.HasCostlySeeks.
+func (s *Store) HasCostlySeeks() bool { return s.options.HasCostlySeeks }
 
 // Snapshot returns the durable state in constant time. It also works after Crash and while offline.
 func (s *Store) Snapshot() *Snapshot {
