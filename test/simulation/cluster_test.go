@@ -40,6 +40,8 @@ type clusterOptions struct {
 	hasOperator bool
 	// clusterVersion defaults to rpc.SupportedClusterVersion.
 	clusterVersion rpc.ClusterVersion
+	// maxPendingEventCount, unless it is 0, is stream.Feeder.MaxPendingCount.
+	maxPendingEventCount int
 }
 
 // getStreamingThreshold keeps a streamed hot blob too large to be inline, as in production.
@@ -63,6 +65,8 @@ type cluster struct {
 	admin   *follower
 	disks   *diskOracle
 	history *history
+	// receivers holds one for each target.
+	receivers []*receiver
 	// violation is the first failed check.
 	violation    error
 	gatewayCount uint32

@@ -99,7 +99,7 @@ func (o *diskOracle) getKey(key catalog.Key) *storedKey {
 }
 
 func (o *diskOracle) isBucketFinished(key catalog.Key) bool {
-	return o.getMap().IsBucketDropped(key.Bucket()) || o.getMap().FindBucket(key.Bucket()).IsFinished()
+	return o.getMap().IsBucketDropped(key.Bucket()) || o.getMap().FindKeyBucket(key).IsFinished()
 }
 
 // observeDisk counts a copy on a clone of a device as one that a fault has already destroyed.

@@ -81,7 +81,7 @@ func (w *workload) drawConfigurations(name string) map[string][]byte {
 	rule := lifecycle.Rule{
 		ID: "expire", IsEnabled: true, Filter: lifecycle.Filter{Prefix: expiringPrefix}, ExpirationDays: 1, NoncurrentDays: 1, AbortUploadDays: 2,
 	}
-	documents := map[string][]byte{}
+	documents := w.makeNotificationDocuments()
 	if name != transientBucket && w.world.DrawBool(0.5) {
 		documents[object.LifecycleDocument] = testutil.MustSucceed(object.EncodeLifecycle(&lifecycle.Configuration{
 			Rules: []lifecycle.Rule{rule},

@@ -65,7 +65,7 @@ func newRootCommand() *cobra.Command {
 		newLocateCommand(),
 		newVerifyCommand(),
 	)
-	addSection("Tenants:", newTenantCommand(), newKeyCommand(), newBucketCommand(), newQuotaCommand(), newUsageCommand())
+	addSection("Tenants:", newTenantCommand(), newKeyCommand(), newBucketCommand(), newQuotaCommand(), newUsageCommand(), newTargetCommand())
 	addSection("Cluster:",
 		newClusterCommand(), newTokenCommand(), newJoinCommand(), newCredentialsCommand(), newDeviceCommand(), newRingCommand(),
 		newPartitionCommand(), newEncryptionCommand(),

@@ -38,7 +38,7 @@ func (m *Map) Apply(delta *Delta) (*Map, error) {
 		return nil, fmt.Errorf("apply catalog delta: revision=%d does not follow current_revision=%d", delta.Revision, m.Revision)
 	}
 	if slices.Contains(delta.NewRings, nil) || slices.Contains(delta.Nodes, nil) || slices.Contains(delta.Devices, nil) ||
-		slices.Contains(delta.RebuildOrders, nil) ||
+		slices.Contains(delta.RebuildOrders, nil) || slices.Contains(delta.Targets, nil) ||
 		slices.Contains(delta.Tenants, nil) || slices.Contains(delta.AccessKeys, nil) || slices.Contains(delta.Buckets, nil) {
 		return nil, fmt.Errorf("apply catalog delta: revision=%d holds a nil entity", delta.Revision)
 	}
@@ -50,6 +50,7 @@ func (m *Map) Apply(delta *Delta) (*Map, error) {
 	next.applyProperties(delta)
 	next.applyTimeGaps(delta)
 	next.applyTenants(delta)
+	next.applyTargets(delta.Targets)
 	if err := errors.Join(next.applyMembers(delta), next.applyRings(delta), next.applyBuckets(delta.Buckets),
 		next.applyRevocations(delta.RevokedIdentities)); err != nil {
 		return nil, fmt.Errorf("apply catalog delta: revision=%d: %w", delta.Revision, err)

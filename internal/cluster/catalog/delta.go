@@ -45,6 +45,7 @@ type Delta struct {
 	AccessKeys        []*AccessKey `msg:",omitempty"`
 	RevokedAccessKeys []string     `msg:",omitempty"`
 	Buckets           []*Bucket    `msg:",omitempty"`
+	Targets           []*Target    `msg:",omitempty"`
 
 	// MasterKey is a MasterKeyID, or 0 unless the revision belongs to a rotation.
 	MasterKey uint64 `msg:",omitempty"`
@@ -117,6 +118,7 @@ func decodeSettings(encodedDelta []byte) (*Settings, error) {
 func (d *Delta) WithoutAccessKeys() *Delta {
 	redacted := *d
 	redacted.AccessKeys = nil
+	redacted.Targets = omitCredentials(d.Targets)
 	return &redacted
 }
 
@@ -141,6 +143,7 @@ func (m *Map) Snapshot() *Delta {
 		Tenants:           slices.Collect(m.AllTenants()),
 		AccessKeys:        slices.Collect(m.AllAccessKeys()),
 		Buckets:           slices.Collect(m.AllBuckets()),
+		Targets:           m.Targets,
 		LastDroppedBucket: uint64(m.LastDroppedBucket),
 		NodeIDFloor:       uint32(m.NodeIDFloor),
 		SkippedEpochs:     m.SkippedEpochs,

@@ -17,8 +17,8 @@ const (
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(24)
-	var zb0001Mask uint32 /* 24 bits */
+	zb0001Len := uint32(25)
+	var zb0001Mask uint32 /* 25 bits */
 	_ = zb0001Mask
 	if z.Hashes == nil {
 		zb0001Len--
@@ -84,29 +84,33 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.MasterKey == 0 {
+	if z.Targets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.BarrierRevision == 0 {
+	if z.MasterKey == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.LastDroppedBucket == 0 {
+	if z.BarrierRevision == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.NodeIDFloor == 0 {
+	if z.LastDroppedBucket == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.SkippedEpochs == nil {
+	if z.NodeIDFloor == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.RevokedIdentities == nil {
+	if z.SkippedEpochs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
+	}
+	if z.RevokedIdentities == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -345,53 +349,69 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "Targets"
+			o = append(o, 0xa7, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Targets)))
+			for za0014 := range z.Targets {
+				if z.Targets[za0014] == nil {
+					o = msgp.AppendNil(o)
+				} else {
+					o, err = z.Targets[za0014].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Targets", za0014)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "MasterKey"
 			o = append(o, 0xa9, 0x4d, 0x61, 0x73, 0x74, 0x65, 0x72, 0x4b, 0x65, 0x79)
 			o = msgp.AppendUint64(o, z.MasterKey)
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "BarrierRevision"
 			o = append(o, 0xaf, 0x42, 0x61, 0x72, 0x72, 0x69, 0x65, 0x72, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint64(o, z.BarrierRevision)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "LastDroppedBucket"
 			o = append(o, 0xb1, 0x4c, 0x61, 0x73, 0x74, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			o = msgp.AppendUint64(o, z.LastDroppedBucket)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "NodeIDFloor"
 			o = append(o, 0xab, 0x4e, 0x6f, 0x64, 0x65, 0x49, 0x44, 0x46, 0x6c, 0x6f, 0x6f, 0x72)
 			o = msgp.AppendUint32(o, z.NodeIDFloor)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "SkippedEpochs"
 			o = append(o, 0xad, 0x53, 0x6b, 0x69, 0x70, 0x70, 0x65, 0x64, 0x45, 0x70, 0x6f, 0x63, 0x68, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedEpochs)))
-			for za0014 := range z.SkippedEpochs {
+			for za0015 := range z.SkippedEpochs {
 				// map header, size 2
 				// string "After"
 				o = append(o, 0x82, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
-				o, err = z.SkippedEpochs[za0014].After.MarshalMsg(o)
+				o, err = z.SkippedEpochs[za0015].After.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "SkippedEpochs", za0014, "After")
+					err = msgp.WrapError(err, "SkippedEpochs", za0015, "After")
 					return
 				}
 				// string "Before"
 				o = append(o, 0xa6, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
-				o, err = z.SkippedEpochs[za0014].Before.MarshalMsg(o)
+				o, err = z.SkippedEpochs[za0015].Before.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "SkippedEpochs", za0014, "Before")
+					err = msgp.WrapError(err, "SkippedEpochs", za0015, "Before")
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "RevokedIdentities"
 			o = append(o, 0xb1, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x49, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x74, 0x69, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedIdentities)))
-			for za0015 := range z.RevokedIdentities {
-				o = msgp.AppendString(o, z.RevokedIdentities[za0015])
+			for za0016 := range z.RevokedIdentities {
+				o = msgp.AppendString(o, z.RevokedIdentities[za0016])
 			}
 		}
 	}
@@ -884,6 +904,40 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Targets":
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Targets")
+				return
+			}
+			if zb0016 > z84f24992limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Targets) >= int(zb0016) {
+				z.Targets = (z.Targets)[:zb0016]
+			} else {
+				z.Targets = make([]*Target, zb0016)
+			}
+			for za0014 := range z.Targets {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Targets[za0014] = nil
+				} else {
+					if z.Targets[za0014] == nil {
+						z.Targets[za0014] = new(Target)
+					}
+					bts, err = z.Targets[za0014].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Targets", za0014)
+						return
+					}
+				}
+			}
 		case "MasterKey":
 			z.MasterKey, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -909,77 +963,77 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "SkippedEpochs":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SkippedEpochs")
 				return
 			}
-			if zb0016 > z84f24992limitArrays {
+			if zb0017 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SkippedEpochs) >= int(zb0016) {
-				z.SkippedEpochs = (z.SkippedEpochs)[:zb0016]
+			if cap(z.SkippedEpochs) >= int(zb0017) {
+				z.SkippedEpochs = (z.SkippedEpochs)[:zb0017]
 			} else {
-				z.SkippedEpochs = make([]EpochRange, zb0016)
+				z.SkippedEpochs = make([]EpochRange, zb0017)
 			}
-			for za0014 := range z.SkippedEpochs {
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0015 := range z.SkippedEpochs {
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "SkippedEpochs", za0014)
+					err = msgp.WrapError(err, "SkippedEpochs", za0015)
 					return
 				}
-				for zb0017 > 0 {
-					zb0017--
+				for zb0018 > 0 {
+					zb0018--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "SkippedEpochs", za0014)
+						err = msgp.WrapError(err, "SkippedEpochs", za0015)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "After":
-						bts, err = z.SkippedEpochs[za0014].After.UnmarshalMsg(bts)
+						bts, err = z.SkippedEpochs[za0015].After.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "SkippedEpochs", za0014, "After")
+							err = msgp.WrapError(err, "SkippedEpochs", za0015, "After")
 							return
 						}
 					case "Before":
-						bts, err = z.SkippedEpochs[za0014].Before.UnmarshalMsg(bts)
+						bts, err = z.SkippedEpochs[za0015].Before.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "SkippedEpochs", za0014, "Before")
+							err = msgp.WrapError(err, "SkippedEpochs", za0015, "Before")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "SkippedEpochs", za0014)
+							err = msgp.WrapError(err, "SkippedEpochs", za0015)
 							return
 						}
 					}
 				}
 			}
 		case "RevokedIdentities":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RevokedIdentities")
 				return
 			}
-			if zb0018 > z84f24992limitArrays {
+			if zb0019 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokedIdentities) >= int(zb0018) {
-				z.RevokedIdentities = (z.RevokedIdentities)[:zb0018]
+			if cap(z.RevokedIdentities) >= int(zb0019) {
+				z.RevokedIdentities = (z.RevokedIdentities)[:zb0019]
 			} else {
-				z.RevokedIdentities = make([]string, zb0018)
+				z.RevokedIdentities = make([]string, zb0019)
 			}
-			for za0015 := range z.RevokedIdentities {
-				z.RevokedIdentities[za0015], bts, err = msgp.ReadStringBytes(bts)
+			for za0016 := range z.RevokedIdentities {
+				z.RevokedIdentities[za0016], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RevokedIdentities", za0015)
+					err = msgp.WrapError(err, "RevokedIdentities", za0016)
 					return
 				}
 			}
@@ -1090,13 +1144,21 @@ func (z *Delta) Msgsize() (s int) {
 			s += z.Buckets[za0013].Msgsize()
 		}
 	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0014 := range z.Targets {
+		if z.Targets[za0014] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Targets[za0014].Msgsize()
+		}
+	}
 	s += 10 + msgp.Uint64Size + 16 + msgp.Uint64Size + 18 + msgp.Uint64Size + 12 + msgp.Uint32Size + 14 + msgp.ArrayHeaderSize
-	for za0014 := range z.SkippedEpochs {
-		s += 1 + 6 + z.SkippedEpochs[za0014].After.Msgsize() + 7 + z.SkippedEpochs[za0014].Before.Msgsize()
+	for za0015 := range z.SkippedEpochs {
+		s += 1 + 6 + z.SkippedEpochs[za0015].After.Msgsize() + 7 + z.SkippedEpochs[za0015].Before.Msgsize()
 	}
 	s += 18 + msgp.ArrayHeaderSize
-	for za0015 := range z.RevokedIdentities {
-		s += msgp.StringPrefixSize + len(z.RevokedIdentities[za0015])
+	for za0016 := range z.RevokedIdentities {
+		s += msgp.StringPrefixSize + len(z.RevokedIdentities[za0016])
 	}
 	return
 }

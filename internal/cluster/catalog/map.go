@@ -50,6 +50,8 @@ type Map struct {
 	NodeIDFloor ring.NodeID
 	// SkippedEpochs holds the ring epochs that each restore has skipped, from rpc.ClusterVersion3.
 	SkippedEpochs []EpochRange
+	// Targets is ordered by ID, and includes the removed ones.
+	Targets []*Target
 
 	// hashes holds the chain hashes of the latest consecutive revisions.
 	hashes        *btree.Map[Revision, uint64]
@@ -91,7 +93,7 @@ func (m *Map) Locate(key Key) (ring.Placement, error) {
 	if key.Kind() == KindInvalid {
 		return ring.Placement{}, rpc.Errorf(rpc.CodeInvalid, "malformed key=%v", key)
 	}
-	bucket := m.FindBucket(key.Bucket())
+	bucket := m.FindKeyBucket(key)
 	if bucket == nil {
 		return ring.Placement{}, rpc.Errorf(rpc.CodeInvalid, "bucket_id=%d does not exist", key.Bucket())
 	}

@@ -89,7 +89,7 @@ func (m *Map) CheckKey(route Route, key Key, access Access) error {
 	if key.Kind() == KindInvalid {
 		return rpc.Errorf(rpc.CodeInvalid, "malformed key=%v", key)
 	}
-	bucket := m.FindBucket(key.Bucket())
+	bucket := m.FindKeyBucket(key)
 	if bucket == nil {
 		return m.refuseUnknown(route, "bucket_id=%d does not exist", key.Bucket())
 	}

@@ -49,6 +49,10 @@ type AdminChange struct {
 
 	// DeclareLost needs rpc.GateTrustedQuorum.
 	DeclareLost *LossDeclaration `msg:",omitempty"`
+
+	// PutTarget adds a target whose ID is 0, or replaces one. RemoveTarget holds a name. Both need rpc.GateEvents.
+	PutTarget    *catalog.Target `msg:",omitempty"`
+	RemoveTarget string          `msg:",omitempty"`
 }
 
 // ClusterSpec describes a new cluster.

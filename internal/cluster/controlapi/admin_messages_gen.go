@@ -19,8 +19,8 @@ const (
 func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.AuthorityProof == nil {
 		zb0001Len--
@@ -97,6 +97,14 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.DeclareLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.PutTarget == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
+	}
+	if z.RemoveTarget == "" {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -377,6 +385,24 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0xb2, 0x4c, 0x6f, 0x73, 0x74, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x53, 0x75, 0x6d)
 				o = msgp.AppendUint64(o, z.DeclareLost.LostIncarnationSum)
 			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "PutTarget"
+			o = append(o, 0xa9, 0x50, 0x75, 0x74, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
+			if z.PutTarget == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.PutTarget.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "PutTarget")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "RemoveTarget"
+			o = append(o, 0xac, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
+			o = msgp.AppendString(o, z.RemoveTarget)
 		}
 	}
 	return
@@ -1011,6 +1037,29 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "PutTarget":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.PutTarget = nil
+			} else {
+				if z.PutTarget == nil {
+					z.PutTarget = new(catalog.Target)
+				}
+				bts, err = z.PutTarget.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PutTarget")
+					return
+				}
+			}
+		case "RemoveTarget":
+			z.RemoveTarget, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemoveTarget")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1106,6 +1155,13 @@ func (z *AdminChange) Msgsize() (s int) {
 		}
 		s += 19 + msgp.Uint64Size
 	}
+	s += 10
+	if z.PutTarget == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.PutTarget.Msgsize()
+	}
+	s += 13 + msgp.StringPrefixSize + len(z.RemoveTarget)
 	return
 }
 

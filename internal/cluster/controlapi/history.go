@@ -37,7 +37,7 @@ type historyEntry struct{ complete, withoutAccessKeys []byte }
 // forgets all older deltas.
 func (h *History) Append(delta *catalog.Delta, encoded []byte) {
 	entry := historyEntry{encoded, encoded}
-	if len(delta.AccessKeys) > 0 {
+	if len(delta.AccessKeys)+len(delta.Targets) > 0 {
 		entry.withoutAccessKeys = delta.WithoutAccessKeys().Encode()
 	}
 	h.mutex.Lock()

@@ -227,6 +227,15 @@ func (s *stream) isPollDue(now time.Time) bool {
 
 func (f *Feeder) discardChangesLocked(s *stream) {
 	s.isFull = false
+	if m := f.Maps.Current(); len(m.Targets) > 0 && !m.IsBucketDropped(s.key.bucket) {
+		// The read of a record also publishes its events, which outlive the bucket.
+		s.queue = slices.DeleteFunc(s.queue, func(queued *change) bool {
+			if queued.value == nil {
+				f.scheduleReadLocked(queued)
+			}
+			return queued.value == nil
+		})
+	}
 	for _, discarded := range s.queue {
 		delete(f.unreadKeys, discarded.key)
 	}

@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/base/encryption"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/event"
 	"ringstore/internal/domain/object/lifecycle"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
@@ -62,6 +63,8 @@ type PutInput struct {
 	Payload    Payload
 	Attributes Attributes
 	Conditions WriteConditions
+	// EventType is event.CreatedByPut or event.CreatedByPost.
+	EventType event.Type
 }
 
 // PutOutput describes the version that Put, Copy or CompleteUpload created.

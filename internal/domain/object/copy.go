@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"ringstore/internal/base/checksum"
+	"ringstore/internal/domain/event"
 	"ringstore/internal/domain/object/machine"
 )
 
@@ -69,6 +70,7 @@ func (s *Service) attemptCopy(input CopyInput) (CopyOutput, error) {
 	}
 	payload := reader.makePayload(cmp.Or(input.ChecksumAlgorithm, source.Checksum.Algorithm, DefaultChecksumAlgorithm))
 	put := &machine.PutCommand{Version: machine.Descriptor{Attributes: attributes}, Conditions: input.Conditions}
+	put.EventType = event.CreatedByCopy
 	if isSameKey {
 		requested, _ := machine.ParseVersionID(input.Source.VersionID) // openCopySource has parsed it.
 		h.copyCondition = &machine.SourceCondition{Requested: requested, Read: source.version.MakeSelector(), CopiesTags: !input.ReplacesTags}

@@ -17,7 +17,8 @@ func (s *Service) Put(input PutInput) (PutOutput, error) {
 	if err = cmp.Or(err, input.Attributes.Validate()); err != nil {
 		return PutOutput{}, err
 	}
-	return h.putVersion(&machine.PutCommand{Version: machine.Descriptor{Attributes: input.Attributes}, Conditions: input.Conditions}, &input.Payload)
+	version := machine.Descriptor{Attributes: input.Attributes}
+	return h.putVersion(&machine.PutCommand{Version: version, Conditions: input.Conditions, EventType: input.EventType}, &input.Payload)
 }
 
 func (h *objectRequest) putVersion(put *machine.PutCommand, payload *Payload) (PutOutput, error) {

@@ -283,6 +283,7 @@ func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *b
 		m.command.Put.Reserved = h.reservation.setCommitting(true)
 	}
 	m.command.LocalTime, m.command.Nonce = h.runtime.Now().UnixMicro(), uint32(h.runtime.Uint64())
+	m.command.Request = h.describeRequest()
 	change := register.Change{Command: machine.Encode(&m.command), Authorizer: h.authorizer, Upload: upload, Referenced: m.referenced}
 	h.guardAgainstAbandonment(&change, &m.command)
 	startedAt := h.runtime.BootNow()

@@ -26,7 +26,7 @@ func (c *Client) FindDivergentKeys(placement ring.Placement, lower catalog.Key) 
 	m := c.environment.Maps.Current()
 	return slices.DeleteFunc(keys, func(key catalog.Key) bool {
 		// Each primary removes the records of a finished bucket at its own time.
-		bucket := m.FindBucket(key.Bucket())
+		bucket := m.FindKeyBucket(key)
 		return bucket == nil || bucket.IsFinished() || !isDivergent(replies, key)
 	}), next, nil
 }

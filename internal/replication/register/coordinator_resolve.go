@@ -169,7 +169,7 @@ func (c *coordinator) makeReproposal(key catalog.Key, v view) (proposal, error) 
 		if err != nil {
 			return proposal{}, err
 		}
-		record := v.getContents()
+		record := c.getTrimmedContents(key, v)
 		if v.isChosen {
 			record.Revision = 0
 		}

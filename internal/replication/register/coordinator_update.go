@@ -143,9 +143,9 @@ type draft struct {
 	freeingGrowth int
 }
 
-func (c *coordinator) newDraft(current view) *draft {
+func (c *coordinator) newDraft(key catalog.Key, current view) *draft {
 	d := &draft{
-		record: current.getContents(), hasIntent: current.record.IsIntent(), mayLackWrites: c.mayLackWrites(),
+		record: c.getTrimmedContents(key, current), hasIntent: current.record.IsIntent(), mayLackWrites: c.mayLackWrites(),
 		version: version.Version{Ballot: c.ballot, Sequence: c.server.sequence.Add(1)},
 	}
 	d.record.Attached, d.record.Revision, d.record.Stage, d.record.History = nil, 0, 0, d.record.History.Clone()
@@ -162,7 +162,7 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 		c.answerUpdates(updates, toRefusal(err))
 		return
 	}
-	d := c.newDraft(current)
+	d := c.newDraft(key, current)
 	previousSize := len(d.record.State.Value)
 	evaluated := slices.DeleteFunc(updates, func(update *queuedUpdate) bool {
 		update.reply = updateReply{}
@@ -309,9 +309,9 @@ func (c *coordinator) applyCommand(d *draft, input Input, update *queuedUpdate) 
 	if err != nil || outcome.Next == nil {
 		return err
 	}
-	if len(outcome.Next.Value) > MaxValueSize || len(outcome.Result) > maxResultSize {
+	if len(outcome.Next.Value) > MaxValueSize+MaxOutboxSize || len(outcome.Result) > maxResultSize {
 		return rpc.Errorf(rpc.CodeInvalid, "key=%v: value_size=%d or result_size=%d exceeds %d or %d bytes",
-			input.Key, len(outcome.Next.Value), len(outcome.Result), MaxValueSize, maxResultSize)
+			input.Key, len(outcome.Next.Value), len(outcome.Result), MaxValueSize+MaxOutboxSize, maxResultSize)
 	}
 	needsIndexSpace := outcome.NeedsIndexSpace || input.Current.IsTombstone && !outcome.Next.IsTombstone
 	if needsIndexSpace && !update.isInternal() && update.RetryBound.IsZero() && c.server.feed.IsShardFull(input.Key) {
@@ -399,7 +399,7 @@ func (c *coordinator) loadWithIntent(key catalog.Key, updates []*queuedUpdate) (
 
 // proposeIntent replaces current, the chosen record of key, with an intent if an internal one of updates would change it.
 func (c *coordinator) proposeIntent(key catalog.Key, current *view, updates []*queuedUpdate) error {
-	trial := c.newDraft(*current)
+	trial := c.newDraft(key, *current)
 	trial.hasIntent = true
 	for _, update := range updates {
 		// The evaluation after the intent reports the error.

@@ -19,6 +19,8 @@ type Server struct {
 	OnRetirement func(partition ring.PartitionID, key catalog.Key, retired []blob.ID, retiresUnlisted bool)
 	// CheckCatalog, if set before the first request, returns an error while the node cannot adopt a newer Map. It must not block.
 	CheckCatalog func() error
+	// Outboxes, if set before the first request, trims the records that the Server replaces.
+	Outboxes OutboxTrimmer
 
 	environment catalog.Environment
 	client      *Client

@@ -107,6 +107,7 @@ func BuildReport(environment catalog.Environment, status *controlapi.Status) *Re
 	report.addAwaitedVoters(partitions)
 	report.addLostQuorums(KeepLostQuorums(partitions))
 	report.addUndecidedKeys(environment)
+	report.addTargets(inspectTargets(environment))
 	return report
 }
 

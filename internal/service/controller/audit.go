@@ -23,6 +23,9 @@ func logAdminChange(logger *slog.Logger, caller rpc.Peer, change *controlapi.Adm
 		redacted.CreateAccessKey = new(*accessKey)
 		redacted.CreateAccessKey.Secret, redacted.CreateAccessKey.SealedSecret = "", nil
 	}
+	if target := change.PutTarget; target != nil {
+		redacted.PutTarget = target.WithCredential(nil)
+	}
 	// Neither step can fail for a message that was decoded before; a failure would only shorten the text.
 	var text strings.Builder
 	encoded, _ := redacted.MarshalMsg(nil)

@@ -52,7 +52,7 @@ func (l *leader) administer(caller rpc.Peer, change *controlapi.AdminChange) (*c
 			command.MemberNonce = l.drawMemberNonce()
 		}
 		propose = l.proposeCatalog
-	} else if change.CreateTenant != nil || change.CreateAccessKey != nil {
+	} else if change.CreateTenant != nil || change.CreateAccessKey != nil || change.PutTarget != nil && change.PutTarget.Credential != nil {
 		propose = l.proposeAccessKey
 	}
 	if change.ChangeMembership != nil {

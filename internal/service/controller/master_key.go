@@ -178,18 +178,20 @@ func (l *leader) fetchMasterKey(caller rpc.Peer, _ *rpc.Empty) (*controlapi.Enco
 	return keyring.AnswerFetch(l.masterKey.Key(), l.machine.getMap(), caller)
 }
 
-// proposeAccessKey is propose for the creation of a tenant or an access key. It seals the secret first.
+// proposeAccessKey is propose for the creation of a tenant, an access key or a target. It seals the secret first.
 func (l *leader) proposeAccessKey(command state.Command) (state.Result, error) {
 	l.sealingMutex.RLock()
 	defer l.sealingMutex.RUnlock()
-	accessKey := command.Administer.CreateAccessKey
+	accessKey, checkSecret := command.Administer.CreateAccessKey, state.CheckSecret
 	if creation := command.Administer.CreateTenant; creation != nil {
 		accessKey = &creation.AccessKey
+	} else if target := command.Administer.PutTarget; accessKey == nil {
+		accessKey, checkSecret = target.Credential, state.CheckTargetCredential
 	}
 	accessKey.SealedSecret = nil
 	if id := l.machine.getMap().MasterKey; id != 0 {
 		sealed, err := l.masterKey.Key().SealSecret(id, accessKey)
-		if err := cmp.Or(state.CheckSecret(accessKey), err); err != nil {
+		if err := cmp.Or(checkSecret(accessKey), err); err != nil {
 			return state.Result{}, err
 		}
 		*accessKey = *sealed

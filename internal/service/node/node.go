@@ -18,6 +18,7 @@ import (
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/service/notification"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -81,7 +82,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 		return disks.loadServices(Dependencies{
 			Environment: connection.Environment, Controller: connection.Client, Blobs: c.Blobs, Records: c.Records, Objects: c.Objects,
 			GetUsage: c.Listings.GetUsage, PlainCopyBytes: cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes) / 2,
-			ConfiguredDiskCount: len(settings.Devices),
+			ConfiguredDiskCount: len(settings.Devices), OpenConsumer: notification.NewOpener(c.keys.OpenSecret),
 		}, &object.Machine{ProjectClusterTime: connection.Follower.ProjectedClusterTime}, mux)
 	})
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"ringstore/internal/domain/removal"
 	"ringstore/internal/domain/repair"
 	"ringstore/internal/domain/scrub"
+	"ringstore/internal/domain/stream"
 	"ringstore/internal/domain/usage"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
@@ -24,7 +25,9 @@ import (
 type Services struct {
 	Records *register.Server
 	Feeder  *listing.Feeder
+	Events  *stream.Feeder
 	Repairs *repair.Server
+	queues  *stream.Server
 	shards  *listing.Server
 	blobs   *blob.Server
 	jobs    *Jobs
@@ -56,17 +59,24 @@ type Dependencies struct {
 
 	// GetUsage is listing.Client.GetUsage.
 	GetUsage func(bucket catalog.BucketID) (listing.Usage, error)
+	// OpenConsumer is called only in a cluster with targets.
+	OpenConsumer stream.ConsumerOpener
 }
 
 // NewServices adds all handlers to mux. The caller starts Records once mux is served, and must Close the result.
 func NewServices(
 	d Dependencies, machine register.Machine, shardOptions listing.ServerOptions, mux *rpc.Mux,
 ) (_ *Services, err error) {
-	s := &Services{Feeder: listing.NewFeeder(d.Environment, d.Records, d.Records)}
+	s := &Services{Events: stream.NewFeeder(d.Environment, d.Records)}
+	feed := s.Events.WrapFeed(d.Records, func(records register.Records) register.Feed {
+		s.Feeder = listing.NewFeeder(d.Environment, d.Records, records)
+		return s.Feeder
+	})
 	s.plainCopyBytes = d.PlainCopyBytes / max(len(d.Disks), d.ConfiguredDiskCount)
-	if s.Records, err = register.NewServer(d.Records, d.Disks, machine, s.Feeder); err != nil {
+	if s.Records, err = register.NewServer(d.Records, d.Disks, machine, feed); err != nil {
 		return nil, err
 	}
+	s.Records.Outboxes = s.Events
 	if s.Repairs, err = repair.NewServer(repair.NewInspector(d.Environment, d.Records, d.Blobs, d.Objects), s.Records,
 		d.Disks, d.Controller); err != nil {
 		return nil, err
@@ -85,6 +95,7 @@ func NewServices(
 	s.Records.Register(mux)
 	s.Repairs.Register(mux)
 	s.shards = listing.NewServer(d.Environment, s.Records, d.Records, mux, shardOptions)
+	s.queues = stream.NewServer(d.Environment, d.Maps.Current().FindDevice(d.Disks[0].ID).Node, s.Records, d.Records, d.OpenConsumer, mux)
 	s.Repairs.FlushListings = s.shards.FlushDepartingPrimaries
 	return s, nil
 }
@@ -158,8 +169,9 @@ func (s *Services) RemoveDisk(disks *DiskSet, id ring.DeviceID) {
 	s.Records.RemoveDisk(id)
 }
 
-// MakeHeartbeat returns the node's heartbeat. The caller repeats it every controlapi.HeartbeatInterval.
+// MakeHeartbeat returns the node's heartbeat, and supervises the queues. The caller repeats it every controlapi.HeartbeatInterval.
 func (s *Services) MakeHeartbeat(disks *DiskSet) controlapi.Heartbeat {
+	s.queues.Supervise()
 	heartbeat := disks.makeHeartbeat()
 	for index, entry := range heartbeat.Devices {
 		heartbeat.Devices[index].AuditedAt, heartbeat.Devices[index].IsAuditOverdue = s.jobs.Audit.DescribeDisk(entry.Device)
@@ -183,9 +195,11 @@ func (s *Services) MakeHeartbeat(disks *DiskSet) controlapi.Heartbeat {
 	return heartbeat
 }
 
-// Close stops the search for substitute daemons, the listing shards and the feed.
+// Close stops the search for substitute daemons, the listing shards, the queues and the feeds.
 func (s *Services) Close() {
 	s.Repairs.Close()
 	s.shards.Close()
 	s.Feeder.Close()
+	s.queues.Close()
+	s.Events.Close()
 }

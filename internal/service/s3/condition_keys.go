@@ -10,6 +10,14 @@ import (
 	"ringstore/internal/service/s3/sigv4"
 )
 
+func (r *requester) findSourceIP() (string, bool) {
+	if r.request.proxyAddress != "" {
+		return r.request.exchange.RemoteAddress, true
+	}
+	host, _, err := net.SplitHostPort(r.request.exchange.RemoteAddress)
+	return host, err == nil
+}
+
 type conditionReader func(*requester) (value string, found bool)
 
 // conditionReaders holds every condition key that a policy may use, except those of tags.
@@ -22,13 +30,7 @@ var conditionReaders = func() map[string]conditionReader {
 		return func(r *requester) (string, bool) { return r.request.Query.Find(name) }
 	}
 	readers := map[string]conditionReader{
-		access.SourceIPKey: func(r *requester) (string, bool) {
-			if r.request.proxyAddress != "" {
-				return r.request.exchange.RemoteAddress, true
-			}
-			host, _, err := net.SplitHostPort(r.request.exchange.RemoteAddress)
-			return host, err == nil
-		},
+		access.SourceIPKey:    (*requester).findSourceIP,
 		access.AccountKey:     func(r *requester) (string, bool) { return r.tenant().String(), r.tenant() != access.Anonymous },
 		"aws:securetransport": func(r *requester) (string, bool) { return strconv.FormatBool(r.request.exchange.IsSecure), true },
 		"aws:currenttime":     func(r *requester) (string, bool) { return r.request.startedAt.UTC().Format(time.RFC3339), true },

@@ -37,6 +37,7 @@ func (h writeHandler) storeObject() (output object.PutOutput, err error) {
 	payload.Checksum.Algorithm = cmp.Or(payload.Checksum.Algorithm, object.DefaultChecksumAlgorithm)
 	output, err = h.objects.Put(object.PutInput{
 		Target: h.target.makeObjectTarget(), Payload: payload, Attributes: attributes, Conditions: conditions,
+		EventType: h.request.getCreationEventType(),
 	})
 	if err != nil {
 		return output, err

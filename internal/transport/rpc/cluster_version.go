@@ -56,6 +56,9 @@ const (
 	// GateEncryption adds encrypted versions, uploads and blobs, and the keys of the cluster.
 	GateEncryption = Gate(ClusterVersion4)
 
+	// GateEvents adds targets, their queues, and the outbox of a record.
+	GateEvents = Gate(ClusterVersion4)
+
 	// GateDeviceFormat5 upgrades each device to format 5 of package storage.
 	GateDeviceFormat5 = Gate(ClusterVersion4)
 )

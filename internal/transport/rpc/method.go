@@ -79,6 +79,7 @@ const (
 	JobMethods
 	RemovalMethods
 	NodeMethods
+	StreamMethods
 )
 
 // Descriptor is the untyped description of a method.

@@ -92,6 +92,7 @@ func (u *update) removeVersion(target location, bypassGovernance bool) error {
 	if err := u.getClock().CheckLock(target.version, bypassGovernance); err != nil {
 		return err
 	}
+	u.noteAffectedVersion(target.version)
 	if u.command.Remove == nil {
 		u.retireBlob(target.version.Blob)
 		u.retireUpload(target.version.Upload)
@@ -231,6 +232,7 @@ func (u *update) deleteCurrent() error {
 		return err
 	}
 	u.result.VersionID, u.result.IsDeleteMarker = u.value.FindCurrent().FormatID(), true
+	u.hasAddedMarker = true
 	return nil
 }
 
@@ -262,6 +264,7 @@ func (u *update) editVersion() error {
 	u.releasesLock = lock.LegalHold == LegalHoldOn && requested.LegalHold == LegalHoldOff ||
 		edit.SetsRetention && lock.Retention.Mode != NoRetention && requested.Retention.Mode == NoRetention
 	u.result.VersionID = u.configuration.FormatVisibleID(target.version)
+	u.noteAffectedVersion(target.version)
 	if target.isPaged {
 		u.retireBlob(u.value.Pages[target.index].Blob)
 		u.value.Pages[target.index].Blob = u.command.Page.Replacement

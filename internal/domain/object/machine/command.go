@@ -2,6 +2,7 @@ package machine
 
 import (
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/event"
 	"ringstore/internal/replication/blob"
 )
 
@@ -47,6 +48,8 @@ type Command struct {
 	DropLost *DropLostCommand
 	// KeepsPart refuses a PutPart that would change a part.
 	KeepsPart bool
+	// Request is nil unless the issuer knows that the bucket has notification rules.
+	Request *event.Request
 }
 
 // Selector names a version. The zero selector names the current one, and IsNull the null one.
@@ -93,6 +96,8 @@ type PutCommand struct {
 	Source *SourceCondition
 	// Reserved, from rpc.GateReservedVersionID, is nil or the ID that a response has already announced.
 	Reserved *Selector
+	// EventType tells a PUT, a POST and a copy apart.
+	EventType event.Type
 }
 
 // SourceCondition requires that Requested still selects the version Read.

@@ -3,6 +3,7 @@
 package machine
 
 import (
+	"ringstore/internal/domain/event"
 	"ringstore/internal/replication/blob"
 
 	"github.com/tinylib/msgp/msgp"
@@ -17,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendInt64(o, z.LocalTime)
 	o = msgp.AppendUint32(o, z.Nonce)
 	if z.Page == nil {
@@ -198,6 +199,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.DropLost.Deadline)
 	}
 	o = msgp.AppendBool(o, z.KeepsPart)
+	if z.Request == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Request.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Request")
+			return
+		}
+	}
 	return
 }
 
@@ -719,6 +729,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Request = nil
+		} else {
+			if z.Request == nil {
+				z.Request = new(event.Request)
+			}
+			bts, err = z.Request.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Request")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -826,6 +855,11 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.Int64Size
 	}
 	s += msgp.BoolSize
+	if z.Request == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Request.Msgsize()
+	}
 	return
 }
 
@@ -1620,8 +1654,8 @@ func (z *Promotion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PutCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -1649,6 +1683,11 @@ func (z *PutCommand) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.Reserved.IsNull)
 		o = msgp.AppendInt64(o, z.Reserved.Timestamp)
 		o = msgp.AppendUint32(o, z.Reserved.Nonce)
+	}
+	o, err = z.EventType.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "EventType")
+		return
 	}
 	return
 }
@@ -1750,6 +1789,14 @@ func (z *PutCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.EventType.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EventType")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1775,6 +1822,7 @@ func (z *PutCommand) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size
 	}
+	s += z.EventType.Msgsize()
 	return
 }
 

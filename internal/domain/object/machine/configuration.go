@@ -4,6 +4,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/event"
 	"ringstore/internal/domain/object/lifecycle"
 )
 
@@ -16,6 +17,8 @@ const (
 	VersioningDocument = "versioning"
 	LockDocument       = "object-lock"
 	LifecycleDocument  = "lifecycle"
+	// NotificationDocument needs rpc.GateEvents.
+	NotificationDocument = "notification"
 )
 
 const (
@@ -49,6 +52,8 @@ type Configuration struct {
 	// Lock and Lifecycle are nil if their documents are absent.
 	Lock      *LockConfiguration
 	Lifecycle *lifecycle.Configuration
+	// Notifications has no rules if its document is absent.
+	Notifications event.Configuration
 }
 
 // DecodeConfiguration decodes the documents of bucket. Service.GetConfiguration caches its result.
@@ -64,6 +69,7 @@ func DecodeConfiguration(bucket *catalog.Bucket) (*Configuration, error) {
 		{VersioningDocument, &configuration.Versioning, func() {}},
 		{LockDocument, &lock, func() { configuration.Lock, configuration.Versioning = &lock, VersioningEnabled }},
 		{LifecycleDocument, &rules, func() { configuration.Lifecycle = &rules }},
+		{NotificationDocument, &configuration.Notifications, func() {}},
 	} {
 		encoded, found := bucket.Configurations[document.name]
 		if !found {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/event"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
@@ -42,6 +43,9 @@ type update struct {
 	freesSpace bool
 	// releasesLock means that an edit ends a legal hold or removes a retention.
 	releasesLock bool
+	// affected holds the removed or edited versions, if the bucket has notification rules.
+	affected       []event.Version
+	hasAddedMarker bool
 }
 
 // permission states who may issue an operation, and in which bucket states.
@@ -78,6 +82,9 @@ func (m *Machine) Apply(input register.Input) (register.Outcome, error) {
 		return register.Outcome{}, rpc.Errorf(rpc.CodeInvalid, "bucket_id=%d does not exist", input.Key.Bucket())
 	}
 	next, err := m.runOperation(u, operation, permission == permitClient || !isNode)
+	if err == nil && next != nil {
+		err = u.attachOutbox(next)
+	}
 	if refusal, found := errors.AsType[*Error](err); found {
 		return register.Outcome{Result: Encode(&Result{Refusal: refusal})}, nil
 	} else if err != nil {

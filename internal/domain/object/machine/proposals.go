@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/event"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 )
@@ -49,5 +50,8 @@ func (*Machine) Postpone(key catalog.Key, state register.State, clusterTime time
 		value.Trash[index].TrashedAt = max(value.Trash[index].TrashedAt, clusterTime.UnixMilli())
 	}
 	// A TrashedAt keeps its encoded size.
-	return *value.EncodeState(), nil
+	postponed := *value.EncodeState()
+	outbox, _ := event.SplitValue(state.Value)
+	postponed.Value = outbox.Attach(postponed.Value)
+	return postponed, nil
 }

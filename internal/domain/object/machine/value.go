@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/event"
 	"ringstore/internal/replication/register"
 )
 
@@ -38,7 +39,8 @@ func (v *Value) DecodeState(state *register.State) error {
 	if len(state.Value) == 0 && state.IsTombstone {
 		return nil
 	}
-	return DecodeWith(state.Value, (*Value)(nil), v.UnmarshalMsg)
+	_, contents := event.SplitValue(state.Value)
+	return DecodeWith(contents, (*Value)(nil), v.UnmarshalMsg)
 }
 
 // DecodeRecord leaves v empty for an absent key.

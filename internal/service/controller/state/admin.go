@@ -58,6 +58,8 @@ func (t *transaction) administer(change *controlapi.AdminChange) error {
 		bindOperation(change.StepClusterTime, t.stepClusterTime),
 		bindOperation(change.OrderRebuild, t.orderRebuild),
 		bindOperation(change.DeclareLost, t.declareLost),
+		bindOperation(change.PutTarget, t.putTarget),
+		bindOperation(change.RemoveTarget, t.removeTarget),
 	)
 }
 

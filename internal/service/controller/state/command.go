@@ -81,10 +81,11 @@ type Initialization struct {
 	MasterKey uint64 `msg:",omitempty"`
 }
 
-// Rotation makes MasterKey current, and takes the sealed secrets of AccessKeys.
+// Rotation makes MasterKey current, and takes the sealed secrets of AccessKeys and Targets.
 type Rotation struct {
 	MasterKey  catalog.MasterKeyID
 	AccessKeys []*catalog.AccessKey
+	Targets    []*catalog.Target `msg:",omitempty"`
 }
 
 // Start issues incarnations.

@@ -314,27 +314,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Rotate == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 2
-				// string "MasterKey"
-				o = append(o, 0x82, 0xa9, 0x4d, 0x61, 0x73, 0x74, 0x65, 0x72, 0x4b, 0x65, 0x79)
-				o, err = z.Rotate.MasterKey.MarshalMsg(o)
+				o, err = z.Rotate.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Rotate", "MasterKey")
+					err = msgp.WrapError(err, "Rotate")
 					return
-				}
-				// string "AccessKeys"
-				o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.Rotate.AccessKeys)))
-				for za0002 := range z.Rotate.AccessKeys {
-					if z.Rotate.AccessKeys[za0002] == nil {
-						o = msgp.AppendNil(o)
-					} else {
-						o, err = z.Rotate.AccessKeys[za0002].MarshalMsg(o)
-						if err != nil {
-							err = msgp.WrapError(err, "Rotate", "AccessKeys", za0002)
-							return
-						}
-					}
 				}
 			}
 		}
@@ -391,10 +374,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Participants"
 			o = append(o, 0xac, 0x50, 0x61, 0x72, 0x74, 0x69, 0x63, 0x69, 0x70, 0x61, 0x6e, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Participants)))
-			for za0003 := range z.Participants {
-				o, err = z.Participants[za0003].MarshalMsg(o)
+			for za0002 := range z.Participants {
+				o, err = z.Participants[za0002].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Participants", za0003)
+					err = msgp.WrapError(err, "Participants", za0002)
 					return
 				}
 			}
@@ -680,63 +663,10 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Rotate == nil {
 					z.Rotate = new(Rotation)
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Rotate.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Rotate")
 					return
-				}
-				for zb0003 > 0 {
-					zb0003--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Rotate")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "MasterKey":
-						bts, err = z.Rotate.MasterKey.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Rotate", "MasterKey")
-							return
-						}
-					case "AccessKeys":
-						var zb0004 uint32
-						zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Rotate", "AccessKeys")
-							return
-						}
-						if cap(z.Rotate.AccessKeys) >= int(zb0004) {
-							z.Rotate.AccessKeys = (z.Rotate.AccessKeys)[:zb0004]
-						} else {
-							z.Rotate.AccessKeys = make([]*catalog.AccessKey, zb0004)
-						}
-						for za0002 := range z.Rotate.AccessKeys {
-							if msgp.IsNil(bts) {
-								bts, err = msgp.ReadNilBytes(bts)
-								if err != nil {
-									return
-								}
-								z.Rotate.AccessKeys[za0002] = nil
-							} else {
-								if z.Rotate.AccessKeys[za0002] == nil {
-									z.Rotate.AccessKeys[za0002] = new(catalog.AccessKey)
-								}
-								bts, err = z.Rotate.AccessKeys[za0002].UnmarshalMsg(bts)
-								if err != nil {
-									err = msgp.WrapError(err, "Rotate", "AccessKeys", za0002)
-									return
-								}
-							}
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Rotate")
-							return
-						}
-					}
 				}
 			}
 		case "Fork":
@@ -750,14 +680,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Fork == nil {
 					z.Fork = new(HeldCatalog)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Fork")
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0003 > 0 {
+					zb0003--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Fork")
@@ -822,21 +752,21 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Participants":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Participants")
 				return
 			}
-			if cap(z.Participants) >= int(zb0006) {
-				z.Participants = (z.Participants)[:zb0006]
+			if cap(z.Participants) >= int(zb0004) {
+				z.Participants = (z.Participants)[:zb0004]
 			} else {
-				z.Participants = make([]ring.NodeID, zb0006)
+				z.Participants = make([]ring.NodeID, zb0004)
 			}
-			for za0003 := range z.Participants {
-				bts, err = z.Participants[za0003].UnmarshalMsg(bts)
+			for za0002 := range z.Participants {
+				bts, err = z.Participants[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Participants", za0003)
+					err = msgp.WrapError(err, "Participants", za0002)
 					return
 				}
 			}
@@ -928,14 +858,7 @@ func (z *Command) Msgsize() (s int) {
 	if z.Rotate == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 10 + z.Rotate.MasterKey.Msgsize() + 11 + msgp.ArrayHeaderSize
-		for za0002 := range z.Rotate.AccessKeys {
-			if z.Rotate.AccessKeys[za0002] == nil {
-				s += msgp.NilSize
-			} else {
-				s += z.Rotate.AccessKeys[za0002].Msgsize()
-			}
-		}
+		s += z.Rotate.Msgsize()
 	}
 	s += 5
 	if z.Fork == nil {
@@ -944,8 +867,8 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 9 + z.Fork.Revision.Msgsize() + 5 + msgp.Uint64Size
 	}
 	s += 16 + msgp.Int64Size + 16 + msgp.Uint8Size + 16 + msgp.Uint64Size + 14 + msgp.BoolSize + 14 + msgp.BoolSize + 8 + msgp.BytesPrefixSize + len(z.Restore) + 13 + msgp.ArrayHeaderSize
-	for za0003 := range z.Participants {
-		s += z.Participants[za0003].Msgsize()
+	for za0002 := range z.Participants {
+		s += z.Participants[za0002].Msgsize()
 	}
 	return
 }
@@ -1589,25 +1512,54 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Rotation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "MasterKey"
-	o = append(o, 0x82, 0xa9, 0x4d, 0x61, 0x73, 0x74, 0x65, 0x72, 0x4b, 0x65, 0x79)
-	o, err = z.MasterKey.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "MasterKey")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Targets == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "AccessKeys"
-	o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
-	for za0001 := range z.AccessKeys {
-		if z.AccessKeys[za0001] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.AccessKeys[za0001].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "AccessKeys", za0001)
-				return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "MasterKey"
+		o = append(o, 0xa9, 0x4d, 0x61, 0x73, 0x74, 0x65, 0x72, 0x4b, 0x65, 0x79)
+		o, err = z.MasterKey.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "MasterKey")
+			return
+		}
+		// string "AccessKeys"
+		o = append(o, 0xaa, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.AccessKeys)))
+		for za0001 := range z.AccessKeys {
+			if z.AccessKeys[za0001] == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.AccessKeys[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "AccessKeys", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Targets"
+			o = append(o, 0xa7, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Targets)))
+			for za0002 := range z.Targets {
+				if z.Targets[za0002] == nil {
+					o = msgp.AppendNil(o)
+				} else {
+					o, err = z.Targets[za0002].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Targets", za0002)
+						return
+					}
+				}
 			}
 		}
 	}
@@ -1668,6 +1620,36 @@ func (z *Rotation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Targets":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Targets")
+				return
+			}
+			if cap(z.Targets) >= int(zb0003) {
+				z.Targets = (z.Targets)[:zb0003]
+			} else {
+				z.Targets = make([]*catalog.Target, zb0003)
+			}
+			for za0002 := range z.Targets {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Targets[za0002] = nil
+				} else {
+					if z.Targets[za0002] == nil {
+						z.Targets[za0002] = new(catalog.Target)
+					}
+					bts, err = z.Targets[za0002].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Targets", za0002)
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1688,6 +1670,14 @@ func (z *Rotation) Msgsize() (s int) {
 			s += msgp.NilSize
 		} else {
 			s += z.AccessKeys[za0001].Msgsize()
+		}
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Targets {
+		if z.Targets[za0002] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Targets[za0002].Msgsize()
 		}
 	}
 	return

@@ -2,6 +2,7 @@ package state
 
 import (
 	"math"
+	"slices"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/keyring"
@@ -26,7 +27,8 @@ func PlanRotation(m *catalog.Map, key keyring.MasterKey, maxSecretCount int) *Ro
 			rotation.AccessKeys = append(rotation.AccessKeys, sealed)
 		}
 	}
-	if rotation.MasterKey == m.MasterKey && len(rotation.AccessKeys) == 0 {
+	rotation.Targets = sealTargets(m, key)
+	if rotation.MasterKey == m.MasterKey && len(rotation.AccessKeys)+len(rotation.Targets) == 0 {
 		return nil
 	}
 	return rotation
@@ -47,6 +49,7 @@ func (t *transaction) rotateMasterKey(rotation *Rotation) error {
 			t.restrictTenant(new(*tenant))
 		}
 	}
+	t.adoptSealedTargets(rotation.Targets)
 	for _, sealed := range rotation.AccessKeys {
 		// The key may have been revoked since the plan.
 		if accessKey := t.current.FindAccessKey(sealed.ID); accessKey != nil {
@@ -69,6 +72,7 @@ func SealRestore(encoded []byte, key keyring.MasterKey) ([]byte, error) {
 	}
 	snapshot := restored.current.Snapshot()
 	snapshot.MasterKey, snapshot.AccessKeys = uint64(rotation.MasterKey), append(snapshot.AccessKeys, rotation.AccessKeys...)
+	snapshot.Targets = slices.Concat(snapshot.Targets, rotation.Targets)
 	if restored.current, err = catalog.NewMapFromSnapshot(snapshot); err != nil {
 		return nil, err
 	}

@@ -81,6 +81,8 @@ func (s *State) checkPermit(request *controlapi.PermitRequest) error {
 
 func (s *State) checkRemoval(removal controlapi.BucketRemoval) error {
 	switch bucket := s.current.FindBucket(removal.Bucket); {
+	case removal.Bucket == catalog.QueueBucket && removal.Class == controlapi.RemovalRedundant &&
+		s.current.ClusterVersion.Permits(rpc.GateEvents):
 	case bucket == nil:
 		return rpc.Errorf(rpc.CodeInvalid, "bucket_id=%d does not exist", removal.Bucket)
 	case removal.Class < controlapi.RemovalRedundant || removal.Class > controlapi.RemovalScheduledHiddenVersion,

@@ -193,6 +193,9 @@ func (e *Element) FindChild(name string) *Element {
 // Name returns the name without its namespace.
 func (e *Element) Name() string { return e.name }
 
+// Token returns the text of e without surrounding white space.
+func (e *Element) Token() string { return strings.TrimSpace(e.text) }
+
 // ChildCount returns the number of child elements.
 func (e *Element) ChildCount() int { return len(e.children) }
 

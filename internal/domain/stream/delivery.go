@@ -1,0 +1,249 @@
+package stream
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/event"
+)
+
+const (
+	// maxWindowEventCount bounds the events between two updates of the head.
+	maxWindowEventCount = 4096
+	// MaxConcurrency bounds the concurrent calls of a Consumer.
+	MaxConcurrency = 16
+	// roundTimeout is the time after which a round starts no call, so that a slow Consumer cannot suspend the limit of the backlog.
+	roundTimeout = 5 * time.Second
+	// idleInterval is the time between two rounds of an empty queue, which notice changes of the catalog and the ballot.
+	idleInterval = time.Second
+)
+
+var deliveryBackoff = sched.Backoff{Initial: 50 * time.Millisecond, Max: 3 * time.Second}
+
+// delivery is the only task that moves the head of a queue.
+type delivery struct {
+	*queue
+	openConsumer ConsumerOpener
+	// consumer is nil, or was opened for consumerTarget.
+	consumer       Consumer
+	consumerTarget *catalog.Target
+	// current is nil, or is the window at the head. groups holds its undelivered events, with those of one key in one group.
+	current *window
+	groups  [][]event.Event
+}
+
+// run returns when the ballot has ended or the Server is closed.
+func (d *delivery) run() {
+	defer d.closeConsumer()
+	for failureCount := 0; d.isActive(); {
+		err := d.runRound()
+		d.setLastError(err)
+		if err != nil {
+			if failureCount == 0 && d.isActive() {
+				slog.Warn("events cannot be delivered", "target_id", d.target, "error", err)
+			}
+			d.closeConsumer()
+			deliveryBackoff.Sleep(d.runtime, failureCount)
+			failureCount++
+			continue
+		}
+		failureCount = 0
+		if h := d.getHeader(); h.isEmpty() {
+			d.setFirstEventTime(0)
+			d.appended.Wait(d.runtime.Now().Add(idleInterval))
+		}
+	}
+}
+
+func (d *delivery) runRound() error {
+	if !d.loaded.IsSet() {
+		if err := d.updateHeader(func(*header) {}); err != nil {
+			return err
+		}
+		d.firstStored.Store(d.getHeader().FirstStored)
+		d.loaded.Set()
+	}
+	m := d.maps.Current()
+	if m.IsTargetRemoved(d.target) {
+		return d.eraseQueue()
+	}
+	if count := countRebuilds(m, d.target); count > d.getHeader().RebuildCount {
+		return d.updateHeader(func(h *header) {
+			h.RebuildCount = count
+			h.extendGap(d.runtime.Uint64(), nil, true)
+		})
+	}
+	target := m.FindTarget(d.target)
+	if err := d.discardExcess(target.MaxBacklog); err != nil {
+		return err
+	}
+	if err := d.loadWindow(target); err != nil {
+		return err
+	}
+	if err := d.deliverGap(target); err != nil {
+		return err
+	}
+	if err := d.deliverWindow(target); err != nil {
+		return err
+	}
+	return d.erasePassedSegments()
+}
+
+// eraseQueue empties the queue of a removed target.
+func (d *delivery) eraseQueue() error {
+	d.closeConsumer()
+	if h := d.getHeader(); !h.isEmpty() {
+		if err := d.advanceHead(window{end: cursor{Segment: h.Tail}}, false); err != nil {
+			return err
+		}
+	}
+	return d.erasePassedSegments()
+}
+
+// advanceHead removes w from the queue, and in the same update adds to the Gap what the Consumer has not received.
+func (d *delivery) advanceHead(w window, isDiscarded bool) error {
+	err := d.updateHeader(func(h *header) {
+		h.FirstStored, h.Head, h.EventCount = d.firstStored.Load(), w.end, h.EventCount-int64(len(w.events))
+		if h.isEmpty() {
+			// The events of a lost segment cannot be counted.
+			h.EventCount = 0
+		}
+		if isDiscarded {
+			h.extendGap(d.runtime.Uint64(), w.events, false)
+		}
+		if w.hasLostSegment {
+			h.extendGap(d.runtime.Uint64(), nil, true)
+		}
+	})
+	if err == nil {
+		d.current, d.groups = nil, nil
+	}
+	return err
+}
+
+func (d *delivery) erasePassedSegments() error {
+	end := d.getHeader().Head.Segment
+	err := d.eraseSegments(d.firstStored.Load(), end)
+	if err == nil {
+		d.firstStored.Store(end)
+	}
+	return err
+}
+
+// discardExcess ignores the events that arrive during the call, so that each round reaches the Consumer.
+func (d *delivery) discardExcess(maxBacklog int64) error {
+	h := d.getHeader()
+	for excessCount := h.EventCount - maxBacklog; excessCount > 0 && !h.isEmpty(); h = d.getHeader() {
+		w, err := d.readWindow(h, int(min(excessCount, 4*maxWindowEventCount)))
+		if err == nil {
+			err = d.advanceHead(w, true)
+		}
+		if err == nil {
+			err = d.erasePassedSegments()
+		}
+		if err != nil {
+			return err
+		}
+		excessCount -= int64(len(w.events))
+	}
+	return nil
+}
+
+func (d *delivery) loadWindow(target *catalog.Target) error {
+	if d.consumerTarget != target {
+		// The address or the tenants may have changed.
+		d.closeConsumer()
+		d.consumerTarget, d.current = target, nil
+	}
+	h := d.getHeader()
+	if d.current != nil || h.isEmpty() {
+		return nil
+	}
+	w, err := d.readWindow(h, maxWindowEventCount)
+	if err != nil {
+		return err
+	}
+	m, groups := d.maps.Current(), make([][]event.Event, min((len(w.events)+target.BatchSize-1)/target.BatchSize, MaxConcurrency))
+	if m.Revision < h.Revision || m.FindTarget(d.target) != target {
+		return fmt.Errorf("the catalog at revision=%d is changing, or precedes the events of revision=%d", m.Revision, h.Revision)
+	}
+	for _, e := range w.events {
+		if bucket := m.FindBucket(e.Bucket); bucket != nil && target.PermitsTenant(bucket.Tenant) {
+			index := xxh3.HashString(e.Name) % uint64(len(groups))
+			groups[index] = append(groups[index], e)
+		}
+	}
+	if len(w.events) > 0 {
+		d.setFirstEventTime(w.events[0].Time)
+	}
+	d.current, d.groups = &w, groups
+	return nil
+}
+
+func (d *delivery) closeConsumer() {
+	if d.consumer != nil {
+		d.consumer.Close()
+		d.consumer = nil
+	}
+}
+
+func (d *delivery) ensureConsumer(target *catalog.Target) error {
+	if d.consumer != nil {
+		return nil
+	}
+	consumer, err := d.openConsumer(target)
+	if err == nil {
+		d.consumer = consumer
+	}
+	return err
+}
+
+func (d *delivery) deliverGap(target *catalog.Target) error {
+	gap := d.getHeader().Gap
+	if gap == nil {
+		return nil
+	}
+	if err := d.ensureConsumer(target); err != nil {
+		return err
+	}
+	if err := d.consumer.DeliverGap(d.maps.Current(), *gap); err != nil {
+		return err
+	}
+	return d.updateHeader(func(h *header) {
+		// An append without space may have extended the Gap.
+		if h.Gap != nil && h.Gap.ID == gap.ID {
+			h.Gap = nil
+		}
+	})
+}
+
+// deliverWindow continues where the previous round has ended.
+func (d *delivery) deliverWindow(target *catalog.Target) error {
+	if d.current == nil {
+		return nil
+	}
+	if err := d.ensureConsumer(target); err != nil {
+		return err
+	}
+	m, deadline := d.maps.Current(), d.runtime.Now().Add(roundTimeout)
+	err := sched.TryEach(d.runtime, len(d.groups), MaxConcurrency, func(index int) error {
+		for group := &d.groups[index]; len(*group) > 0 && d.isActive() && d.runtime.Now().Before(deadline); {
+			count := min(len(*group), target.BatchSize)
+			if err := d.consumer.DeliverEvents(m, (*group)[:count]); err != nil {
+				return err
+			}
+			*group = (*group)[count:]
+		}
+		return nil
+	})
+	if slices.ContainsFunc(d.groups, func(group []event.Event) bool { return len(group) > 0 }) {
+		return err
+	}
+	return d.advanceHead(*d.current, false)
+}

@@ -1,0 +1,40 @@
+package stream
+
+import (
+	"cmp"
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/event"
+)
+
+const maxGapBucketCount = 1000
+
+// extendGap adds discarded to the Gap of h, which gets the ID id.
+func (h *header) extendGap(id uint64, discarded []event.Event, isIncomplete bool) {
+	gap := cmp.Or(h.Gap, &Gap{})
+	gap.ID, gap.IsIncomplete = id, gap.IsIncomplete || isIncomplete
+	for index := range discarded {
+		e := &discarded[index]
+		gap.FirstTime, gap.LastTime = min(cmp.Or(gap.FirstTime, e.Time), e.Time), max(gap.LastTime, e.Time)
+		switch bucketIndex, found := slices.BinarySearch(gap.Buckets, e.Bucket); {
+		case found:
+		case len(gap.Buckets) == maxGapBucketCount:
+			gap.IsIncomplete = true
+		default:
+			gap.Buckets = slices.Insert(gap.Buckets, bucketIndex, e.Bucket)
+		}
+	}
+	gap.EventCount += int64(len(discarded))
+	h.Gap, h.DiscardedCount = gap, h.DiscardedCount+int64(len(discarded))
+}
+
+// countRebuilds counts the partitions that were rebuilt from a minority since target was added. Each may have lost an outbox or a segment.
+func countRebuilds(m *catalog.Map, target catalog.TargetID) (count int) {
+	for _, order := range m.RebuildOrders {
+		if order.IsFinished && order.Revision > catalog.Revision(target) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,121 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/stream"
+	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// A target is behind once its first undelivered event has maxTargetDelay, or its backlog exceeds maxBacklogPercent of the limit.
+	maxTargetDelay    = time.Minute
+	maxBacklogPercent = 10
+)
+
+// Target describes a destination of events. Only the call that adds one returns its SigningSecret.
+type Target struct {
+	Name          string   `json:"name"`
+	ARN           string   `json:"arn"`
+	TenantNames   []string `json:"tenants"`
+	Endpoint      string   `json:"endpoint"`
+	MaxBacklog    int64    `json:"max_backlog_events"`
+	BatchSize     int      `json:"batch_size"`
+	SigningSecret string   `json:"signing_secret,omitempty"`
+	// Status is nil if the queue has not been asked, or has failed with QueueError.
+	*stream.Status
+	QueueError string `json:"queue_error,omitempty"`
+}
+
+func describeTarget(m *catalog.Map, target *catalog.Target) Target {
+	described := Target{
+		Name: target.Name, ARN: m.FormatTargetARN(target.Name), Endpoint: target.Endpoint, MaxBacklog: target.MaxBacklog,
+		BatchSize: target.BatchSize,
+	}
+	for _, id := range target.Tenants {
+		described.TenantNames = append(described.TenantNames, m.FindTenant(id).Name)
+	}
+	return described
+}
+
+// AddTarget registers target for tenantNames. If replaces is set, it takes the rules and the backlog of the target with its name.
+func (c *Client) AddTarget(ctx context.Context, target catalog.Target, tenantNames []string, replaces bool) (Target, error) {
+	m, err := c.FetchMap(ctx)
+	if err != nil {
+		return Target{}, err
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(tenantNames))) {
+		tenant, err := findTenant(m, name)
+		if err != nil {
+			return Target{}, err
+		}
+		target.Tenants = append(target.Tenants, tenant.ID)
+	}
+	if replaces {
+		existing := m.FindTargetByName(target.Name)
+		if existing == nil {
+			return Target{}, rpc.Errorf(rpc.CodeNotFound, "target=%q does not exist", target.Name)
+		}
+		target.ID = existing.ID
+	}
+	_, err = c.Administer(controlapi.AdminChange{PutTarget: &target})
+	return describeTarget(m, &target), err
+}
+
+// ListTargets returns the targets in order of creation, with the state of their queues.
+func (c *Client) ListTargets(ctx context.Context) ([]Target, error) {
+	connection, err := c.Connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return inspectTargets(connection.Environment), nil
+}
+
+func inspectTargets(environment catalog.Environment) []Target {
+	m := environment.Maps.Current()
+	targets, router := m.ListActiveTargets(), register.NewClient(environment, blob.NewClient(environment))
+	described := make([]Target, len(targets))
+	sched.ForEach(environment.Runtime, len(targets), max(len(targets), 1), func(index int) {
+		described[index] = describeTarget(m, targets[index])
+		status, err := stream.FetchStatus(environment, router, targets[index].ID)
+		if err != nil {
+			described[index].QueueError = err.Error()
+		} else {
+			described[index].Status = status
+		}
+	})
+	return described
+}
+
+func (r *Report) addTargets(targets []Target) {
+	var unavailable, discarding, behind []string
+	for _, target := range targets {
+		if target.Status == nil {
+			unavailable = append(unavailable, target.Name)
+			continue
+		}
+		delay := time.Duration(target.DelayMilliseconds) * time.Millisecond
+		if target.HasGap {
+			discarding = append(discarding, target.Name)
+		} else if delay >= maxTargetDelay || target.EventCount > target.MaxBacklog/(100/maxBacklogPercent) {
+			behind = append(behind, fmt.Sprintf("%s (%d of at most %d events, for %v)", target.Name, target.EventCount, target.MaxBacklog,
+				delay.Round(time.Second)))
+		}
+	}
+	r.addNames(HealthAttention, "target_queue_unavailable", "targets whose queues do not answer", unavailable,
+		"run `ringstore target list` for the error, and start the nodes that are down")
+	r.addNames(HealthAttention, "target_discarding", "targets that have lost events and have not received the gap event", discarding,
+		"run `ringstore target list` for the error, repair the receiver, and have it list the buckets that the gap event names")
+	r.addNames(HealthAttention, "target_behind", "targets with a backlog", behind,
+		"run `ringstore target list` for the error, and repair the receiver before the backlog is full; "+
+			"`ringstore target add --replace --max-backlog` raises the limit")
+	r.sortFindings()
+}
