@@ -12,7 +12,8 @@ func newDeviceCommand() *cobra.Command {
 		newDeviceStartCommand(),
 		newDeviceStopCommand(),
 		newDeclareLostCommand(),
-		newMembershipCommand("add NODE DEVICE[=WEIGHT]...", "Add devices to a node",
+		newDeviceClassCommand(),
+		newMembershipCommand("add NODE DEVICE[=WEIGHT][@CLASS]...", "Add devices to a node",
 			func(arguments []string, change *controlapi.MembershipChange) error {
 				return addDevices(change, arguments[0], arguments[1:])
 			}),
@@ -23,7 +24,7 @@ func newDeviceCommand() *cobra.Command {
 				}
 				return nil
 			}),
-		newMembershipCommand("replace NODE OLD_DEVICE DEVICE[=WEIGHT]", "Add a device and remove another in one change",
+		newMembershipCommand("replace NODE OLD_DEVICE DEVICE[=WEIGHT][@CLASS]", "Add a device and remove another in one change",
 			func(arguments []string, change *controlapi.MembershipChange) error {
 				change.Remove = []controlapi.DeviceSelector{{Node: arguments[0], Device: arguments[1]}}
 				return addDevices(change, arguments[0], arguments[2:])
@@ -39,7 +40,7 @@ func addDevices(change *controlapi.MembershipChange, nodeName string, arguments 
 	specs, err := parseDeviceSpecs(arguments)
 	for _, spec := range specs {
 		change.AddDevices = append(change.AddDevices, controlapi.DeviceWeight{
-			Selector: controlapi.DeviceSelector{Node: nodeName, Device: spec.Name}, Weight: spec.Weight,
+			Selector: controlapi.DeviceSelector{Node: nodeName, Device: spec.Name}, Weight: spec.Weight, Class: spec.Class,
 		})
 	}
 	return err
@@ -62,8 +63,8 @@ func listDevices(in *invocation) error {
 			rows = append(rows, deviceRow{node.Name, node.IsDown, device})
 		}
 	}
-	return printList(in.Command, "devices", rows, "NODE\tDEVICE\tID\tSTATE\tWEIGHT\tPARTITIONS\tSPACE", func(row deviceRow) []any {
-		return []any{row.Node, row.Name, row.ID, row.describeState(), row.Weight, row.PartitionCount, formatUsage(row.DeviceStatus)}
+	return printList(in.Command, "devices", rows, "NODE\tDEVICE\tID\tSTATE\tWEIGHT\tPARTITIONS\tSPACE\tCLASS", func(row deviceRow) []any {
+		return []any{row.Node, row.Name, row.ID, row.describeState(), row.Weight, row.PartitionCount, formatUsage(row.DeviceStatus), row.Class}
 	})
 }
 

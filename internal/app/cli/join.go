@@ -41,7 +41,7 @@ func newJoinCommand() *cobra.Command {
 
 func newJoinNodeCommand() *cobra.Command {
 	var spec controlapi.NodeSpec
-	var devices, indexArguments []string
+	var devices, indexArguments, classArguments []string
 	command := newJoinRoleCommand(rpc.RoleNode, "", "Join as a storage node with its daemon", func(host *admin.Host, _ []string) error {
 		// Without a host name, the controller asks for a name.
 		hostName, _ := os.Hostname()
@@ -52,8 +52,9 @@ func newJoinNodeCommand() *cobra.Command {
 		if err := config.CheckAddress(spec.Address); spec.Address != "" && err != nil {
 			return newUsageError("--address: %w", err)
 		}
-		indexDirectories, err := parseIndexDirectories(indexArguments)
-		if err != nil {
+		indexDirectories, indexErr := parseDeviceValues("--index-directory", indexArguments)
+		classes, classErr := parseDeviceValues("--class", classArguments)
+		if err := cmp.Or(indexErr, classErr); err != nil {
 			return err
 		}
 		for index, argument := range devices {
@@ -70,14 +71,9 @@ func newJoinNodeCommand() *cobra.Command {
 			if parent := indexDirectories[""]; indexDirectory == "" && parent != "" {
 				indexDirectory = filepath.Join(parent, name)
 			}
-			host.AddDevice(controlapi.DeviceSpec{Name: name, Weight: weight}, directory, indexDirectory)
+			host.AddDevice(controlapi.DeviceSpec{Name: name, Weight: weight, Class: cmp.Or(classes[name], classes[""])}, directory, indexDirectory)
 		}
-		for name := range indexDirectories {
-			if name != "" && !slices.ContainsFunc(host.Node.Devices, func(device controlapi.DeviceSpec) bool { return device.Name == name }) {
-				return newUsageError("--index-directory: no --device has the name %q", name)
-			}
-		}
-		return nil
+		return cmp.Or(checkDeviceNames("--index-directory", indexDirectories, host.Node), checkDeviceNames("--class", classes, host.Node))
 	})
 	command.Example = "  ringstore join node --token-file node.token --zone rack1 --device /srv/disk0,/srv/disk1 -o /etc/ringstore"
 	flags := command.Flags()
@@ -89,23 +85,33 @@ func newJoinNodeCommand() *cobra.Command {
 		"`[NAME=]DIRECTORY[:WEIGHT]` of each disk; names default to disk0, disk1 and so on, and weights to 100 (required)")
 	flags.StringSliceVar(&indexArguments, "index-directory", nil,
 		"`[NAME=]DIRECTORY` for the index of one device; without NAME, every other device uses DIRECTORY/NAME (default on each disk)")
+	flags.StringSliceVar(&classArguments, "class", nil, "`[NAME=]CLASS` of one device, such as ssd; without NAME, of every other device")
 	return command
 }
 
-// parseIndexDirectories returns the directories by device name, with "" for the parent of all others.
-func parseIndexDirectories(arguments []string) (map[string]string, error) {
-	directories := map[string]string{}
+// parseDeviceValues parses arguments of the form [NAME=]VALUE. It returns the values by device name, with "" for all other devices.
+func parseDeviceValues(flagName string, arguments []string) (map[string]string, error) {
+	values := map[string]string{}
 	for _, argument := range arguments {
-		name, directory, hasName := strings.Cut(argument, "=")
+		name, value, hasName := strings.Cut(argument, "=")
 		if !hasName {
-			name, directory = "", argument
+			name, value = "", argument
 		}
-		if directory == "" || directories[name] != "" {
-			return nil, newUsageError("--index-directory: %q is empty, or applies to the same devices as an earlier value", argument)
+		if value == "" || values[name] != "" {
+			return nil, newUsageError("%s: %q is empty, or applies to the same devices as an earlier value", flagName, argument)
 		}
-		directories[name] = directory
+		values[name] = value
 	}
-	return directories, nil
+	return values, nil
+}
+
+func checkDeviceNames(flagName string, values map[string]string, node controlapi.NodeSpec) error {
+	for name := range values {
+		if name != "" && !slices.ContainsFunc(node.Devices, func(device controlapi.DeviceSpec) bool { return device.Name == name }) {
+			return newUsageError("%s: no --device has the name %q", flagName, name)
+		}
+	}
+	return nil
 }
 
 // newJoinRoleCommand has a flag for each key of the role's file. describeHost may be nil.

@@ -37,6 +37,9 @@ func newMembershipCommand(use, summary string, build func(arguments []string, ch
 // changeMembership also writes the files of the nodes that change adds, to --output-directory.
 func (in *invocation) changeMembership(change controlapi.MembershipChange) error {
 	preview, err := in.client.PreviewMembership(change)
+	if err == nil && len(change.Reclassify)+len(change.LimitPolicies) > 0 {
+		err = in.client.CheckRingSpace(in.Context(), preview)
+	}
 	if err != nil {
 		return err
 	}
@@ -132,16 +135,17 @@ func parseWeight(text string) (uint32, error) {
 	return uint32(weight), nil
 }
 
-// parseDeviceSpecs parses arguments of the form NAME[=WEIGHT].
+// parseDeviceSpecs parses arguments of the form NAME[=WEIGHT][@CLASS].
 func parseDeviceSpecs(arguments []string) ([]controlapi.DeviceSpec, error) {
 	var specs []controlapi.DeviceSpec
 	for _, argument := range arguments {
-		name, weightText, hasWeight := strings.Cut(argument, "=")
+		weightedName, class, _ := strings.Cut(argument, "@")
+		name, weightText, hasWeight := strings.Cut(weightedName, "=")
 		weight, err := parseWeight(selectText(hasWeight, weightText, defaultDeviceWeight))
 		if err != nil {
 			return nil, err
 		}
-		specs = append(specs, controlapi.DeviceSpec{Name: name, Weight: weight})
+		specs = append(specs, controlapi.DeviceSpec{Name: name, Weight: weight, Class: class})
 	}
 	return specs, nil
 }
@@ -149,7 +153,7 @@ func parseDeviceSpecs(arguments []string) ([]controlapi.DeviceSpec, error) {
 // addNodeSpecFlags defines the flags that parseNodeSpecs and commitNewNodes read.
 func addNodeSpecFlags(command *cobra.Command) *cobra.Command {
 	command.Flags().StringSlice("device", []string{"disk0=" + defaultDeviceWeight},
-		"`NAME[=WEIGHT]` of a device of each new node, weighted by capacity; repeatable")
+		"`NAME[=WEIGHT][@CLASS]` of a device of each new node, weighted by capacity; repeatable")
 	return addOutputDirectoryFlag(command)
 }
 

@@ -22,6 +22,7 @@ func newRingCommand() *cobra.Command {
 		}),
 		newProgressCommand("progress", "Show how many partitions have yet to move"),
 		abort,
+		newRingClassCommand(),
 		newAdminCommand("resume", "Continue the moves that an abort holds back", func(in *invocation) error {
 			return in.applyChange(controlapi.AdminChange{ResumeMoves: true}, "Moves are running.")
 		}),

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -81,6 +82,10 @@ func writeNodeObservations(writer io.Writer, report *admin.Report) {
 	}
 	writeRow(writer, "Space",
 		formatUsage(controlapi.DeviceStatus{UsedBytes: report.Space.UsedBytes, CapacityBytes: report.Space.CapacityBytes}))
+	for _, class := range report.Classes {
+		usage := formatUsage(controlapi.DeviceStatus{UsedBytes: class.UsedBytes, CapacityBytes: class.CapacityBytes})
+		writeRow(writer, "  "+cmp.Or(class.Class, "no class"), usage+", for "+cmp.Or(strings.Join(class.Policies, " and "), "no")+" data")
+	}
 	writeRow(writer, "Ring",
 		fmt.Sprintf("epoch %d, %d partitions to move", report.Epoch, report.MovingPartitionCount+report.HeldPartitionCount))
 	writeRow(writer, "Objects", fmt.Sprintf("%d degraded, %d lost", report.Statistics.DegradedObjectCount, report.Statistics.LostObjectCount))

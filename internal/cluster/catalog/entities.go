@@ -48,6 +48,8 @@ type Device struct {
 	Node   ring.NodeID
 	Name   string
 	Weight uint32
+	// Class is the kind of the disk, such as "ssd", or empty. It needs rpc.GateDeviceClasses.
+	Class string `msg:",omitempty"`
 	// Nonce is like Node.Nonce, and is in the identity file of the disk.
 	Nonce uint64 `msg:",omitempty"`
 	// Incarnation is the latest one that the controller has issued.

@@ -521,20 +521,24 @@ func (z BucketState) Msgsize() (s int) {
 func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
-	if z.Nonce == 0 {
+	if z.Class == "" {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
+	if z.Nonce == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
 	if z.ReturnedDisk == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000
+		zb0001Mask |= 0x10000
 	}
 	if z.IsDeclaredLost == false {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -562,6 +566,11 @@ func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
 		o = msgp.AppendUint32(o, z.Weight)
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Class"
+			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x73, 0x73)
+			o = msgp.AppendString(o, z.Class)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "Nonce"
 			o = append(o, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
 			o = msgp.AppendUint64(o, z.Nonce)
@@ -596,7 +605,7 @@ func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "OfflineSince"
 		o = append(o, 0xac, 0x4f, 0x66, 0x66, 0x6c, 0x69, 0x6e, 0x65, 0x53, 0x69, 0x6e, 0x63, 0x65)
 		o = msgp.AppendInt64(o, z.OfflineSince)
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "ReturnedDisk"
 			o = append(o, 0xac, 0x52, 0x65, 0x74, 0x75, 0x72, 0x6e, 0x65, 0x64, 0x44, 0x69, 0x73, 0x6b)
 			if z.ReturnedDisk == nil {
@@ -609,7 +618,7 @@ func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "IsDeclaredLost"
 			o = append(o, 0xae, 0x49, 0x73, 0x44, 0x65, 0x63, 0x6c, 0x61, 0x72, 0x65, 0x64, 0x4c, 0x6f, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.IsDeclaredLost)
@@ -658,6 +667,12 @@ func (z *Device) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Weight, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Weight")
+				return
+			}
+		case "Class":
+			z.Class, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Class")
 				return
 			}
 		case "Nonce":
@@ -779,7 +794,7 @@ func (z *Device) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Device) Msgsize() (s int) {
-	s = 3 + 3 + z.ID.Msgsize() + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 6 + msgp.Uint64Size + 12 + msgp.Uint32Size + 16 + msgp.Uint32Size + 19 + msgp.Uint32Size + 16 + msgp.Uint64Size + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.BoolSize + 13 + msgp.Int64Size + 13
+	s = 3 + 3 + z.ID.Msgsize() + 5 + z.Node.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Class) + 6 + msgp.Uint64Size + 12 + msgp.Uint32Size + 16 + msgp.Uint32Size + 19 + msgp.Uint32Size + 16 + msgp.Uint64Size + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.BoolSize + 10 + msgp.BoolSize + 13 + msgp.Int64Size + 13
 	if z.ReturnedDisk == nil {
 		s += msgp.NilSize
 	} else {

@@ -45,6 +45,10 @@ type Settings struct {
 	RemovalLogMiB       int64
 
 	AuditPeriod time.Duration
+
+	// HotDeviceClass and ColdDeviceClass are changed with the membership, and not by Set. See GetDeviceClass.
+	HotDeviceClass  string `msg:",omitempty"`
+	ColdDeviceClass string `msg:",omitempty"`
 }
 
 // SettingDescription is one setting in the form that Settings.Set accepts.

@@ -96,6 +96,7 @@ type NodeSpec struct {
 type DeviceSpec struct {
 	Name   string
 	Weight uint32
+	Class  string `msg:",omitempty"`
 }
 
 // DeviceSelector names one device of a node, or all of them if Device is empty.
@@ -108,6 +109,23 @@ type DeviceSelector struct {
 type DeviceWeight struct {
 	Selector DeviceSelector
 	Weight   uint32
+	// Class applies only to a new device. Its default is the class of a device that the same change removes from the node.
+	Class string `msg:",omitempty"`
+}
+
+// DeviceClass gives the selected devices a class.
+type DeviceClass struct {
+	Selector DeviceSelector
+	Class    string
+}
+
+// AnyClass is the spelling of an empty PolicyClass.Class in commands.
+const AnyClass = "any"
+
+// PolicyClass limits a policy to the devices of Class. An empty Class removes the limit.
+type PolicyClass struct {
+	Policy ring.Policy
+	Class  string
 }
 
 // NodeAddress gives a node a new address.
@@ -137,6 +155,9 @@ type MembershipChange struct {
 	Approve []string
 	// Revoke removes the named nodes and revokes their credentials without a drain. Reweight cancels both.
 	Revoke []string
+	// Reclassify, LimitPolicies and the classes of new devices need rpc.GateDeviceClasses.
+	Reclassify    []DeviceClass `msg:",omitempty"`
+	LimitPolicies []PolicyClass `msg:",omitempty"`
 }
 
 // Preview describes the moves that remain if a MembershipChange is applied.
@@ -153,6 +174,8 @@ type PolicyPreview struct {
 	PartitionCount       int  `json:"partitions"`
 	MovingPartitionCount int  `json:"moving_partitions"`
 	MovingPositionCount  int  `json:"moving_positions"`
+	// Members holds the devices that the ring should use after the change.
+	Members []ring.DeviceID `json:"-" msg:",omitempty"`
 }
 
 // DevicePreview counts the list positions of a device, over all rings, before and after a change.

@@ -1427,6 +1427,110 @@ func (z *ClusterSpec) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *DeviceClass) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Selector"
+	o = append(o, 0x82, 0xa8, 0x53, 0x65, 0x6c, 0x65, 0x63, 0x74, 0x6f, 0x72)
+	// map header, size 2
+	// string "Node"
+	o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = msgp.AppendString(o, z.Selector.Node)
+	// string "Device"
+	o = append(o, 0xa6, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65)
+	o = msgp.AppendString(o, z.Selector.Device)
+	// string "Class"
+	o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x73, 0x73)
+	o = msgp.AppendString(o, z.Class)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DeviceClass) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > z10c84a7elimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Selector":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Selector")
+				return
+			}
+			if zb0002 > z10c84a7elimitMaps {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Selector")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Node":
+					z.Selector.Node, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Selector", "Node")
+						return
+					}
+				case "Device":
+					z.Selector.Device, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Selector", "Device")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Selector")
+						return
+					}
+				}
+			}
+		case "Class":
+			z.Class, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Class")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DeviceClass) Msgsize() (s int) {
+	s = 1 + 9 + 1 + 5 + msgp.StringPrefixSize + len(z.Selector.Node) + 7 + msgp.StringPrefixSize + len(z.Selector.Device) + 6 + msgp.StringPrefixSize + len(z.Class)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DevicePreview) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 4
@@ -1577,13 +1681,31 @@ func (z DeviceSelector) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z DeviceSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Name"
-	o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Weight"
-	o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
-	o = msgp.AppendUint32(o, z.Weight)
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Class == "" {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Weight"
+		o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
+		o = msgp.AppendUint32(o, z.Weight)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Class"
+			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x73, 0x73)
+			o = msgp.AppendString(o, z.Class)
+		}
+	}
 	return
 }
 
@@ -1621,6 +1743,12 @@ func (z *DeviceSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Weight")
 				return
 			}
+		case "Class":
+			z.Class, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Class")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1635,26 +1763,44 @@ func (z *DeviceSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z DeviceSpec) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Class)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *DeviceWeight) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Selector"
-	o = append(o, 0x82, 0xa8, 0x53, 0x65, 0x6c, 0x65, 0x63, 0x74, 0x6f, 0x72)
-	// map header, size 2
-	// string "Node"
-	o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-	o = msgp.AppendString(o, z.Selector.Node)
-	// string "Device"
-	o = append(o, 0xa6, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65)
-	o = msgp.AppendString(o, z.Selector.Device)
-	// string "Weight"
-	o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
-	o = msgp.AppendUint32(o, z.Weight)
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Class == "" {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Selector"
+		o = append(o, 0xa8, 0x53, 0x65, 0x6c, 0x65, 0x63, 0x74, 0x6f, 0x72)
+		// map header, size 2
+		// string "Node"
+		o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o = msgp.AppendString(o, z.Selector.Node)
+		// string "Device"
+		o = append(o, 0xa6, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65)
+		o = msgp.AppendString(o, z.Selector.Device)
+		// string "Weight"
+		o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
+		o = msgp.AppendUint32(o, z.Weight)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Class"
+			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x73, 0x73)
+			o = msgp.AppendString(o, z.Class)
+		}
+	}
 	return
 }
 
@@ -1725,6 +1871,12 @@ func (z *DeviceWeight) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Weight")
 				return
 			}
+		case "Class":
+			z.Class, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Class")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1739,7 +1891,7 @@ func (z *DeviceWeight) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeviceWeight) Msgsize() (s int) {
-	s = 1 + 9 + 1 + 5 + msgp.StringPrefixSize + len(z.Selector.Node) + 7 + msgp.StringPrefixSize + len(z.Selector.Device) + 7 + msgp.Uint32Size
+	s = 1 + 9 + 1 + 5 + msgp.StringPrefixSize + len(z.Selector.Node) + 7 + msgp.StringPrefixSize + len(z.Selector.Device) + 7 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Class)
 	return
 }
 
@@ -1839,84 +1991,131 @@ func (z *LossDeclaration) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MembershipChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
-	// string "Remove"
-	o = append(o, 0x88, 0xa6, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Remove)))
-	for za0001 := range z.Remove {
-		// map header, size 2
-		// string "Node"
-		o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-		o = msgp.AppendString(o, z.Remove[za0001].Node)
-		// string "Device"
-		o = append(o, 0xa6, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65)
-		o = msgp.AppendString(o, z.Remove[za0001].Device)
+	// check for omitted fields
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
+	_ = zb0001Mask
+	if z.Reclassify == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
-	// string "AddNodes"
-	o = append(o, 0xa8, 0x41, 0x64, 0x64, 0x4e, 0x6f, 0x64, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.AddNodes)))
-	for za0002 := range z.AddNodes {
-		o, err = z.AddNodes[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "AddNodes", za0002)
-			return
+	if z.LimitPolicies == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Remove"
+		o = append(o, 0xa6, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Remove)))
+		for za0001 := range z.Remove {
+			// map header, size 2
+			// string "Node"
+			o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+			o = msgp.AppendString(o, z.Remove[za0001].Node)
+			// string "Device"
+			o = append(o, 0xa6, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65)
+			o = msgp.AppendString(o, z.Remove[za0001].Device)
 		}
-	}
-	// string "AddDevices"
-	o = append(o, 0xaa, 0x41, 0x64, 0x64, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.AddDevices)))
-	for za0003 := range z.AddDevices {
-		o, err = z.AddDevices[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "AddDevices", za0003)
-			return
+		// string "AddNodes"
+		o = append(o, 0xa8, 0x41, 0x64, 0x64, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.AddNodes)))
+		for za0002 := range z.AddNodes {
+			o, err = z.AddNodes[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "AddNodes", za0002)
+				return
+			}
 		}
-	}
-	// string "Reweight"
-	o = append(o, 0xa8, 0x52, 0x65, 0x77, 0x65, 0x69, 0x67, 0x68, 0x74)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Reweight)))
-	for za0004 := range z.Reweight {
-		o, err = z.Reweight[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Reweight", za0004)
-			return
+		// string "AddDevices"
+		o = append(o, 0xaa, 0x41, 0x64, 0x64, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.AddDevices)))
+		for za0003 := range z.AddDevices {
+			o, err = z.AddDevices[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "AddDevices", za0003)
+				return
+			}
 		}
-	}
-	// string "Readdress"
-	o = append(o, 0xa9, 0x52, 0x65, 0x61, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Readdress)))
-	for za0005 := range z.Readdress {
-		// map header, size 2
-		// string "Node"
-		o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-		o = msgp.AppendString(o, z.Readdress[za0005].Node)
-		// string "Address"
-		o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-		o = msgp.AppendString(o, z.Readdress[za0005].Address)
-	}
-	// string "Rezone"
-	o = append(o, 0xa6, 0x52, 0x65, 0x7a, 0x6f, 0x6e, 0x65)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Rezone)))
-	for za0006 := range z.Rezone {
-		// map header, size 2
-		// string "Node"
-		o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-		o = msgp.AppendString(o, z.Rezone[za0006].Node)
-		// string "Zone"
-		o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
-		o = msgp.AppendString(o, z.Rezone[za0006].Zone)
-	}
-	// string "Approve"
-	o = append(o, 0xa7, 0x41, 0x70, 0x70, 0x72, 0x6f, 0x76, 0x65)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Approve)))
-	for za0007 := range z.Approve {
-		o = msgp.AppendString(o, z.Approve[za0007])
-	}
-	// string "Revoke"
-	o = append(o, 0xa6, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Revoke)))
-	for za0008 := range z.Revoke {
-		o = msgp.AppendString(o, z.Revoke[za0008])
+		// string "Reweight"
+		o = append(o, 0xa8, 0x52, 0x65, 0x77, 0x65, 0x69, 0x67, 0x68, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Reweight)))
+		for za0004 := range z.Reweight {
+			o, err = z.Reweight[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Reweight", za0004)
+				return
+			}
+		}
+		// string "Readdress"
+		o = append(o, 0xa9, 0x52, 0x65, 0x61, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Readdress)))
+		for za0005 := range z.Readdress {
+			// map header, size 2
+			// string "Node"
+			o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+			o = msgp.AppendString(o, z.Readdress[za0005].Node)
+			// string "Address"
+			o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+			o = msgp.AppendString(o, z.Readdress[za0005].Address)
+		}
+		// string "Rezone"
+		o = append(o, 0xa6, 0x52, 0x65, 0x7a, 0x6f, 0x6e, 0x65)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Rezone)))
+		for za0006 := range z.Rezone {
+			// map header, size 2
+			// string "Node"
+			o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+			o = msgp.AppendString(o, z.Rezone[za0006].Node)
+			// string "Zone"
+			o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
+			o = msgp.AppendString(o, z.Rezone[za0006].Zone)
+		}
+		// string "Approve"
+		o = append(o, 0xa7, 0x41, 0x70, 0x70, 0x72, 0x6f, 0x76, 0x65)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Approve)))
+		for za0007 := range z.Approve {
+			o = msgp.AppendString(o, z.Approve[za0007])
+		}
+		// string "Revoke"
+		o = append(o, 0xa6, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Revoke)))
+		for za0008 := range z.Revoke {
+			o = msgp.AppendString(o, z.Revoke[za0008])
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Reclassify"
+			o = append(o, 0xaa, 0x52, 0x65, 0x63, 0x6c, 0x61, 0x73, 0x73, 0x69, 0x66, 0x79)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Reclassify)))
+			for za0009 := range z.Reclassify {
+				o, err = z.Reclassify[za0009].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Reclassify", za0009)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "LimitPolicies"
+			o = append(o, 0xad, 0x4c, 0x69, 0x6d, 0x69, 0x74, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x69, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.LimitPolicies)))
+			for za0010 := range z.LimitPolicies {
+				// map header, size 2
+				// string "Policy"
+				o = append(o, 0x82, 0xa6, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x79)
+				o, err = z.LimitPolicies[za0010].Policy.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "LimitPolicies", za0010, "Policy")
+					return
+				}
+				// string "Class"
+				o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x73, 0x73)
+				o = msgp.AppendString(o, z.LimitPolicies[za0010].Class)
+			}
+		}
 	}
 	return
 }
@@ -2226,6 +2425,85 @@ func (z *MembershipChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Reclassify":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reclassify")
+				return
+			}
+			if zb0013 > z10c84a7elimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Reclassify) >= int(zb0013) {
+				z.Reclassify = (z.Reclassify)[:zb0013]
+			} else {
+				z.Reclassify = make([]DeviceClass, zb0013)
+			}
+			for za0009 := range z.Reclassify {
+				bts, err = z.Reclassify[za0009].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reclassify", za0009)
+					return
+				}
+			}
+		case "LimitPolicies":
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LimitPolicies")
+				return
+			}
+			if zb0014 > z10c84a7elimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.LimitPolicies) >= int(zb0014) {
+				z.LimitPolicies = (z.LimitPolicies)[:zb0014]
+			} else {
+				z.LimitPolicies = make([]PolicyClass, zb0014)
+			}
+			for za0010 := range z.LimitPolicies {
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LimitPolicies", za0010)
+					return
+				}
+				if zb0015 > z10c84a7elimitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0015 > 0 {
+					zb0015--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "LimitPolicies", za0010)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Policy":
+						bts, err = z.LimitPolicies[za0010].Policy.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "LimitPolicies", za0010, "Policy")
+							return
+						}
+					case "Class":
+						z.LimitPolicies[za0010].Class, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "LimitPolicies", za0010, "Class")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "LimitPolicies", za0010)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2271,6 +2549,14 @@ func (z *MembershipChange) Msgsize() (s int) {
 	s += 7 + msgp.ArrayHeaderSize
 	for za0008 := range z.Revoke {
 		s += msgp.StringPrefixSize + len(z.Revoke[za0008])
+	}
+	s += 11 + msgp.ArrayHeaderSize
+	for za0009 := range z.Reclassify {
+		s += z.Reclassify[za0009].Msgsize()
+	}
+	s += 14 + msgp.ArrayHeaderSize
+	for za0010 := range z.LimitPolicies {
+		s += 1 + 7 + z.LimitPolicies[za0010].Policy.Msgsize() + 6 + msgp.StringPrefixSize + len(z.LimitPolicies[za0010].Class)
 	}
 	return
 }
@@ -2546,13 +2832,31 @@ func (z *NodeSpec) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa7, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
 		for za0001 := range z.Devices {
-			// map header, size 2
-			// string "Name"
-			o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-			o = msgp.AppendString(o, z.Devices[za0001].Name)
-			// string "Weight"
-			o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
-			o = msgp.AppendUint32(o, z.Devices[za0001].Weight)
+			// check for omitted fields
+			zb0002Len := uint32(3)
+			var zb0002Mask uint8 /* 3 bits */
+			_ = zb0002Mask
+			if z.Devices[za0001].Class == "" {
+				zb0002Len--
+				zb0002Mask |= 0x4
+			}
+			// variable map header, size zb0002Len
+			o = append(o, 0x80|uint8(zb0002Len))
+
+			// skip if no fields are to be emitted
+			if zb0002Len != 0 {
+				// string "Name"
+				o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+				o = msgp.AppendString(o, z.Devices[za0001].Name)
+				// string "Weight"
+				o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
+				o = msgp.AppendUint32(o, z.Devices[za0001].Weight)
+				if (zb0002Mask & 0x4) == 0 { // if not omitted
+					// string "Class"
+					o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x73, 0x73)
+					o = msgp.AppendString(o, z.Devices[za0001].Class)
+				}
+			}
 		}
 		// string "AwaitsApproval"
 		o = append(o, 0xae, 0x41, 0x77, 0x61, 0x69, 0x74, 0x73, 0x41, 0x70, 0x70, 0x72, 0x6f, 0x76, 0x61, 0x6c)
@@ -2659,6 +2963,12 @@ func (z *NodeSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							err = msgp.WrapError(err, "Devices", za0001, "Weight")
 							return
 						}
+					case "Class":
+						z.Devices[za0001].Class, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Devices", za0001, "Class")
+							return
+						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -2696,7 +3006,7 @@ func (z *NodeSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *NodeSpec) Msgsize() (s int) {
 	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 8 + msgp.StringPrefixSize + len(z.Address) + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Devices {
-		s += 1 + 5 + msgp.StringPrefixSize + len(z.Devices[za0001].Name) + 7 + msgp.Uint32Size
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Devices[za0001].Name) + 7 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Devices[za0001].Class)
 	}
 	s += 15 + msgp.BoolSize + 6 + msgp.Uint64Size
 	return
@@ -2768,24 +3078,118 @@ func (z NodeZone) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *PolicyClass) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Policy"
+	o = append(o, 0x82, 0xa6, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x79)
+	o, err = z.Policy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Policy")
+		return
+	}
+	// string "Class"
+	o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x73, 0x73)
+	o = msgp.AppendString(o, z.Class)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PolicyClass) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > z10c84a7elimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Policy":
+			bts, err = z.Policy.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Policy")
+				return
+			}
+		case "Class":
+			z.Class, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Class")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PolicyClass) Msgsize() (s int) {
+	s = 1 + 7 + z.Policy.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Class)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *PolicyPreview) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Policy"
-	o = append(o, 0x85, 0xa6, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x79)
-	o = msgp.AppendString(o, z.Policy)
-	// string "IsNew"
-	o = append(o, 0xa5, 0x49, 0x73, 0x4e, 0x65, 0x77)
-	o = msgp.AppendBool(o, z.IsNew)
-	// string "PartitionCount"
-	o = append(o, 0xae, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.PartitionCount)
-	// string "MovingPartitionCount"
-	o = append(o, 0xb4, 0x4d, 0x6f, 0x76, 0x69, 0x6e, 0x67, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.MovingPartitionCount)
-	// string "MovingPositionCount"
-	o = append(o, 0xb3, 0x4d, 0x6f, 0x76, 0x69, 0x6e, 0x67, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.MovingPositionCount)
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Members == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Policy"
+		o = append(o, 0xa6, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x79)
+		o = msgp.AppendString(o, z.Policy)
+		// string "IsNew"
+		o = append(o, 0xa5, 0x49, 0x73, 0x4e, 0x65, 0x77)
+		o = msgp.AppendBool(o, z.IsNew)
+		// string "PartitionCount"
+		o = append(o, 0xae, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.PartitionCount)
+		// string "MovingPartitionCount"
+		o = append(o, 0xb4, 0x4d, 0x6f, 0x76, 0x69, 0x6e, 0x67, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.MovingPartitionCount)
+		// string "MovingPositionCount"
+		o = append(o, 0xb3, 0x4d, 0x6f, 0x76, 0x69, 0x6e, 0x67, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.MovingPositionCount)
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Members"
+			o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
+			for za0001 := range z.Members {
+				o, err = z.Members[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Members", za0001)
+					return
+				}
+			}
+		}
+	}
 	return
 }
 
@@ -2841,6 +3245,29 @@ func (z *PolicyPreview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MovingPositionCount")
 				return
 			}
+		case "Members":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Members")
+				return
+			}
+			if zb0002 > z10c84a7elimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Members) >= int(zb0002) {
+				z.Members = (z.Members)[:zb0002]
+			} else {
+				z.Members = make([]ring.DeviceID, zb0002)
+			}
+			for za0001 := range z.Members {
+				bts, err = z.Members[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Members", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2855,7 +3282,10 @@ func (z *PolicyPreview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PolicyPreview) Msgsize() (s int) {
-	s = 1 + 7 + msgp.StringPrefixSize + len(z.Policy) + 6 + msgp.BoolSize + 15 + msgp.IntSize + 21 + msgp.IntSize + 20 + msgp.IntSize
+	s = 1 + 7 + msgp.StringPrefixSize + len(z.Policy) + 6 + msgp.BoolSize + 15 + msgp.IntSize + 21 + msgp.IntSize + 20 + msgp.IntSize + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Members {
+		s += z.Members[za0001].Msgsize()
+	}
 	return
 }
 

@@ -106,6 +106,7 @@ type DeviceStatus struct {
 	ID          ring.DeviceID       `json:"id"`
 	Name        string              `json:"name"`
 	Weight      uint32              `json:"weight"`
+	Class       string              `json:"class" msg:",omitempty"`
 	Incarnation catalog.Incarnation `json:"incarnation"`
 	IsOffline   bool                `json:"offline"`
 	IsOut       bool                `json:"out"`

@@ -119,15 +119,19 @@ func (z *ControllerStatus) Msgsize() (s int) {
 func (z *DeviceStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
+	if z.Class == "" {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
 	if z.IsDeclaredLost == false {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -144,6 +148,11 @@ func (z *DeviceStatus) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Weight"
 		o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
 		o = msgp.AppendUint32(o, z.Weight)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Class"
+			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x73, 0x73)
+			o = msgp.AppendString(o, z.Class)
+		}
 		// string "Incarnation"
 		o = append(o, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
 		o, err = z.Incarnation.MarshalMsg(o)
@@ -163,7 +172,7 @@ func (z *DeviceStatus) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "IsDrained"
 		o = append(o, 0xa9, 0x49, 0x73, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x65, 0x64)
 		o = msgp.AppendBool(o, z.IsDrained)
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "IsDeclaredLost"
 			o = append(o, 0xae, 0x49, 0x73, 0x44, 0x65, 0x63, 0x6c, 0x61, 0x72, 0x65, 0x64, 0x4c, 0x6f, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.IsDeclaredLost)
@@ -228,6 +237,12 @@ func (z *DeviceStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Weight, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Weight")
+				return
+			}
+		case "Class":
+			z.Class, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Class")
 				return
 			}
 		case "Incarnation":
@@ -316,7 +331,7 @@ func (z *DeviceStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeviceStatus) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 12 + z.Incarnation.Msgsize() + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.BoolSize + 15 + msgp.IntSize + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 17 + msgp.Int64Size + 10 + msgp.Int64Size + 15 + msgp.BoolSize
+	s = 3 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Class) + 12 + z.Incarnation.Msgsize() + 10 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 15 + msgp.BoolSize + 15 + msgp.IntSize + 10 + msgp.Int64Size + 14 + msgp.Int64Size + 17 + msgp.Int64Size + 10 + msgp.Int64Size + 15 + msgp.BoolSize
 	return
 }
 

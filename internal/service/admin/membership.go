@@ -18,7 +18,7 @@ func DescribeNode(m *catalog.Map, name string) (controlapi.NodeSpec, error) {
 	spec := controlapi.NodeSpec{ID: node.ID, Name: node.Name, Zone: node.Zone, Address: node.Address, Nonce: node.Nonce}
 	for _, device := range m.ListNodeDevices(node.ID) {
 		if !device.IsRemoved {
-			spec.Devices = append(spec.Devices, controlapi.DeviceSpec{Name: device.Name, Weight: device.Weight})
+			spec.Devices = append(spec.Devices, controlapi.DeviceSpec{Name: device.Name, Weight: device.Weight, Class: device.Class})
 		}
 	}
 	return spec, nil

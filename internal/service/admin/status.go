@@ -54,6 +54,8 @@ type Report struct {
 	// Findings is ordered by falling severity.
 	Findings []Finding `json:"findings"`
 	Space    Space     `json:"space"`
+	// Classes is empty unless some device has a class.
+	Classes []ClassSpace `json:"device_classes,omitempty"`
 	// FaultTolerance is nil without a ring, and while the controllers are halted.
 	FaultTolerance *FaultTolerance `json:"fault_tolerance,omitempty"`
 	// WaitingPartitions answer 503 until a voter that is down answers or is declared lost.
@@ -67,10 +69,10 @@ type Space struct {
 	CapacityBytes int64 `json:"capacity_bytes"`
 }
 
-func sumSpace(nodes []controlapi.NodeStatus) (space Space) {
+func sumSpace(nodes []controlapi.NodeStatus, isSelected func(controlapi.DeviceStatus) bool) (space Space) {
 	for _, node := range nodes {
 		for _, device := range node.Devices {
-			if !device.IsEmptied() {
+			if !device.IsEmptied() && isSelected(device) {
 				space.UsedBytes, space.CapacityBytes = space.UsedBytes+device.UsedBytes, space.CapacityBytes+device.CapacityBytes
 			}
 		}
@@ -113,7 +115,7 @@ func BuildReport(environment catalog.Environment, status *controlapi.Status) *Re
 
 // Assess derives the findings from status and a Map of about the same revision.
 func Assess(status *controlapi.Status, m *catalog.Map) *Report {
-	r := &Report{Status: status, Findings: []Finding{}, Space: sumSpace(status.Nodes)}
+	r := &Report{Status: status, Findings: []Finding{}, Space: sumSpace(status.Nodes, func(controlapi.DeviceStatus) bool { return true })}
 	if status.IsHalted() {
 		r.assessHalt()
 		r.assessControllers()
@@ -127,6 +129,7 @@ func Assess(status *controlapi.Status, m *catalog.Map) *Report {
 	}
 	r.assessNodes()
 	r.assessTopology()
+	r.assessClasses(m)
 	r.assessFaultTolerance(m)
 	r.assessControllers()
 	r.assessRaftGroup()

@@ -35,6 +35,9 @@ func (l *leader) proposeMembership(command state.Command) (state.Result, error) 
 	l.membershipMutex.Lock()
 	defer l.membershipMutex.Unlock()
 	change, membership := *command.Administer, *command.Administer.ChangeMembership
+	if err := checkClassesPermitted(&membership, l.getMembershipVersion()); err != nil {
+		return state.Result{}, err
+	}
 	membership.AddNodes = l.markForApproval(&membership)
 	change.ChangeMembership, command.Administer = &membership, &change
 	command.MemberNonce = l.drawMemberNonce()
@@ -54,19 +57,41 @@ func (l *leader) commitAdmission(admission controlapi.NodeAdmission) (state.Resu
 	l.membershipMutex.Lock()
 	defer l.membershipMutex.Unlock()
 	admission.Node.ID, admission.Node.Nonce, admission.Node.AwaitsApproval = 0, 0, false
-	admission.Node = l.markForApproval(&controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{admission.Node}})[0]
+	change := &controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{admission.Node}}
+	if err := checkClassesPermitted(change, l.getMembershipVersion()); err != nil {
+		return state.Result{}, err
+	}
+	admission.Node = l.markForApproval(change)[0]
 	return l.propose(state.Command{AdmitNode: &admission, MemberNonce: l.drawMemberNonce()})
 }
 
-func (l *leader) drawMemberNonce() uint64 {
+// getMembershipVersion returns the cluster version that a change of the membership may use.
+func (l *leader) getMembershipVersion() rpc.ClusterVersion {
 	m := l.machine.getMap()
-	version := m.ClusterVersion
-	// Empty controllers may be restored later, and the ID of a pending node is then that of another node.
+	// Empty controllers may be restored later, and the ID of a pending node is then that of another node. So it needs a nonce.
 	if m.Revision == 0 && !l.hasOutdatedController() {
-		version = l.options.supportedVersion
+		return l.options.supportedVersion
 	}
-	if !version.Permits(rpc.GateMemberIdentity) {
+	return m.ClusterVersion
+}
+
+func (l *leader) drawMemberNonce() uint64 {
+	if !l.getMembershipVersion().Permits(rpc.GateMemberIdentity) {
 		return 0
 	}
 	return max(1, sched.System{}.Uint64())
+}
+
+// checkClassesPermitted precedes the proposal of change, because a controller of the previous release would apply it without its classes.
+func checkClassesPermitted(change *controlapi.MembershipChange, version rpc.ClusterVersion) error {
+	hasClasses := len(change.Reclassify)+len(change.LimitPolicies) > 0 ||
+		slices.ContainsFunc(change.AddDevices, func(device controlapi.DeviceWeight) bool { return device.Class != "" })
+	for _, node := range change.AddNodes {
+		hasClasses = hasClasses || slices.ContainsFunc(node.Devices, func(device controlapi.DeviceSpec) bool { return device.Class != "" })
+	}
+	if hasClasses && !version.Permits(rpc.GateDeviceClasses) {
+		return rpc.Errorf(rpc.CodeConflict, "device classes need cluster_version=%d, not %d: upgrade every process",
+			rpc.GateDeviceClasses, version)
+	}
+	return nil
 }

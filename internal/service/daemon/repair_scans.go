@@ -129,7 +129,7 @@ func (j *scansJob) samplePartitions() {
 func isMoveExpected(m *catalog.Map, placement ring.Placement) bool {
 	return m.Rings[placement.Partition.Policy()].JointCount() > 0 && slices.ContainsFunc(placement.Devices(),
 		func(device ring.DeviceID) bool {
-			return !m.FindDevice(device).IsAssignable()
+			return !m.IsAssignable(placement.Partition.Policy(), m.FindDevice(device))
 		})
 }
 

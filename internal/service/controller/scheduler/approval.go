@@ -11,16 +11,16 @@ const maxExcessFactor = 2
 
 // NeedsApproval reports whether the nodes that after adds to before would move far more than their share of a ring.
 func NeedsApproval(before, after *catalog.Map) bool {
-	members := listMembers(after)
-	var addedWeight float64
-	for _, member := range members {
-		if before.FindNode(member.Node) == nil {
-			addedWeight += float64(member.Weight)
-		}
-	}
 	for policy := range ring.Policy(ring.PolicyCount) {
+		members := listMembers(after, policy)
+		var addedWeight float64
+		for _, member := range members {
+			if before.FindNode(member.Node) == nil {
+				addedWeight += float64(member.Weight)
+			}
+		}
 		// With too few nodes before, the ring does not exist or needs the new ones.
-		previous, previousErr := ring.DescribeLayout(policy, listMembers(before))
+		previous, previousErr := ring.DescribeLayout(policy, listMembers(before, policy))
 		next, nextErr := ring.DescribeLayout(policy, members)
 		if previousErr != nil || nextErr != nil || !before.HasRing(policy) {
 			continue

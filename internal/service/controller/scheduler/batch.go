@@ -57,7 +57,8 @@ func (b *batch) settleJointMoves() (hasAborted bool) {
 // is not expected back.
 func (b *batch) isObsolete(placement ring.Placement) bool {
 	return slices.ContainsFunc(placement.Next, func(device ring.DeviceID) bool {
-		return !b.Map.Devices[device].IsAssignable() && (!isUp(b.Map, device) || !slices.Contains(placement.Current, device))
+		isAssignable := b.Map.IsAssignable(placement.Partition.Policy(), b.Map.Devices[device])
+		return !isAssignable && (!isUp(b.Map, device) || !slices.Contains(placement.Current, device))
 	})
 }
 

@@ -18,7 +18,8 @@ func Preview(m *catalog.Map, partitionCount int) (*controlapi.Preview, error) {
 		if policyRing == nil {
 			continue
 		}
-		moves, err := planMoves(policyRing, listMembers(m))
+		members := listMembers(m, policyRing.Policy())
+		moves, err := planMoves(policyRing, members)
 		if err != nil {
 			return nil, err
 		}
@@ -27,6 +28,9 @@ func Preview(m *catalog.Map, partitionCount int) (*controlapi.Preview, error) {
 		}
 		summary := controlapi.PolicyPreview{
 			Policy: policyRing.Policy().String(), PartitionCount: partitionCount, MovingPartitionCount: len(moves),
+		}
+		for _, member := range members {
+			summary.Members = append(summary.Members, member.Device)
 		}
 		for _, move := range moves {
 			source := policyRing.Placement(move.Index).Target()

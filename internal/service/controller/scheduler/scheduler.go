@@ -31,15 +31,15 @@ type Input struct {
 
 // Scheduler caches the plan of one membership. The zero value is ready for use.
 type Scheduler struct {
-	// members is nil if the plan must be computed again.
-	members []ring.Member
+	// members holds nil for a policy whose plan must be computed again.
+	members [ring.PolicyCount][]ring.Member
 	// pendingMoves holds the moves that have not started, by policy.
 	pendingMoves [ring.PolicyCount][]ring.Move
 }
 
-func listMembers(m *catalog.Map) (members []ring.Member) {
+func listMembers(m *catalog.Map, policy ring.Policy) (members []ring.Member) {
 	for device := range m.AllDevices() {
-		if device.IsAssignable() {
+		if m.IsAssignable(policy, device) {
 			members = append(members, ring.Member{Device: device.ID, Node: device.Node, Zone: m.Nodes[device.Node].Zone, Weight: device.Weight})
 		}
 	}
@@ -64,7 +64,7 @@ func buildMissingRings(m *catalog.Map, partitionCount int) (rings []*ring.Ring, 
 		if m.HasRing(policy) {
 			continue
 		}
-		switch newRing, err := ring.Build(policy, partitionCount, listMembers(m), m.Epoch+1); {
+		switch newRing, err := ring.Build(policy, partitionCount, listMembers(m, policy), m.Epoch+1); {
 		case err == nil:
 			rings = append(rings, newRing)
 		case !errors.Is(err, ring.ErrTooFewNodes):
@@ -83,18 +83,16 @@ type MoveCounts struct {
 
 // UpdatePlan brings the plan up to date.
 func (s *Scheduler) UpdatePlan(input Input) (counts MoveCounts, err error) {
-	if members := listMembers(input.Map); s.members == nil || !slices.Equal(members, s.members) {
-		s.members = nil
-		for policy, policyRing := range input.Map.Rings {
-			if s.pendingMoves[policy], err = planMoves(policyRing, members); err != nil {
-				return counts, err
-			}
-		}
-		s.members = members
-	}
 	for policy, policyRing := range input.Map.Rings {
 		if policyRing == nil {
 			continue
+		}
+		if members := listMembers(input.Map, policyRing.Policy()); s.members[policy] == nil || !slices.Equal(members, s.members[policy]) {
+			s.members[policy] = nil
+			if s.pendingMoves[policy], err = planMoves(policyRing, members); err != nil {
+				return counts, err
+			}
+			s.members[policy] = members
 		}
 		counts.MovingCount += policyRing.JointCount()
 		s.pendingMoves[policy] = slices.DeleteFunc(s.pendingMoves[policy], func(move ring.Move) bool {
@@ -137,7 +135,7 @@ func (s *Scheduler) SelectChanges(input Input) (*state.EpochChange, error) {
 	}
 	b := batch{Input: input, incomingCounts: make([]int64, len(input.Map.Devices))}
 	if hasAborted := b.settleJointMoves(); hasAborted || len(newRings) > 0 {
-		s.members = nil
+		clear(s.members[:])
 	}
 	b.startMoves(&s.pendingMoves)
 	change := &state.EpochChange{Epoch: input.Map.Epoch + 1, NewRings: newRings}

@@ -137,3 +137,8 @@ func (t *transaction) revokeRetiredNodes(e *membershipEditor) {
 		}
 	}
 }
+
+// ListPendingNodes returns the nodes that have joined before the initialization.
+func (s *State) ListPendingNodes() []controlapi.NodeSpec {
+	return slices.Clone(s.persistent.PendingNodes)
+}

@@ -19,10 +19,12 @@ type membershipEditor struct {
 	catalog.Map
 	clusterTime   int64
 	deviceIDFloor ring.DeviceID
+	// removedClasses holds, by node, the class of the last device that the change has removed.
+	removedClasses map[ring.NodeID]string
 }
 
 func (s *State) newMembershipEditor() *membershipEditor {
-	e := &membershipEditor{*s.current, s.persistent.ClusterTime, s.persistent.DeviceIDFloor}
+	e := &membershipEditor{*s.current, s.persistent.ClusterTime, s.persistent.DeviceIDFloor, map[ring.NodeID]string{}}
 	e.Nodes, e.Devices = slices.Clone(e.Nodes), slices.Clone(e.Devices)
 	return e
 }
@@ -40,6 +42,8 @@ func (s *State) PreviewMembership(change *controlapi.MembershipChange) (*catalog
 		applyEach(change.Rezone, e.rezoneNode),
 		applyEach(change.Approve, e.approveNode),
 		applyEach(change.Revoke, e.revokeNode),
+		applyEach(change.Reclassify, e.reclassifyDevices),
+		applyEach(change.LimitPolicies, e.limitPolicy),
 		e.checkNodeCount(),
 	)
 	if err != nil {
@@ -64,6 +68,9 @@ func (t *transaction) changeMembership(change *controlapi.MembershipChange) erro
 	}
 	delta := t.editCatalog()
 	delta.Nodes, delta.Devices = listReplaced(t.current.Nodes, edited.Nodes), listReplaced(t.current.Devices, edited.Devices)
+	if len(change.LimitPolicies) > 0 {
+		delta.Settings = &edited.Settings
+	}
 	for _, node := range delta.Nodes {
 		if t.current.FindNode(node.ID) == nil {
 			node.Nonce = t.command.MemberNonce
@@ -112,7 +119,28 @@ func (e *membershipEditor) updateDevices(selector controlapi.DeviceSelector, upd
 }
 
 func (e *membershipEditor) removeDevices(selector controlapi.DeviceSelector) error {
-	return e.updateDevices(selector, func(device *catalog.Device) { device.IsRemoved = true })
+	return e.updateDevices(selector, func(device *catalog.Device) {
+		device.IsRemoved, e.removedClasses[device.Node] = true, device.Class
+	})
+}
+
+func (e *membershipEditor) reclassifyDevices(change controlapi.DeviceClass) error {
+	return cmp.Or(checkClass(change.Class), e.updateDevices(change.Selector, func(device *catalog.Device) { device.Class = change.Class }))
+}
+
+func (e *membershipEditor) limitPolicy(change controlapi.PolicyClass) error {
+	if change.Policy >= ring.PolicyCount {
+		return rpc.Errorf(rpc.CodeInvalid, "policy=%d does not exist", change.Policy)
+	}
+	e.Settings.SetDeviceClass(change.Policy, change.Class)
+	return checkClass(change.Class)
+}
+
+func checkClass(class string) error {
+	if class == controlapi.AnyClass {
+		return rpc.Errorf(rpc.CodeInvalid, "class=%q is reserved", class)
+	}
+	return checkName("class", cmp.Or(class, "default"))
 }
 
 func (e *membershipEditor) reweightDevices(change controlapi.DeviceWeight) error {
@@ -185,11 +213,12 @@ func (e *membershipEditor) addDeviceToNode(addition controlapi.DeviceWeight) err
 		return rpc.Errorf(rpc.CodeConflict, "node=%q is revoked", node.Name)
 	}
 	spec := controlapi.DeviceSpec{Name: addition.Selector.Device, Weight: addition.Weight}
+	spec.Class = cmp.Or(addition.Class, e.removedClasses[node.ID])
 	return e.addDevice(node, spec, slices.ContainsFunc(e.ListNodeDevices(node.ID), awaitsApproval))
 }
 
 func (e *membershipEditor) addDevice(node *catalog.Node, spec controlapi.DeviceSpec, awaitsApproval bool) error {
-	if err := checkName("device", spec.Name); err != nil {
+	if err := cmp.Or(checkName("device", spec.Name), checkClass(spec.Class)); err != nil {
 		return err
 	}
 	switch holder := e.FindDeviceByName(node.ID, spec.Name); {
@@ -206,7 +235,7 @@ func (e *membershipEditor) addDevice(node *catalog.Node, spec controlapi.DeviceS
 		return rpc.Errorf(rpc.CodeConflict, "all %d device IDs have been issued", catalog.MaxMemberID)
 	}
 	e.Devices = append(e.Devices, &catalog.Device{
-		ID: ring.DeviceID(len(e.Devices)), Node: node.ID, Name: spec.Name, Weight: spec.Weight, AwaitsApproval: awaitsApproval,
+		ID: ring.DeviceID(len(e.Devices)), Node: node.ID, Name: spec.Name, Weight: spec.Weight, Class: spec.Class, AwaitsApproval: awaitsApproval,
 	})
 	return nil
 }
@@ -241,16 +270,16 @@ func (e *membershipEditor) approveNode(name string) error {
 }
 
 func (e *membershipEditor) checkNodeCount() error {
-	nodes := map[ring.NodeID]bool{}
-	for device := range e.AllDevices() {
-		if device.IsInService() {
-			nodes[device.Node] = true
-		}
-	}
 	for policy := range ring.Policy(ring.PolicyCount) {
+		nodes := map[ring.NodeID]bool{}
+		for device := range e.AllDevices() {
+			if device.IsInService() && e.Settings.AdmitsClass(policy, device.Class) {
+				nodes[device.Node] = true
+			}
+		}
 		if e.HasRing(policy) && len(nodes) < policy.MinListLength() {
-			return rpc.Errorf(rpc.CodeConflict, "the change leaves node_count=%d, but policy=%v needs %d", len(nodes),
-				policy, policy.MinListLength())
+			return rpc.Errorf(rpc.CodeConflict, "the change leaves node_count=%d, but policy=%v needs %d with a device of class=%s", len(nodes),
+				policy, policy.MinListLength(), cmp.Or(e.Settings.GetDeviceClass(policy), controlapi.AnyClass))
 		}
 	}
 	return nil

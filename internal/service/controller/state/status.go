@@ -47,7 +47,7 @@ func (s *State) Describe() *controlapi.Status {
 	for _, spec := range s.persistent.PendingNodes {
 		node := controlapi.NodeStatus{ID: spec.ID, Name: spec.Name, Zone: spec.Zone, Address: spec.Address}
 		for _, device := range spec.Devices {
-			node.Devices = append(node.Devices, controlapi.DeviceStatus{Name: device.Name, Weight: device.Weight})
+			node.Devices = append(node.Devices, controlapi.DeviceStatus{Name: device.Name, Weight: device.Weight, Class: device.Class})
 		}
 		status.PendingNodes = append(status.PendingNodes, node)
 	}
@@ -58,6 +58,6 @@ func (s *State) describeDevice(device *catalog.Device) controlapi.DeviceStatus {
 	return controlapi.DeviceStatus{
 		ID: device.ID, Name: device.Name, Weight: device.Weight, Incarnation: device.Incarnation, IsOffline: device.IsOffline,
 		IsOut: device.IsOut, IsRemoved: device.IsRemoved, IsDrained: device.IsDrained, PartitionCount: s.placementCounts[device.ID],
-		IsDeclaredLost: device.IsDeclaredLost,
+		IsDeclaredLost: device.IsDeclaredLost, Class: device.Class,
 	}
 }

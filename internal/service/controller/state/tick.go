@@ -33,9 +33,12 @@ func (t *transaction) applyTick(tick *Tick) {
 	e.markNodes(tick.UpNodes, liveness{})
 	e.markDevices(tick.OfflineDevices, true)
 	e.markDevices(tick.OnlineDevices, false)
-	mayMoveOut := e.mayMoveOut()
+	suspendedPolicies := e.listSuspendedPolicies()
 	for device := range e.AllDevices() {
 		updated, isOverdue := *device, e.isOverdue(device) || slices.Contains(tick.OverdueDevices, device.ID)
+		mayMoveOut := !slices.ContainsFunc(suspendedPolicies, func(policy ring.Policy) bool {
+			return e.Settings.AdmitsClass(policy, device.Class)
+		})
 		updated.IsOut = e.IsDeviceDown(device.ID) && (device.IsOut || mayMoveOut && device.IsInService() && isOverdue)
 		// A device that never started holds nothing and cannot report so.
 		updated.IsDrained = !updated.IsAssignable() && t.placementCounts[device.ID] == 0 && (device.IsDrained || device.Incarnation == 0)
@@ -82,18 +85,24 @@ func (e *membershipEditor) markDevices(ids []ring.DeviceID, isOffline bool) {
 	}
 }
 
-// mayMoveOut is false while so much is down that a network or power failure is the likely cause.
-func (e *membershipEditor) mayMoveOut() bool {
-	var deviceCount, downCount int64
-	for device := range e.AllDevices() {
-		if device.IsInService() {
-			deviceCount++
-			if e.IsDeviceDown(device.ID) {
-				downCount++
+// listSuspendedPolicies returns the policies of whose devices so many are down that a network or power failure is the likely cause.
+// None of their devices moves out.
+func (e *membershipEditor) listSuspendedPolicies() (policies []ring.Policy) {
+	for policy := range ring.Policy(ring.PolicyCount) {
+		var deviceCount, downCount int64
+		for device := range e.AllDevices() {
+			if device.IsInService() && e.Settings.AdmitsClass(policy, device.Class) {
+				deviceCount++
+				if e.IsDeviceDown(device.ID) {
+					downCount++
+				}
 			}
 		}
+		if downCount*100 > e.Settings.MaxOutPercent*deviceCount {
+			policies = append(policies, policy)
+		}
 	}
-	return downCount*100 <= e.Settings.MaxOutPercent*deviceCount
+	return policies
 }
 
 func (e *membershipEditor) isOverdue(device *catalog.Device) bool {
