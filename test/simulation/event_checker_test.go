@@ -40,11 +40,15 @@ type receiver struct {
 	gaps                       map[uint64]stream.Gap
 }
 
+func makeTargetChange(name string, maxBacklog int64) controlapi.AdminChange {
+	return controlapi.AdminChange{PutTarget: &catalog.Target{
+		Name: name, Tenants: []catalog.TenantID{tenantID}, Credential: &catalog.AccessKey{}, MaxBacklog: maxBacklog, BatchSize: 3,
+	}}
+}
+
 // addReceiver registers a target for the events of the names with prefix, in the buckets that are created later.
 func (c *cluster) addReceiver(name, prefix string, maxBacklog int64) *receiver {
-	c.applyChange(controlapi.AdminChange{PutTarget: &catalog.Target{
-		Name: name, Tenants: []catalog.TenantID{tenantID}, Credential: &catalog.AccessKey{}, MaxBacklog: maxBacklog, BatchSize: 3,
-	}})
+	c.applyChange(makeTargetChange(name, maxBacklog))
 	r := &receiver{
 		cluster: c, rule: event.Rule{ID: name, Target: c.getMap().FindTargetByName(name).ID, Patterns: allEventPatterns, Prefix: prefix},
 		events: map[catalog.Key]map[string]modelEvent{}, gaps: map[uint64]stream.Gap{},

@@ -105,6 +105,8 @@ type Rule struct {
 	// Patterns holds S3's event names, such as "s3:ObjectCreated:*".
 	Patterns       []string
 	Prefix, Suffix string
+	// EncodedPrefix and EncodedSuffix are as the client has sent them.
+	EncodedPrefix, EncodedSuffix string
 }
 
 // Configuration is the notification document of a bucket.

@@ -664,8 +664,8 @@ func (z *Request) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Rule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.ID)
 	o, err = z.Target.MarshalMsg(o)
 	if err != nil {
@@ -680,6 +680,8 @@ func (z *Rule) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Prefix)
 	o = msgp.AppendString(o, z.Suffix)
+	o = msgp.AppendString(o, z.EncodedPrefix)
+	o = msgp.AppendString(o, z.EncodedSuffix)
 	return
 }
 
@@ -765,6 +767,22 @@ func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.EncodedPrefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EncodedPrefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EncodedSuffix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EncodedSuffix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -783,7 +801,7 @@ func (z *Rule) Msgsize() (s int) {
 	for za0001 := range z.Patterns {
 		s += msgp.StringPrefixSize + len(z.Patterns[za0001])
 	}
-	s += msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Suffix)
+	s += msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Suffix) + msgp.StringPrefixSize + len(z.EncodedPrefix) + msgp.StringPrefixSize + len(z.EncodedSuffix)
 	return
 }
 

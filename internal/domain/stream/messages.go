@@ -6,7 +6,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
 //msgp:vartuple appendRequest statusRequest segment header cursor Gap Status
-//msgp:limit arrays:4096 maps:16
+//msgp:limit arrays:65536 maps:16
 
 // segment holds consecutive encoded event.Event values.
 type segment struct {

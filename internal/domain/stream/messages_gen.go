@@ -10,7 +10,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	z2c18a699limitArrays = 4096
+	z2c18a699limitArrays = 65536
 	z2c18a699limitMaps   = 16
 )
 

@@ -11,8 +11,8 @@ const (
 	maxPendingAppendCount = 4096
 	// maxCommitSegmentCount is the number of segments at which a commit takes no further request.
 	maxCommitSegmentCount = 64
-	// maxReserveEventCount is the backlog up to which segments may use the reserve of full devices.
-	maxReserveEventCount = 4096
+	// MaxReserveEventCount is the backlog up to which segments may use the reserve of full devices.
+	MaxReserveEventCount = 4096
 	// spaceTimeout is how long events wait for space before they are discarded. They delay the checkpoints that free it.
 	spaceTimeout = 10 * time.Second
 )
@@ -79,7 +79,7 @@ func (q *queue) commitSegments(segments []segment) error {
 	h := q.getHeader()
 	// An attempt without the reserve makes a full coordinator yield to one with space.
 	err := q.writeSegments(h.Tail, segments, false)
-	if rpc.GetCode(err) == rpc.CodeNoSpace && h.EventCount < maxReserveEventCount {
+	if rpc.GetCode(err) == rpc.CodeNoSpace && h.EventCount < MaxReserveEventCount {
 		err = q.writeSegments(h.Tail, segments, true)
 	}
 	if rpc.GetCode(err) == rpc.CodeNoSpace {

@@ -46,6 +46,7 @@ func TestGateway(t *testing.T) {
 		"sdk-over-https": testSDKOverHTTPS, "ranged-checksum": testRangedChecksum, "presigned": testPresigned, "opaque-keys": testOpaqueKeys,
 		"conditions": testConditions, "multipart": testMultipart, "versions": testVersions, "object-lock": testObjectLock,
 		"virtual-hosts": testVirtualHosts, "customer-keys": testCustomerKeys, "cluster-keys": testClusterKeys,
+		"notification-rules": testNotificationRules, "event-types": testEventTypes,
 		"encryption-policy": testEncryptionPolicy, "access-log": testAccessLog, "trusted-proxies": testTrustedProxies,
 		"unimplemented": testUnimplemented, "corrupt-bodies": testCorruptBodies, "truncated": testTruncatedBodies,
 		"oversized":    testOversizedRequests,

@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"crypto/rand"
+	"net/url"
 	"strings"
 
 	"ringstore/internal/cluster/catalog"
@@ -37,7 +38,7 @@ func parseNotificationRule(element *s3xml.Element) (event.Rule, error) {
 	for _, pattern := range element.FindChildren("Event") {
 		rule.Patterns = append(rule.Patterns, pattern.Token())
 	}
-	filters := map[string]*string{"prefix": &rule.Prefix, "suffix": &rule.Suffix}
+	filters := map[string]*string{"prefix": &rule.EncodedPrefix, "suffix": &rule.EncodedSuffix}
 	for _, filter := range element.FindChild("Filter").FindChild("S3Key").FindChildren("FilterRule") {
 		name := strings.ToLower(filter.GetToken("Name"))
 		if filters[name] == nil {
@@ -45,6 +46,13 @@ func parseNotificationRule(element *s3xml.Element) (event.Rule, error) {
 		}
 		*filters[name], filters[name] = filter.GetText("Value"), nil
 	}
+	// S3 takes a filter in the encoding of the key in an event.
+	prefix, prefixErr := url.QueryUnescape(rule.EncodedPrefix)
+	suffix, suffixErr := url.QueryUnescape(rule.EncodedSuffix)
+	if err := cmp.Or(prefixErr, suffixErr); err != nil {
+		return rule, newError(object.CodeInvalidArgument, "The Value of a filter rule is not URL-encoded: %v.", err)
+	}
+	rule.Prefix, rule.Suffix = prefix, suffix
 	return rule, nil
 }
 
@@ -107,7 +115,7 @@ func addNotificationFilter(writer *s3xml.Writer, rule *event.Rule) {
 	}
 	writer.OpenElement("Filter")
 	writer.OpenElement("S3Key")
-	for _, filter := range []struct{ name, value string }{{"prefix", rule.Prefix}, {"suffix", rule.Suffix}} {
+	for _, filter := range []struct{ name, value string }{{"prefix", rule.EncodedPrefix}, {"suffix", rule.EncodedSuffix}} {
 		if filter.value != "" {
 			writer.OpenElement("FilterRule")
 			writer.AddText("Name", filter.name)
