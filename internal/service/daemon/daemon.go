@@ -25,6 +25,10 @@ import (
 // warningInterval separates two log entries about the failures of one job.
 const warningInterval = 30 * time.Second
 
+// tickInterval separates the times at which a process starts periodic work. An idle pass costs less than the wake-up
+// of the process, so all jobs share their wake-ups.
+const tickInterval = 250 * time.Millisecond
+
 // roles holds the constructor of the repair jobs of each role. nodeJobs holds the other jobs.
 var roles = map[string]func(d *Daemon) []job{
 	config.RoleReplicator:    func(d *Daemon) []job { return newRepairJobs(d, ring.Hot) },
@@ -62,6 +66,8 @@ type clients struct {
 	records     *register.Client
 	inspector   *repair.Inspector
 	leases      *leaseHolder
+	// firstTickAt is random, so that daemons which start together do not call their peers together.
+	firstTickAt time.Time
 }
 
 // Daemon holds the jobs for one node.
@@ -80,6 +86,7 @@ func Start(environment catalog.Environment, options Options) *Daemon {
 	stack := client.NewStack(environment)
 	stack.Blobs.LocalNode = options.Node
 	c := clients{environment: environment, blobs: stack.Blobs, records: stack.Records, inspector: stack.Inspector.WithUndecidedKeys()}
+	c.firstTickAt = environment.Runtime.Now().Add(-sched.Jitter(environment.Runtime, tickInterval))
 	c.leases = &leaseHolder{
 		runtime: environment.Runtime, issuer: options.Controller, name: strings.Join(options.Roles, ","),
 		lock: sched.NewSemaphore(environment.Runtime, 1),
@@ -130,10 +137,11 @@ func (d *Daemon) runJob(role string, j job) {
 	}
 }
 
-// waitForInterval blocks for interval on average, or until Stop.
+// waitForInterval blocks until a later tick, for about interval on average, or until Stop.
 func (d *Daemon) waitForInterval(interval time.Duration) {
 	runtime := d.environment.Runtime
-	d.stopped.Wait(runtime, runtime.Now().Add(sched.Jitter(runtime, interval)))
+	previousTick := runtime.Now().Sub(d.firstTickAt).Truncate(tickInterval)
+	d.stopped.Wait(runtime, d.firstTickAt.Add(previousTick+max(sched.Jitter(runtime, interval).Round(tickInterval), tickInterval)))
 }
 
 // processEach calls process for the items in order, concurrency at a time. It returns the
