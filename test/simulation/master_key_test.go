@@ -24,8 +24,9 @@ type oracleKeyring struct {
 	master keyring.MasterKey
 }
 
-func (k oracleKeyring) GetKey(tenant uint64, id encryption.KeyID) (encryption.Key, error) {
-	return k.master.DeriveTenantKey(catalog.MasterKeyID(binary.BigEndian.Uint64(id[:])), tenant)
+func (k oracleKeyring) GetKey(tenant uint64, id encryption.KeyID) (encryption.WrappingKey, error) {
+	key, err := k.master.DeriveTenantKey(catalog.MasterKeyID(binary.BigEndian.Uint64(id[:])), tenant)
+	return encryption.NewWrappingKey(&key), err
 }
 
 // enableEncryption applies to the gateways that start afterwards.

@@ -1,8 +1,6 @@
 package encryption
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -54,23 +52,23 @@ func GenerateWithKeyring(keyring Keyring, tenant uint64) (*DataKey, Envelope, er
 		return nil, nil, err
 	}
 	reference := append(binary.BigEndian.AppendUint64(make([]byte, 0, clusterReferenceSize), tenant), id[:]...)
-	key, envelope := generateDataKey(&wrappingKey, ModeCluster, reference)
+	key, envelope := generateDataKey(wrappingKey, ModeCluster, reference)
 	return key, envelope, nil
 }
 
 // GenerateWithCustomerKey returns a new data key, wrapped by customerKey.
 func GenerateWithCustomerKey(customerKey *Key) (*DataKey, Envelope) {
-	return generateDataKey(customerKey, ModeCustomer, nil)
+	return generateDataKey(NewWrappingKey(customerKey), ModeCustomer, nil)
 }
 
-func generateDataKey(wrappingKey *Key, mode Mode, reference []byte) (*DataKey, Envelope) {
+func generateDataKey(wrappingKey WrappingKey, mode Mode, reference []byte) (*DataKey, Envelope) {
 	prefixSize, generated := 1+len(reference), &DataKey{}
 	envelope := make([]byte, prefixSize+wrapNonceSize, prefixSize+wrappedKeySize)
 	envelope[0] = byte(mode)
 	copy(envelope[1:], reference)
 	rand.Read(envelope[prefixSize:])
 	rand.Read(generated.key[:])
-	return generated, newWrappingCipher(wrappingKey).Seal(envelope, envelope[prefixSize:], generated.key[:], envelope[:prefixSize])
+	return generated, wrappingKey.cipher.Seal(envelope, envelope[prefixSize:], generated.key[:], envelope[:prefixSize])
 }
 
 // OpenWithKeyring returns the data key in an Envelope of ModeCluster.
@@ -82,7 +80,7 @@ func (e Envelope) OpenWithKeyring(keyring Keyring) (*DataKey, error) {
 	var key *DataKey
 	wrappingKey, err := keyring.GetKey(tenant, id)
 	if err == nil {
-		key, err = e.unwrapKey(&wrappingKey)
+		key, err = e.unwrapKey(wrappingKey)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("key_id=%x: %w", id, err)
@@ -95,7 +93,7 @@ func (e Envelope) OpenWithCustomerKey(customerKey *Key) (*DataKey, error) {
 	if err := e.checkFormat(ModeCustomer, 0); err != nil {
 		return nil, err
 	}
-	return e.unwrapKey(customerKey)
+	return e.unwrapKey(NewWrappingKey(customerKey))
 }
 
 func (e Envelope) checkFormat(mode Mode, referenceSize int) error {
@@ -105,14 +103,10 @@ func (e Envelope) checkFormat(mode Mode, referenceSize int) error {
 	return nil
 }
 
-func (e Envelope) unwrapKey(wrappingKey *Key) (*DataKey, error) {
+func (e Envelope) unwrapKey(wrappingKey WrappingKey) (*DataKey, error) {
 	prefix, wrapped, opened := e[:len(e)-wrappedKeySize], e[len(e)-wrappedKeySize:], &DataKey{}
-	if _, err := newWrappingCipher(wrappingKey).Open(opened.key[:0], wrapped[:wrapNonceSize], wrapped[wrapNonceSize:], prefix); err != nil {
+	if _, err := wrappingKey.cipher.Open(opened.key[:0], wrapped[:wrapNonceSize], wrapped[wrapNonceSize:], prefix); err != nil {
 		return nil, ErrWrongKey
 	}
 	return opened, nil
-}
-
-func newWrappingCipher(key *Key) cipher.AEAD {
-	return mustSucceed(cipher.NewGCMWithNonceSize(mustSucceed(aes.NewCipher(key[:])), wrapNonceSize))
 }

@@ -2,7 +2,11 @@
 // docs/encryption.md describes the stored format.
 package encryption
 
-import "errors"
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"errors"
+)
 
 // KeySize is the size of every key, in bytes.
 const KeySize = 32
@@ -12,6 +16,18 @@ type Key [KeySize]byte
 
 // String keeps the key out of logs and error messages.
 func (Key) String() string { return "[redacted]" }
+
+// WrappingKey is the expanded form of a Key that wraps data keys. The expansion costs more than one use, so a Keyring keeps
+// the result. It is safe for concurrent use.
+type WrappingKey struct{ cipher cipher.AEAD }
+
+// NewWrappingKey expands key.
+func NewWrappingKey(key *Key) WrappingKey {
+	return WrappingKey{mustSucceed(cipher.NewGCMWithNonceSize(mustSucceed(aes.NewCipher(key[:])), wrapNonceSize))}
+}
+
+// String keeps the key out of logs and error messages.
+func (WrappingKey) String() string { return Key{}.String() }
 
 // KeyID identifies one generation of the wrapping keys. It is not secret. Every version that the key protects
 // stores it, so it must never name another key, also not after a restore.
@@ -25,7 +41,7 @@ var ErrNoKeys = errors.New("the cluster has no encryption keys")
 type Keyring interface {
 	// GetCurrentKey returns the key for new writes. After ErrNoKeys, a write that requests no encryption stores
 	// plaintext. Any other error fails the write.
-	GetCurrentKey(tenant uint64) (KeyID, Key, error)
+	GetCurrentKey(tenant uint64) (KeyID, WrappingKey, error)
 	// GetKey returns the key that GetCurrentKey has returned with id at any time. tenant may no longer exist.
-	GetKey(tenant uint64, id KeyID) (Key, error)
+	GetKey(tenant uint64, id KeyID) (WrappingKey, error)
 }

@@ -40,7 +40,7 @@ type Cache struct {
 // cacheContents is a master key with the results of its derivations.
 type cacheContents struct {
 	master MasterKey
-	// tenantKeys maps a tenantKeyID to an encryption.Key, and secrets a *catalog.SealedSecret to a string.
+	// tenantKeys maps a tenantKeyID to an encryption.WrappingKey, and secrets a *catalog.SealedSecret to a string.
 	tenantKeys, secrets sync.Map
 }
 
@@ -57,7 +57,7 @@ func NewCache(environment catalog.Environment, controller *controlapi.Client) *C
 }
 
 // GetCurrentKey implements encryption.Keyring.
-func (c *Cache) GetCurrentKey(tenant uint64) (id encryption.KeyID, key encryption.Key, err error) {
+func (c *Cache) GetCurrentKey(tenant uint64) (id encryption.KeyID, key encryption.WrappingKey, err error) {
 	// A catalog that was restored by controllers without the master key may name an earlier one, or none.
 	current := max(c.environment.Maps.Current().MasterKey, c.contents.Load().master.ID())
 	if current == 0 {
@@ -69,17 +69,19 @@ func (c *Cache) GetCurrentKey(tenant uint64) (id encryption.KeyID, key encryptio
 }
 
 // GetKey implements encryption.Keyring.
-func (c *Cache) GetKey(tenant uint64, keyID encryption.KeyID) (encryption.Key, error) {
+func (c *Cache) GetKey(tenant uint64, keyID encryption.KeyID) (encryption.WrappingKey, error) {
 	id := catalog.MasterKeyID(binary.BigEndian.Uint64(keyID[:]))
 	contents := c.waitForKey(id)
 	if key, found := contents.tenantKeys.Load(tenantKeyID{id, tenant}); found {
-		return key.(encryption.Key), nil
+		return key.(encryption.WrappingKey), nil
 	}
 	key, err := contents.master.DeriveTenantKey(id, tenant)
-	if err == nil {
-		contents.tenantKeys.Store(tenantKeyID{id, tenant}, key)
+	if err != nil {
+		return encryption.WrappingKey{}, err
 	}
-	return key, err
+	wrappingKey := encryption.NewWrappingKey(&key)
+	contents.tenantKeys.Store(tenantKeyID{id, tenant}, wrappingKey)
+	return wrappingKey, nil
 }
 
 // OpenSecret returns the secret of accessKey, which is sealed.

@@ -2,6 +2,7 @@ package keyring
 
 import (
 	"errors"
+	"reflect"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ type cacheProcess struct {
 
 func (p *cacheProcess) Current() *catalog.Map { return p.current }
 
-func (p *cacheProcess) getCurrentKey() (key encryption.Key, err error) {
+func (p *cacheProcess) getCurrentKey() (key encryption.WrappingKey, err error) {
 	p.process.Run(time.Minute, func() { _, key, err = p.GetCurrentKey(1) })
 	return key, err
 }
@@ -59,7 +60,8 @@ func TestGatewayFetchesTheKeyFromANode(t *testing.T) {
 	// The second catalog stands for a restore by controllers that have lost the key.
 	for _, m := range []*catalog.Map{encrypted, unencrypted} {
 		gateway.current = m
-		if key, err := gateway.getCurrentKey(); key != mustSucceed(master.DeriveTenantKey(master.ID(), 1)) {
+		expected := mustSucceed(master.DeriveTenantKey(master.ID(), 1))
+		if key, err := gateway.getCurrentKey(); !reflect.DeepEqual(key, encryption.NewWrappingKey(&expected)) {
 			t.Errorf("revision=%d: error=%v, expected the tenant's key", m.Revision, err)
 		}
 	}

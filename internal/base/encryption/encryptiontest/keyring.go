@@ -19,16 +19,17 @@ type Keyring struct {
 }
 
 // GetCurrentKey implements encryption.Keyring.
-func (k *Keyring) GetCurrentKey(tenant uint64) (id encryption.KeyID, key encryption.Key, err error) {
+func (k *Keyring) GetCurrentKey(tenant uint64) (id encryption.KeyID, key encryption.WrappingKey, err error) {
 	binary.BigEndian.PutUint64(id[:], k.Generation)
 	key, err = k.GetKey(tenant, id)
 	return id, key, err
 }
 
 // GetKey implements encryption.Keyring.
-func (k *Keyring) GetKey(tenant uint64, id encryption.KeyID) (encryption.Key, error) {
+func (k *Keyring) GetKey(tenant uint64, id encryption.KeyID) (encryption.WrappingKey, error) {
 	if k.Err != nil {
-		return encryption.Key{}, k.Err
+		return encryption.WrappingKey{}, k.Err
 	}
-	return sha256.Sum256(fmt.Appendf(nil, "%s %d %x", k.Secret, tenant, id)), nil
+	key := encryption.Key(sha256.Sum256(fmt.Appendf(nil, "%s %d %x", k.Secret, tenant, id)))
+	return encryption.NewWrappingKey(&key), nil
 }
