@@ -7,6 +7,7 @@
 package cpuload
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"time"
@@ -31,6 +32,7 @@ func RunGovernor(ctx context.Context) {
 	// current is nil while the scheduler runs unchanged.
 	var current *poller
 	setTiming := func(chosen *timing) {
+		meanPollDelay.Store(int64(cmp.Or(chosen, new(timing)).tickInterval / 2))
 		switch {
 		case chosen != nil && current != nil:
 			current.timing.Store(chosen)

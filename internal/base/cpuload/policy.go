@@ -31,10 +31,12 @@ const (
 )
 
 var (
-	lightTiming = &timing{tickInterval: 500 * time.Microsecond, maxBusyTime: time.Millisecond}
-	// The rounds of a busy processor are long enough to form batches, and a longer sleep would only lower its capacity.
-	busyTiming      = &timing{tickInterval: 200 * time.Microsecond, maxBusyTime: 3 * time.Millisecond}
-	saturatedTiming = &timing{tickInterval: 200 * time.Microsecond, maxBusyTime: time.Millisecond}
+	// A longer tick saves more CPU time, and delays each message (journal/performance/fixed-cost.md).
+	lightTiming = &timing{tickInterval: time.Millisecond, standbyInterval: 2 * time.Millisecond, maxBusyTime: 3 * time.Millisecond}
+	// The rounds of a busy processor are long enough to form batches, and a longer sleep would only lower its capacity,
+	// or the throughput of closed-loop clients.
+	busyTiming      = &timing{tickInterval: 200 * time.Microsecond, standbyInterval: time.Millisecond, maxBusyTime: 3 * time.Millisecond}
+	saturatedTiming = &timing{tickInterval: 200 * time.Microsecond, standbyInterval: time.Millisecond, maxBusyTime: time.Millisecond}
 )
 
 // sample describes one sampleInterval.
@@ -84,6 +86,8 @@ func (p *policy) chooseState(s sample) state {
 	return stateBatching
 }
 
+func (s sample) isClosedLoop() bool { return s.closedLoopRate > maxClosedLoopShare*s.requestRate }
+
 func (s sample) classifyLoad(isBatching bool) state {
 	switch {
 	case s.bulkByteRate > maxBulkByteRate:
@@ -92,8 +96,7 @@ func (s sample) classifyLoad(isBatching bool) state {
 		return stateLowRate
 	case s.coreCount > maxCoreCount, s.coreCount > busyCoreCount && s.activeClientCount > maxQueuedClients:
 		return stateCongested
-	case s.closedLoopRate > maxClosedLoopShare*s.requestRate &&
-		(s.activeClientCount < minClosedLoopClients || s.clientRate > maxClientShare*s.requestRate):
+	case s.isClosedLoop() && (s.activeClientCount < minClosedLoopClients || s.clientRate > maxClientShare*s.requestRate):
 		return stateClosedLoop
 	default:
 		return stateBatching
@@ -107,7 +110,7 @@ func (s sample) chooseTiming(current state) *timing {
 		return nil
 	case s.coreCount > saturatedCoreCount:
 		return saturatedTiming
-	case s.coreCount > busyCoreCount:
+	case s.coreCount > busyCoreCount, s.isClosedLoop():
 		return busyTiming
 	default:
 		return lightTiming

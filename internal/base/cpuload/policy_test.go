@@ -33,6 +33,9 @@ func TestPolicyFollowsTheLoad(t *testing.T) {
 		"clients of the closed loop": {
 			{makeClosedLoop(2000, 2), 100, nil}, {makeClosedLoop(2000, 9), startSampleCount, busyTiming}, {makeClosedLoop(2000, 20), 1, nil},
 		},
+		"a light closed loop keeps the short tick": {
+			{sample{requestRate: 5000, closedLoopRate: 5000, clientRate: 900, coreCount: 0.5, activeClientCount: 6}, startSampleCount, busyTiming},
+		},
 		"closed loop on one gateway": {{makeClosedLoop(8000, 9), 100, nil}},
 	} {
 		var p policy

@@ -11,11 +11,10 @@ const (
 	// The poller holds one processor. The standby holds the other, and keeps it ready for the time in which a compaction,
 	// the garbage collector or a blocking system call holds the first.
 	heldProcessorCount = 2
-	standbyInterval    = time.Millisecond
 	// maxStallTime replaces timing.maxBusyTime if the process has moved no message since the standby's previous check.
 	maxStallTime   = time.Millisecond
 	suspensionTime = 2 * time.Millisecond
-	// maxSkippedYieldCount bounds the delay of the timers of the standby's processor, in standbyIntervals.
+	// maxSkippedYieldCount bounds the delay of the timers of the standby's processor, in units of timing.standbyInterval.
 	maxSkippedYieldCount = 4
 
 	// maxEmptyYieldTime is the longest time of a runtime.Gosched during which no other goroutine has run.
@@ -25,7 +24,7 @@ const (
 
 // timing is immutable.
 type timing struct {
-	tickInterval time.Duration
+	tickInterval, standbyInterval time.Duration
 	// maxBusyTime is the time for which a processor may run other goroutines before the poller is suspended.
 	maxBusyTime time.Duration
 }
@@ -91,7 +90,8 @@ func (p *poller) runPolls() error {
 
 func (p *poller) runStandby() {
 	for skippedCount := 0; !p.isStopped.Load(); {
-		now, maxBusyTime := time.Since(p.start), p.timing.Load().maxBusyTime
+		now, current := time.Since(p.start), p.timing.Load()
+		maxBusyTime := current.maxBusyTime
 		if !hasTransferred.Load() {
 			maxBusyTime = maxStallTime
 		}
@@ -108,7 +108,7 @@ func (p *poller) runStandby() {
 			skippedCount = 0
 		}
 		hasTransferred.Store(false)
-		p.sleepUntil(now + standbyInterval)
+		p.sleepUntil(now + current.standbyInterval)
 	}
 }
 

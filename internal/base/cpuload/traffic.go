@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// minBulkBytes is the size from which a message is part of a large transfer.
-	minBulkBytes = 128 << 10
+	// minBulkBytes is the size from which a message is part of a large transfer. An unaligned range of 64 KiB reads 128 KiB.
+	minBulkBytes = 192 << 10
 	// A client that sends its next request within maxThinkTime of a response has been waiting for that response.
 	// On a saturated machine the time is longer, and batching then raises the throughput of such clients too.
 	maxThinkTime = time.Millisecond
@@ -40,13 +40,16 @@ func (t *Traffic) ReadIncrease() Traffic {
 	return Traffic{RequestCount: t.RequestCount - previous.RequestCount, BulkBytes: t.BulkBytes - previous.BulkBytes}
 }
 
+// meanPollDelay is the time in nanoseconds that the poller adds to a think time.
+var meanPollDelay atomic.Int64
+
 // hasTransferred shows the standby, which clears it, that the poller makes progress.
 var hasTransferred atomic.Bool
 
 // RecordClientRequest counts one request of a client, whose connection was idle for thinkTime before it.
 func RecordClientRequest(thinkTime, duration time.Duration) {
 	clientRequestCount.Add(1)
-	if thinkTime < maxThinkTime {
+	if thinkTime < maxThinkTime+time.Duration(meanPollDelay.Load()) {
 		immediateCount.Add(1)
 		duration += thinkTime
 	}
