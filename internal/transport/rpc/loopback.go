@@ -20,7 +20,6 @@ type loopback struct {
 // callback from running under the locks of whoever responds.
 type localRequest struct {
 	handler *Handler
-	serve   func(caller Peer, request Message)
 
 	answerGuard
 	loopback *loopback
@@ -49,9 +48,7 @@ func (l *loopback) sendRequest(outgoing call, request Message) error {
 	if err != nil {
 		return err
 	}
-	r := &localRequest{handler: handler}
-	r.serve = handler.bind(r.respond)
-	r.loopback, r.id, r.message, r.owner = l, id, request, getPayload(request).Owner
+	r := &localRequest{handler: handler, loopback: l, id: id, message: request, owner: getPayload(request).Owner}
 	r.owner.Retain()
 	e.executor.submit(r)
 	return nil
@@ -60,7 +57,7 @@ func (l *loopback) sendRequest(outgoing call, request Message) error {
 func (r *localRequest) run() {
 	l := r.loopback
 	if !r.isAnswered {
-		r.serve(l.endpoint.self, r.message)
+		r.handler.serve(l.endpoint.self, r.message, r)
 		return
 	}
 	l.mutex.Lock()

@@ -163,16 +163,15 @@ func (m *Method[Request, Reply]) Call(
 
 // Handle registers a handler that runs on its own task and may block.
 func (m *Method[Request, Reply]) Handle(mux *Mux, handle func(caller Peer, request Request) (Reply, error)) {
-	mux.add(&Handler{Method: &m.Descriptor, MayBlock: true, bind: func(respond func(Message, error)) func(Peer, Message) {
-		return func(caller Peer, request Message) { respond(handle(caller, request.(Request))) }
+	mux.add(&Handler{Method: &m.Descriptor, MayBlock: true, serve: func(caller Peer, request Message, r responder) {
+		r.respond(handle(caller, request.(Request)))
 	}})
 }
 
 // HandleAsync registers a handler that may read the local disk but waits for nothing else. It
 // arranges for respond to be called exactly once, from any task. respond never blocks.
 func (m *Method[Request, Reply]) HandleAsync(mux *Mux, handle func(caller Peer, request Request, respond func(Reply, error))) {
-	mux.add(&Handler{Method: &m.Descriptor, bind: func(respond func(Message, error)) func(Peer, Message) {
-		respondTyped := func(reply Reply, err error) { respond(reply, err) }
-		return func(caller Peer, request Message) { handle(caller, request.(Request), respondTyped) }
+	mux.add(&Handler{Method: &m.Descriptor, serve: func(caller Peer, request Message, r responder) {
+		handle(caller, request.(Request), func(reply Reply, err error) { r.respond(reply, err) })
 	}})
 }

@@ -11,10 +11,18 @@ type Handler struct {
 	Method *Descriptor
 	// MayBlock means that Serve needs its own task.
 	MayBlock bool
-	// bind returns a function that serves a request, and passes its result to respond.
-	bind     func(respond func(Message, error)) func(caller Peer, request Message)
+	serve    func(caller Peer, request Message, r responder)
 	requests prometheus.Counter
 }
+
+// responder receives the result of one request.
+type responder interface {
+	respond(reply Message, err error)
+}
+
+type responderFunc func(Message, error)
+
+func (f responderFunc) respond(reply Message, err error) { f(reply, err) }
 
 // answerGuard enforces that a handler responds once.
 type answerGuard struct{ isAnswered bool }
@@ -29,14 +37,14 @@ func (g *answerGuard) markAnswered(h *Handler) {
 // Serve runs the handler. respond receives either a reply or an *Error.
 func (h *Handler) Serve(caller Peer, request Message, respond func(Message, error)) {
 	var answer answerGuard
-	h.bind(func(reply Message, err error) {
+	h.serve(caller, request, responderFunc(func(reply Message, err error) {
 		answer.markAnswered(h)
 		if err != nil {
 			respond(nil, ToError(err))
 			return
 		}
 		respond(reply, nil)
-	})(caller, request)
+	}))
 }
 
 // Mux holds the handlers of a process. All are registered before the first request is served.

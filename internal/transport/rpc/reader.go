@@ -143,10 +143,10 @@ func (r *frameReader) dispatchFrame(now instant) {
 	case frameRequest:
 		cpuload.RecordRequest(r.header.isClosedLoop)
 		if r.isAccepted {
-			request := r.handler.newInboundRequest()
-			request.connection, request.callID, request.message, request.payload = c, r.header.callID, r.message, r.payload
-			request.callerVersion, request.callerNonce = r.socket.peerVersion, r.socket.peerNonce
-			c.endpoint.executor.submit(request)
+			c.endpoint.executor.submit(&inboundRequest{
+				handler: r.handler, connection: c, callID: r.header.callID, message: r.message, payload: r.payload,
+				callerVersion: r.socket.peerVersion, callerNonce: r.socket.peerNonce,
+			})
 		}
 	case frameReply, frameError:
 		r.completeCall()

@@ -8,7 +8,6 @@ const largeRequestSize = 64 << 10
 // and one reference to payload.Owner until respond.
 type inboundRequest struct {
 	handler *Handler
-	serve   func(caller Peer, request Message)
 
 	answerGuard
 	connection *connection
@@ -63,12 +62,6 @@ func (e *Endpoint) releaseRequest(size int) {
 	e.requestBytes.Add(-int64(size))
 }
 
-func (h *Handler) newInboundRequest() *inboundRequest {
-	r := &inboundRequest{handler: h}
-	r.serve = h.bind(r.respond)
-	return r
-}
-
 func (r *inboundRequest) run() {
 	r.handler.requests.Inc()
 	r.request = r.handler.Method.NewRequest()
@@ -79,7 +72,7 @@ func (r *inboundRequest) run() {
 	if receiver, needsNonce := r.request.(NonceReceiver); needsNonce {
 		receiver.SetCallerNonce(r.callerNonce)
 	}
-	r.serve(r.connection.remote.peer, r.request)
+	r.handler.serve(r.connection.remote.peer, r.request, r)
 }
 
 func (r *inboundRequest) respond(reply Message, err error) {
