@@ -196,15 +196,23 @@ func (r *rangeReader) makeChunkID(fragment int) chunkID {
 	return chunkID{r.makeCopyID(uint8(fragment)), uint8(r.firstBlock / chunkBlockCount)}
 }
 
+// computeAmplification returns the length of the chunk that contains the span, divided by that of the span.
+func (r *rangeReader) computeAmplification() int {
+	copyBlockCount := divideRoundingUp(r.ref.makeLayout(r.partition.Policy(), r.extent).payloadSize(), r.ref.Format.blockSize())
+	chunkStart := r.firstBlock - r.firstBlock%chunkBlockCount
+	return min(copyBlockCount-chunkStart, chunkBlockCount) / r.blockCount
+}
+
 // takeCachedChunks moves the cached fragments from r.fragments to r.contents, and returns the others
 // that the cache admits.
 func (r *rangeReader) takeCachedChunks() (admitted fragmentSet) {
 	if !r.client.cache.acceptsBlob(r.ref) {
 		return 0
 	}
+	amplification := r.computeAmplification()
 	for remaining := r.fragments; remaining != 0; remaining &= remaining - 1 {
 		fragment := remaining.findLowest()
-		switch contents, isAdmitted := r.client.cache.findChunk(r.makeChunkID(fragment)); {
+		switch contents, isAdmitted := r.client.cache.findChunk(r.makeChunkID(fragment), amplification); {
 		case contents.Data != nil:
 			contents.Data = contents.Data[r.firstBlock%chunkBlockCount*r.ref.Format.blockSize():]
 			r.contents[fragment] = contents

@@ -80,8 +80,9 @@ func (c *readCache) selectCounterLocked(id chunkID) *uint16 {
 }
 
 // findChunk counts a read. The caller releases the contents of a hit. After a miss, isAdmitted asks the
-// caller to fetch the whole chunk and pass it to addChunk.
-func (c *readCache) findChunk(id chunkID) (contents rpc.Payload, isAdmitted bool) {
+// caller to fetch the whole chunk and pass it to addChunk. That costs amplification times as much as the read, and
+// so needs as many times more reads.
+func (c *readCache) findChunk(id chunkID, amplification int) (contents rpc.Payload, isAdmitted bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	readCount := c.countReadLocked(id)
@@ -91,7 +92,7 @@ func (c *readCache) findChunk(id chunkID) (contents rpc.Payload, isAdmitted bool
 		return cached, false
 	}
 	c.statistics.MissCount++
-	return contents, readCount >= minAdmissionCount && c.canAdmitLocked(readCount)
+	return contents, readCount >= amplification*minAdmissionCount && c.canAdmitLocked(readCount)
 }
 
 func (c *readCache) countReadLocked(id chunkID) int {

@@ -58,6 +58,22 @@ func TestReadCacheFollowsPopularity(t *testing.T) {
 	})
 }
 
+func TestRangesAdmitAChunkAfterTwiceItsSize(t *testing.T) {
+	runForPolicies(t, func(t *testing.T, c *testCluster) {
+		c.client.EnableReadCache(DefaultReadCacheBytes)
+		upload, contents := c.uploadBlob(getMaxExtentSize(c.policy))
+		for index, length := range []int{blockSize, maxHotSpanSize} {
+			initialSize, readCount := c.client.CacheStatistics().Size, 0
+			for ; c.client.CacheStatistics().Size == initialSize && readCount < 100; readCount++ {
+				c.checkRange(upload.Ref, contents, index*maxHotSpanSize, length)
+			}
+			if expected := 2 * maxHotSpanSize / length; readCount != expected {
+				t.Errorf("length=%d: admitted after read_count=%d, expected %d", length, readCount, expected)
+			}
+		}
+	})
+}
+
 func TestEvictedChunkStaysValidForItsReader(t *testing.T) {
 	var client Client
 	client.EnableReadCache(maxHotSpanSize)
@@ -68,12 +84,12 @@ func TestEvictedChunkStaysValidForItsReader(t *testing.T) {
 		client.cache.addChunk(chunkID{index: index}, rpc.Payload{Data: owner.Data, Owner: owner})
 	}
 	addChunk(0)
-	held, _ := client.cache.findChunk(chunkID{})
+	held, _ := client.cache.findChunk(chunkID{}, 1)
 	defer held.Owner.Release()
 	for index := range uint8(20) {
 		addChunk(index + 1)
 	}
-	if found, _ := client.cache.findChunk(chunkID{}); found.Data != nil {
+	if found, _ := client.cache.findChunk(chunkID{}, 1); found.Data != nil {
 		t.Error("the oldest chunk was not evicted")
 	}
 	if !bytes.Equal(held.Data, make([]byte, quorum.MinLargeSize)) {
