@@ -12,7 +12,7 @@ import (
 const (
 	maxCachedHandleCount = 512
 	// maxCachedReadBytes bounds the pages that readCached checks.
-	maxCachedReadBytes = 128 << 10
+	maxCachedReadBytes = 2 << 20
 	// With maxBlockedReadCount reads in progress the disk's queue may be full, and even a cached page can start a read-ahead.
 	maxBlockedReadCount = 16
 )
