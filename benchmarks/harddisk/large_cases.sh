@@ -15,10 +15,14 @@ measure_large_objects() {
 		--distribution sequential --connections 28)
 	create_cluster
 	restart_uncached
+	# A device creates a container after each start, but otherwise only once in 3.75 GiB.
+	run_bench --workload put --keys 8 --operations 8 --cold-share 1 --size 4MiB --connections 1 >/dev/null
 	measure_bench "$1-$2" "${flags[@]}" --workload "$2" --rate "$(get_large_rate $((2 - $3)))"
 	restart_uncached
 	measure_bench "$1-get" "${flags[@]}" --workload get --rate "$(get_large_rate 1)"
 	restart_uncached
+	# The gateways learn the latency of the disks, or they would hedge the first reads.
+	run_bench "${flags[@]}" --no-preload --workload range --operations 300 --rate 100 --seed 2 >/dev/null
 	measure_bench "$1-range" "${flags[@]}" --workload range --operations $((20 * key_count)) --rate $((20 * disk_count))
 }
 

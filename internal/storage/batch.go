@@ -29,10 +29,21 @@ type PreparedBlob struct {
 	// mostly rise, storing a blob needs no index lookup. Violating the rule leaks space, never data.
 	Stamp uint64
 	// RunKeyLength, unless it is zero, is the length of a prefix of the key that other large blobs share, which are written and
-	// read at about the same time. A hard disk stores them next to each other. EndsRun means that none follows.
+	// read at about the same time. A hard disk stores them next to each other.
 	RunKeyLength uint16
-	EndsRun      bool
+	Successor    Successor
 }
+
+// Successor tells whether another blob with the same prefix of PreparedBlob.RunKeyLength follows.
+type Successor uint8
+
+// The values of Successor.
+const (
+	SuccessorUnknown Successor = iota
+	// SuccessorExpected means that the writer sends the next blob without waiting for this one.
+	SuccessorExpected
+	SuccessorNone
+)
 
 // Operation is one change in a Batch.
 type Operation struct {

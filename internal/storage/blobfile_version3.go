@@ -56,7 +56,7 @@ func (f *blobFiles) load(maxFileID uint64) error {
 	f.firstDirectoryID = slices.Max(append(directoryIDs, maxFileID/filesPerDirectory)) + 1
 	f.nextID = f.firstDirectoryID * filesPerDirectory
 	f.prepared = map[uint64]preparedFile{}
-	f.writer = directio.NewWriter()
+	f.writer = directio.NewWriter(directio.StagingBytes)
 	return wrapMissing(err)
 }
 

@@ -146,7 +146,7 @@ func (c *committer) enqueueLocked(batch queuedBatch) error {
 	}
 	if batch.preparedBytes > 0 {
 		// One PrepareBlobs gives all its blobs to the same one of these.
-		if err := errors.Join(c.containers.claimPrepared(batch.operations), c.blobFiles.claimPrepared(batch.operations)); err != nil {
+		if err := errors.Join(c.containers.claimRecords(batch.operations), c.blobFiles.claimPrepared(batch.operations)); err != nil {
 			return err
 		}
 	}

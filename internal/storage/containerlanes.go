@@ -2,7 +2,8 @@ package storage
 
 import (
 	"bytes"
-	"time"
+	"cmp"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,11 +28,11 @@ type lane struct {
 	pieces                       [][]byte
 	syncedEnd, end, allocatedEnd int64
 	// runKey is empty unless the run from runOffset may continue.
-	runKey         []byte
-	runOffset      int64
-	lastAppendTime time.Time
+	runKey    []byte
+	runOffset int64
 }
 
+// laneSet is ordered from the most to the least recently used.
 type laneSet []lane
 
 func (o *Operation) getRunKey() []byte { return o.Key[:min(int(o.Blob.RunKeyLength), len(o.Key))] }
@@ -40,23 +41,32 @@ func (l *lane) continuesRun(operation *Operation) bool {
 	return len(l.runKey) > 0 && bytes.Equal(l.runKey, operation.getRunKey())
 }
 
-// selectLane returns the lane of the blob's run, or else the first that no run keeps, or else the least recently used one.
+// sortByRun makes the blobs of each run adjacent, and keeps the runs in the order of their arrival. So a run that the
+// previous group has begun comes first, and one that the next group will end comes last, and one lane often takes them all.
+func sortByRun(operations []*Operation) {
+	ranks := map[string]int{}
+	for index, operation := range slices.Backward(operations) {
+		ranks[string(operation.getRunKey())] = index
+	}
+	slices.SortFunc(operations, func(a, b *Operation) int {
+		return cmp.Or(ranks[string(a.getRunKey())]-ranks[string(b.getRunKey())], bytes.Compare(a.Key, b.Key))
+	})
+}
+
+// selectLane returns the lane of the blob's run, or else the most recently used one that no run keeps, or else the least
+// recently used one. It moves that lane to the start of s.
 func (s laneSet) selectLane(operation *Operation) *lane {
-	for i := range s {
-		if s[i].continuesRun(operation) {
-			return &s[i]
-		}
+	index := slices.IndexFunc(s, func(l lane) bool { return l.continuesRun(operation) })
+	if index < 0 {
+		index = slices.IndexFunc(s, func(l lane) bool { return len(l.runKey) == 0 || l.end-l.runOffset >= minRunBytes })
 	}
-	oldest := &s[0]
-	for i := range s {
-		if len(s[i].runKey) == 0 || s[i].end-s[i].runOffset >= minRunBytes {
-			return &s[i]
-		}
-		if s[i].lastAppendTime.Before(oldest.lastAppendTime) {
-			oldest = &s[i]
-		}
+	if index < 0 {
+		index = len(s) - 1
 	}
-	return oldest
+	selected := s[index]
+	copy(s[1:], s[:index])
+	s[0] = selected
+	return &s[0]
 }
 
 // addRecord adds the record of operation to l.pieces, and returns the location of its blob.
@@ -69,9 +79,9 @@ func (l *lane) addRecord(operation *Operation, salt uint64) location {
 		fileName: makeContainerName(l.containerID), offset: uint32(l.end) + uint32(len(label)), size: uint32(len(data)),
 		runOffset: uint32(l.runOffset),
 	}
-	l.end, l.lastAppendTime = address.getRecordRange().end, time.Now()
+	l.end = address.getRecordRange().end
 	l.pieces = append(l.pieces, label, data, zeroBlock[:l.end-address.getEnd()])
-	if operation.Blob.EndsRun || len(data) >= minRunBytes || l.end-l.runOffset >= maxRunBytes {
+	if operation.Blob.Successor == SuccessorNone || len(data) >= minRunBytes || l.end-l.runOffset >= maxRunBytes {
 		l.runKey = nil
 	}
 	return address

@@ -158,8 +158,8 @@ func (t *containerTable) setExpiry(address location, expiry time.Time) {
 	notify(t.reclaimSignal)
 }
 
-// claimPrepared keeps the records of operations from expiring, all or none. Their space stays reserved until the index counts it.
-func (t *containerTable) claimPrepared(operations []Operation) error {
+// claimRecords keeps the records of operations from expiring, all or none. Their space stays reserved until the index counts it.
+func (t *containerTable) claimRecords(operations []Operation) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var addresses []location

@@ -243,13 +243,13 @@ func TestQueuedBlobsShareOneWriteAndSync(t *testing.T) {
 		uploads.Go(func() error { return putRunBlob(device, key, testBlobBytes) })
 	}
 	testutil.RequireNoError(t, waitUntil("the blobs of the run are queued", func() bool {
-		device.appender.queueMutex.Lock()
-		defer device.appender.queueMutex.Unlock()
-		return len(device.appender.requests) == 3
+		device.appender.queue.mutex.Lock()
+		defer device.appender.queue.mutex.Unlock()
+		return len(device.appender.queue.requests) == 3
 	}))
 	// A blob without a run is due at once.
 	testutil.RequireNoError(t, errors.Join(putBlob(device, "a", makeTestBlob("a")), uploads.Wait()))
-	if offset := findLocation(device, "b3").getRecordRange().start; fmt.Sprint(calls) != "[create write sync]" || offset != 3*testRecordBytes {
-		t.Errorf("calls=%v last_offset=%d, expected one write in the order of the keys", calls, offset)
+	if offset := findLocation(device, "b3").getRecordRange().start; fmt.Sprint(calls) != "[create write sync]" || offset != 2*testRecordBytes {
+		t.Errorf("calls=%v offset=%d, expected one write with the run in the order of its keys", calls, offset)
 	}
 }

@@ -1,8 +1,6 @@
 package storage
 
 import (
-	"bytes"
-	"slices"
 	"sync"
 	"time"
 
@@ -17,47 +15,37 @@ type appendPolicy struct {
 	groupCount, laneCount int
 	// maxGroupBytes ends a group, which always takes at least one request.
 	maxGroupBytes int64
+	maxWriteBytes int
 }
 
 var (
 	// flashPolicy uses several files, because ext4 serializes the appends to one.
-	flashPolicy = appendPolicy{groupCount: 3, laneCount: 1, maxGroupBytes: 3 << 20}
-	// hardDiskPolicy delays a read by at most the 100 ms that a group takes.
-	hardDiskPolicy = appendPolicy{groupCount: 1, laneCount: 8, maxGroupBytes: 16 << 20}
+	flashPolicy = appendPolicy{groupCount: 3, laneCount: 1, maxGroupBytes: 3 << 20, maxWriteBytes: directio.StagingBytes}
+	// hardDiskPolicy delays a read by at most the 100 ms that a group takes. The kernel would split a larger write into
+	// requests that can reach the disk out of order.
+	hardDiskPolicy = appendPolicy{groupCount: 1, laneCount: 32, maxGroupBytes: 16 << 20, maxWriteBytes: 1 << 20}
 )
 
-// appendRequest holds the large blobs of one batch.
-type appendRequest struct {
-	operations []*Operation
-	byteCount  int64
-	priority   Priority
-	// dueTime ends the wait for further requests.
-	dueTime time.Time
-	done    chan error
-}
-
-// containerWriter appends the requests that are queued together as one group, with one write and one sync for each lane.
+// containerWriter appends the requests that are queued together as one group, with one sequential transfer and one sync for each lane.
 // On a hard disk each of those is a seek. The caller that finds lanes idle writes the next group.
 type containerWriter struct {
 	*containerTable
 	policy    appendPolicy
 	writer    directio.Writer
 	idleLanes chan laneSet
-	// arrivalSignal wakes the caller that waits for the due time.
-	arrivalSignal chan struct{}
-
-	queueMutex sync.Mutex
-	requests   []*appendRequest
+	queue     appendQueue
 
 	directoryMutex sync.Mutex
 	hasDirectory   bool
 }
 
 func newContainerWriter(table *containerTable) *containerWriter {
-	w := &containerWriter{containerTable: table, policy: flashPolicy, writer: directio.NewWriter(), arrivalSignal: make(chan struct{}, 1)}
+	w := &containerWriter{containerTable: table, policy: flashPolicy}
+	w.queue = appendQueue{life: &w.life, arrivalSignal: make(chan struct{}, 1)}
 	if table.space.hasSeparateIndex() {
-		w.policy = hardDiskPolicy
+		w.policy, w.queue.runDelay = hardDiskPolicy, w.options.tuning.runDelay
 	}
+	w.writer, w.queue.maxGroupBytes = directio.NewWriter(w.policy.maxWriteBytes), w.policy.maxGroupBytes
 	w.idleLanes = make(chan laneSet, w.policy.groupCount)
 	for range w.policy.groupCount {
 		w.idleLanes <- make(laneSet, w.policy.laneCount)
@@ -70,19 +58,14 @@ func (w *containerWriter) appendBlobs(operations []*Operation, byteCount int64, 
 	request := &appendRequest{operations: operations, byteCount: byteCount, priority: priority, done: make(chan error, 1)}
 	if priority != PriorityClient {
 		defer w.disk.endOperation(w.disk.beginOperation(priority, int(byteCount)))
-	} else if w.policy == hardDiskPolicy && operations[0].Blob.RunKeyLength > 0 {
-		request.dueTime = time.Now().Add(w.options.tuning.runDelay)
 	}
-	w.queueMutex.Lock()
-	w.requests = append(w.requests, request)
-	w.queueMutex.Unlock()
-	notify(w.arrivalSignal)
+	w.queue.addRequest(request)
 	for {
 		select {
 		case err := <-request.done:
 			return err
 		case lanes := <-w.idleLanes:
-			group := w.waitForGroup(request)
+			group := w.queue.waitForGroup(request)
 			w.appendGroup(lanes, group)
 			w.idleLanes <- lanes
 			if len(group) == 0 {
@@ -90,30 +73,6 @@ func (w *containerWriter) appendBlobs(operations []*Operation, byteCount int64, 
 			}
 		}
 	}
-}
-
-// waitForGroup returns the oldest requests once one of them is due or they fill a group. It returns none unless own is queued.
-func (w *containerWriter) waitForGroup(own *appendRequest) []*appendRequest {
-	w.queueMutex.Lock()
-	defer w.queueMutex.Unlock()
-	for slices.Contains(w.requests, own) {
-		count, groupBytes, dueTime := 0, int64(0), w.requests[0].dueTime
-		for ; count < len(w.requests) && groupBytes < w.policy.maxGroupBytes; count++ {
-			groupBytes += w.requests[count].byteCount
-			if w.requests[count].dueTime.Before(dueTime) {
-				dueTime = w.requests[count].dueTime
-			}
-		}
-		if groupBytes >= w.policy.maxGroupBytes || !time.Now().Before(dueTime) || w.life.isStopped() {
-			group := slices.Clone(w.requests[:count])
-			w.requests = slices.Delete(w.requests, 0, count)
-			return group
-		}
-		w.queueMutex.Unlock()
-		w.life.waitForSignalUntil(w.arrivalSignal, dueTime)
-		w.queueMutex.Lock()
-	}
-	return nil
 }
 
 // appendGroup completes the requests of group, all with the same result.
@@ -129,8 +88,7 @@ func (w *containerWriter) appendGroup(lanes laneSet, group []*appendRequest) {
 	if clientBytes > 0 {
 		defer w.disk.endOperation(w.disk.beginOperation(PriorityClient, int(clientBytes)))
 	}
-	// The blobs of a run share a prefix of their keys.
-	slices.SortFunc(operations, func(a, b *Operation) int { return bytes.Compare(a.Key, b.Key) })
+	sortByRun(operations)
 	err := w.writeRecords(lanes, operations)
 	expiry := time.Now()
 	if err == nil {
@@ -217,7 +175,7 @@ func (w *containerWriter) createContainer(l *lane) (err error) {
 	}()
 	directory := w.paths.getPath(containerDirectoryName)
 	if !w.hasDirectory {
-		if err := w.createDirectory(directory); err != nil {
+		if err := w.createContainerDirectory(directory); err != nil {
 			return err
 		}
 		w.hasDirectory = true
@@ -230,7 +188,7 @@ func (w *containerWriter) createContainer(l *lane) (err error) {
 	return w.paths.syncDirectory(directory)
 }
 
-func (w *containerWriter) createDirectory(directory string) error {
+func (w *containerWriter) createContainerDirectory(directory string) error {
 	if err := w.fs.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}

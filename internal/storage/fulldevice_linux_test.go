@@ -27,7 +27,7 @@ func BenchmarkFullDevice(b *testing.B) {
 	}
 	b.Run("fill", func(b *testing.B) {
 		device := openDevice(b, options)
-		testutil.RequireNoError(b, device.appender.createDirectory(filepath.Join(*fullDirectory, containerDirectoryName)))
+		testutil.RequireNoError(b, device.appender.createContainerDirectory(filepath.Join(*fullDirectory, containerDirectoryName)))
 		for index := 0; index < b.N; {
 			index = fillContainer(b, device, index)
 		}

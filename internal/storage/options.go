@@ -83,8 +83,8 @@ var defaultTuning = tuning{
 	maxInlineBytes:      256,
 	fileThresholdBytes:  512 << 10,
 	containerBytes:      4<<30 - 256<<20, // The last group must end below 4 GiB, because offsets have 32 bits.
-	laneAllocationBytes: 64 << 20,
-	runDelay:            100 * time.Millisecond,
+	laneAllocationBytes: 32 << 20,
+	runDelay:            50 * time.Millisecond,
 	sealDelay:           time.Second,
 	maintenanceInterval: 100 * time.Millisecond,
 	preparedFileTimeout: time.Minute,

@@ -45,10 +45,18 @@ func (b *copyBatch) prepareCopy(partition ring.PartitionID, owner catalog.Key, h
 
 // joinRun asks the store to keep the last copy of b next to the other extents and parts of its object, if there are any.
 func (b *copyBatch) joinRun(header *Header, isLastExtent bool) {
-	isPart := header.Origin.Upload != nil
-	if put := &b.batch.Operations[len(b.batch.Operations)-1]; isPart || header.Extent > 0 || !isLastExtent {
-		put.Blob.RunKeyLength, put.Blob.EndsRun = uint16(len(put.Key)-copyIDSize), isLastExtent && !isPart
+	put := &b.batch.Operations[len(b.batch.Operations)-1]
+	switch {
+	case !isLastExtent:
+		put.Blob.Successor = storage.SuccessorExpected
+	case header.Origin.Upload != nil:
+		put.Blob.Successor = storage.SuccessorUnknown
+	case header.Extent > 0:
+		put.Blob.Successor = storage.SuccessorNone
+	default:
+		return
 	}
+	put.Blob.RunKeyLength = uint16(len(put.Key) - copyIDSize)
 }
 
 // commitCopies stores the copies atomically and calls respond once, when they are durable or have failed. It ends the use of b.

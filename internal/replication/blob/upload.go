@@ -12,8 +12,8 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// uploadWindow is the number of extents in transfer while the next one is read.
-const uploadWindow = 2
+// uploadWindow is the number of extents in transfer while the next one is read. Four fragments give a hard disk one write of 4 MiB.
+const uploadWindow = 4
 
 type uploadOptions struct {
 	mayTravelWithRecord bool

@@ -13,8 +13,8 @@ import (
 const (
 	// BlockBytes is the alignment of direct I/O, and the most that a torn write is assumed to damage around itself.
 	BlockBytes = 4096
-	// stagingBytes takes four fragments of 1 MiB with their block checksums in one write.
-	stagingBytes       = 4<<20 + 4*BlockBytes
+	// StagingBytes takes four fragments of 1 MiB with their block checksums in one write.
+	StagingBytes       = 4<<20 + 4*BlockBytes
 	stagingBufferCount = 3
 )
 
@@ -39,10 +39,14 @@ type stagingBuffer struct{ data []byte }
 // It copies the bytes to physically contiguous memory, so that a write is a few large disk requests. The
 // buffers also bound the writes that the kernel queues ahead of the log's syncs, and serve the others in
 // arrival order (journal/performance/large-object-transfers.md).
-type Writer struct{ idleBuffers chan *stagingBuffer }
+type Writer struct {
+	idleBuffers   chan *stagingBuffer
+	maxWriteBytes int
+}
 
-func NewWriter() Writer {
-	w := Writer{make(chan *stagingBuffer, stagingBufferCount)}
+// NewWriter returns a Writer whose system calls have at most maxWriteBytes, which is aligned and at most StagingBytes.
+func NewWriter(maxWriteBytes int) Writer {
+	w := Writer{make(chan *stagingBuffer, stagingBufferCount), maxWriteBytes}
 	for range stagingBufferCount {
 		w.idleBuffers <- new(stagingBuffer)
 	}
@@ -54,10 +58,10 @@ func (w Writer) WriteBlocks(file vfs.File, offset int64, pieces ...[]byte) error
 	staging := <-w.idleBuffers
 	defer func() { w.idleBuffers <- staging }()
 	if staging.data == nil && !staging.mapHugePages() {
-		staging.data = AllocateBlocks(stagingBytes)
+		staging.data = AllocateBlocks(StagingBytes)
 	}
-	for source := net.Buffers(slices.Clone(pieces)); ; offset += stagingBytes {
-		length, _ := source.Read(staging.data) // Its only error is io.EOF.
+	for source := net.Buffers(slices.Clone(pieces)); ; offset += int64(w.maxWriteBytes) {
+		length, _ := source.Read(staging.data[:w.maxWriteBytes]) // Its only error is io.EOF.
 		if length == 0 {
 			return nil
 		}

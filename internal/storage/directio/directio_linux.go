@@ -29,13 +29,13 @@ func EvictCachedPages(file vfs.File) {
 
 // mapHugePages reports whether it has set b.data. A kernel without transparent huge pages supplies ordinary ones.
 func (b *stagingBuffer) mapHugePages() bool {
-	mapping, err := unix.Mmap(-1, 0, stagingBytes+hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	mapping, err := unix.Mmap(-1, 0, StagingBytes+hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return false
 	}
 	// Munmap fails only for an unknown mapping.
 	runtime.AddCleanup(b, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
-	b.data = mapping[-reflect.ValueOf(mapping).Pointer()%hugePageBytes:][:stagingBytes]
+	b.data = mapping[-reflect.ValueOf(mapping).Pointer()%hugePageBytes:][:StagingBytes]
 	_ = unix.Madvise(b.data, unix.MADV_HUGEPAGE)
 	return true
 }

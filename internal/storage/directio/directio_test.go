@@ -14,9 +14,9 @@ import (
 )
 
 func TestDirectWriterPadsWithZeros(t *testing.T) {
-	writer, directory := NewWriter(), t.TempDir()
+	writer, directory := NewWriter(StagingBytes), t.TempDir()
 	var group sync.WaitGroup
-	for index, size := range []int{2*stagingBytes + 1, stagingBytes, stagingBytes - 1, 1<<20 + 128, BlockBytes + 1, BlockBytes, 1} {
+	for index, size := range []int{2*StagingBytes + 1, StagingBytes, StagingBytes - 1, 1<<20 + 128, BlockBytes + 1, BlockBytes, 1} {
 		group.Go(func() {
 			expected := make([]byte, (size+BlockBytes-1)/BlockBytes*BlockBytes)
 			_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(expected[:size])

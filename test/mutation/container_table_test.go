@@ -1,0 +1,20 @@
+package mutation_test
+
+var containerGroups = []mutationGroup{
+	{[]string{"internal/storage"}, []mutation{
+		{"sync-container", "storage", "syncLane", "l.file.SyncData()", "error(nil)"},
+		{"sync-container-directory", "storage", "createContainer", "w.paths.syncDirectory(directory)", "nil"},
+		{"sync-container-parent-directory", "storage", "createContainerDirectory", "w.paths.syncDirectory(w.options.Directory)", "nil"},
+		{"sync-hole-sequence", "storage", "advanceHoleSequence", "file.SyncData()", "nil"},
+		{"hole-follows-its-sequence", "storage", "reclaimSpace", "t.advanceHoleSequence()", "error(nil)"},
+		{"hole-under-old-index-is-lost", "storage", "isLost", " || c.holes[address]", ""},
+		{"short-container-is-lost", "storage", "checkContainer", "size >= requiredBytes && ", ""},
+		{"hole-is-not-read", "storage", "confirmLocation", "!address.isContainer", "true"},
+		{"pinned-container-is-kept", "storage", "takeReclamations", "entry.pinCount == 0", "true"},
+		{"expired-record-is-refused", "storage", "claimRecords", "t.expiries[*address].IsZero() || ", ""},
+		{"container-id-is-not-reused", "storage", "writeStates", "len(t.unflushedIDs) > 0", "false"},
+		{"containers-need-format-5", "storage", "writeLargeBlobs", "!d.hasFormat5()", "false"},
+	}},
+}
+
+func init() { groups = append(groups, containerGroups...) }
