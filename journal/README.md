@@ -148,6 +148,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The listing feed acknowledged a change that it had dropped](listing/dropped-change-acknowledged.md)
 - [The eviction of an ended session discarded acknowledged updates](listing/evicted-session-lost-updates.md)
 - [Evicting an ended session hid acknowledged keys](listing/eviction-dropped-handover.md)
+- [Pages waited 5 s for a process that had exited](listing/exited-primary.md)
 - [A failed hint let a much later write skip its listing wait](listing/failed-hint-skipped-listing-wait.md)
 - [A primary flushes its listing sessions before a move removes it](listing/flush-before-shard-move.md)
 - [A former primary was forgotten before its listing handover](listing/former-primary-forgotten-before-handover.md)

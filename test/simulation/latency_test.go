@@ -57,6 +57,8 @@ type latencyRun struct {
 	// faulty is the coordinator of the bucket's listing shard.
 	faulty  *host
 	profile *latencyProfile
+	// shardPrimaries holds the nodes that have taken part in a handover of that shard.
+	shardPrimaries map[rpc.Peer]bool
 }
 
 func startLatencyRun(t *testing.T, policy ring.Policy) *latencyRun {
@@ -67,7 +69,11 @@ func startLatencyRun(t *testing.T, policy ring.Policy) *latencyRun {
 		policy: policy, spareNodeCount: 14 - policy.MinListLength(), partitionCount: 16, timeScale: time.Second, splitThreshold: 10_000,
 	})}
 	r.bucket, r.profile = r.createBucket(plainBucket, nil), newLatencyProfile()
-	r.network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+	r.shardPrimaries = map[rpc.Peer]bool{}
+	r.network.Intercept = func(from, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		if method.Name == "listing.handover" {
+			r.shardPrimaries[from], r.shardPrimaries[to] = true, true
+		}
 		if method.Name == "listing.scan" && r.faulty == nil {
 			r.faulty = r.hosts[to.ID-1]
 		}
@@ -207,5 +213,31 @@ func TestFaultOfOneNodeCausesNoLastingWait(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestKilledAndPausedNodesKeepTailLatency(t *testing.T) {
+	const maxLatency, maxRatio = 600 * time.Millisecond, 1.5
+	for _, policy := range []ring.Policy{ring.Hot, ring.Cold} {
+		t.Run(fmt.Sprint(policy), func(t *testing.T) {
+			t.Parallel()
+			r := startLatencyRun(t, policy)
+			healthy := r.measurePhase(2 * time.Second)
+			r.faulty.killProcesses()
+			// A paused primary of the shard may hold acknowledged updates, for which pages wait by design.
+			r.hosts[slices.IndexFunc(r.hosts, func(h *host) bool { return !r.shardPrimaries[rpc.NodePeer(h.id)] })].node.Pause()
+			impaired := r.measurePhase(16 * time.Second)
+			r.measurePhase(maxLatency)
+			t.Logf("healthy: %v\nimpaired: %v", healthy, impaired)
+			if impaired.errorCount > 0 || r.violation != nil {
+				t.Errorf("error_count=%d violation=%v", impaired.errorCount, r.violation)
+			}
+			for name := range healthy.latencies {
+				p99, limit := impaired.getPercentile(name, 99), time.Duration(maxRatio*float64(healthy.getPercentile(name, 99)))
+				if maximum := impaired.getPercentile(name, 100); p99 > limit || maximum > maxLatency {
+					t.Errorf("operation=%s has p99=%v maximum=%v, expected at most %v and %v", name, p99, maximum, limit, maxLatency)
+				}
+			}
+		})
 	}
 }

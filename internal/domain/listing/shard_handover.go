@@ -96,9 +96,8 @@ func (s *shard) applyHandoverLocked(updates []update) {
 	s.applyUpdatesLocked(updates)
 }
 
-// fetchHandover returns no updates if the node of device is down, or has been silent for maxClientDelay. The Feeders then send them again.
-// A refused connection counts as silence, because the transport also reports one while it dials again after a reset.
-// An overloaded device or relay is not silence.
+// fetchHandover returns no updates if the node of device is down, has exited, or has been silent for maxClientDelay. The Feeders then
+// send them again. A reset connection counts as silence, and an overloaded device or relay does not.
 // onUnreachable follows each request that fails while device is suspected.
 func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, offset int, onUnreachable func()) handoverReply {
 	deadline := s.server.makeDeadline(maxClientDelay)
@@ -136,6 +135,7 @@ func (s *shard) fetchHandover(placement ring.Placement, device ring.DeviceID, of
 }
 
 // requestHandover sends request directly and, if that fails while its device is suspected, through a relay until relayDeadline.
+// The reply is empty if no voter finds a listener: the process has exited, and its sessions with it.
 func (s *shard) requestHandover(
 	placement ring.Placement, request *handoverRequest, retryCount int, relayDeadline time.Time, onUnreachable func(),
 ) (*handoverReply, error) {
@@ -143,7 +143,11 @@ func (s *shard) requestHandover(
 	reply, err := callPrimary(s.server, handoverMethod, route, request, s.server.makeDeadline(attemptTimeout))
 	if m := s.server.Maps.Current(); err != nil && !s.server.IsReachable(m, route.Device) && !s.server.isOnlyDeviceDown(m, route.Device) {
 		onUnreachable()
+		isRefused := rpc.IsConnectionRefused(err)
 		reply, err = s.relayHandover(placement, request, retryCount, sched.Earliest(s.server.makeDeadline(attemptTimeout), relayDeadline))
+		if isRefused && rpc.GetCode(err) == rpc.CodeNotFound {
+			return &handoverReply{}, nil
+		}
 	}
 	return reply, err
 }

@@ -13,8 +13,11 @@ import (
 // A primary without a link to any other primary still wins ballots with the handoffs. The ballots then alternate too
 // quickly for either side to skip the other's handover, which also holds acknowledged updates.
 
-// relayHandover sends request through another voter, which retryCount selects.
-func (s *shard) relayHandover(placement ring.Placement, request *handoverRequest, retryCount int, deadline time.Time) (*handoverReply, error) {
+// relayHandover sends request through another voter, which retryCount selects. A firewall may refuse the connections of some
+// voters, so it fails with rpc.CodeNotFound only if every reachable one does.
+func (s *shard) relayHandover(
+	placement ring.Placement, request *handoverRequest, retryCount int, deadline time.Time,
+) (reply *handoverReply, err error) {
 	m := s.server.Maps.Current()
 	relays := slices.DeleteFunc(slices.Clone(placement.Voters()), func(device ring.DeviceID) bool {
 		return device == s.ballot.Device || device == request.Address.Route.Device || !s.server.IsReachable(m, device)
@@ -22,13 +25,23 @@ func (s *shard) relayHandover(placement ring.Placement, request *handoverRequest
 	if len(relays) == 0 {
 		return nil, rpc.Errorf(rpc.CodeUnreachable, "no voter can relay to device=%d", request.Address.Route.Device)
 	}
-	route := m.MakeRoute(placement, relays[retryCount%len(relays)])
-	return quorum.CallDevice(s.server.Environment, relayHandoverMethod, route, request, deadline)
+	for index := range relays {
+		route := m.MakeRoute(placement, relays[(retryCount+index)%len(relays)])
+		reply, err = quorum.CallDevice(s.server.Environment, relayHandoverMethod, route, request, deadline)
+		if rpc.GetCode(err) != rpc.CodeNotFound {
+			break
+		}
+	}
+	return reply, err
 }
 
+// handleRelayHandover fails with rpc.CodeNotFound only if no process listens at the address of the device.
 func (s *Server) handleRelayHandover(peer rpc.Peer, request *handoverRequest) (*handoverReply, error) {
 	s.LearnFromRoute(peer, request.Address.Route)
 	reply, err := quorum.CallDevice(s.Environment, handoverMethod, request.Address.Route, new(*request), s.makeDeadline(attemptTimeout))
+	if rpc.IsConnectionRefused(err) {
+		return nil, rpc.Errorf(rpc.CodeNotFound, "the node of device=%d has no process: %v", request.Address.Route.Device, err)
+	}
 	// A full send queue to a silent device also fails with rpc.CodeOverloaded, which would keep the caller waiting.
 	if device := request.Address.Route.Device; err != nil && !s.IsReachable(s.Maps.Current(), device) {
 		return nil, rpc.Errorf(rpc.CodeNoReply, "device=%d is suspected: %v", device, err)

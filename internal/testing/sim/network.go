@@ -63,6 +63,12 @@ func (n *Network) isCut(from, to rpc.Peer) bool {
 	return len(n.cutLinks) > 0 && from != to && n.cutLinks[[2]rpc.Peer{from, to}]
 }
 
+// isConnectionRefused reports whether the host of a killed process answers a dial.
+func (n *Network) isConnectionRefused(from, to rpc.Peer) bool {
+	target := n.endpoints[to]
+	return target != nil && target.process.isKilled && !n.isCut(from, to) && !n.isCut(to, from)
+}
+
 // Endpoint implements rpc.Transport for one Process.
 type Endpoint struct {
 	network *Network
@@ -92,9 +98,10 @@ func (c *call) finish(reply rpc.Message, err error) {
 }
 
 func (c *call) scheduleFailure(delay time.Duration, code rpc.Code, peer rpc.Peer, cause string) {
+	isRefused := code == rpc.CodeUnreachable && c.caller.network.isConnectionRefused(c.caller.peer, peer)
 	c.caller.network.world.scheduleOn(c.caller.process, delay, func() {
 		if c.done != nil {
-			c.finish(nil, rpc.Errorf(code, "%s: peer=%v %s", c.method.Name, peer, cause))
+			c.finish(nil, &rpc.Error{Code: code, Message: fmt.Sprintf("%s: peer=%v %s", c.method.Name, peer, cause), IsConnectionRefused: isRefused})
 		}
 	})
 }

@@ -3,6 +3,7 @@ package rpc
 import (
 	"errors"
 	"fmt"
+	"syscall"
 )
 
 //go:generate go tool msgp -file error.go -io=false -tests=false
@@ -49,6 +50,8 @@ type Error struct {
 	Message string
 	// Revision is the catalog revision of the refusing process, for CodeStaleMap.
 	Revision uint64
+	// IsConnectionRefused means that the last dial found no listener at the address of the peer. It is not sent.
+	IsConnectionRefused bool `msg:"-"`
 }
 
 // Empty is a message without fields.
@@ -73,7 +76,7 @@ func FindCode(err error) (code Code, found bool) {
 // ToError returns an *Error with the text of err, and the code that GetCode returns.
 func ToError(err error) *Error {
 	if inner, found := errors.AsType[*Error](err); found {
-		return &Error{Code: inner.Code, Message: err.Error(), Revision: inner.Revision}
+		return &Error{Code: inner.Code, Message: err.Error(), Revision: inner.Revision, IsConnectionRefused: inner.IsConnectionRefused}
 	}
 	return &Error{Code: GetCode(err), Message: err.Error()}
 }
@@ -87,4 +90,15 @@ func GetCode(err error) Code {
 		return code
 	}
 	return CodeInternal
+}
+
+func newUnreachableError(cause error) error {
+	return &Error{Code: CodeUnreachable, Message: cause.Error(), IsConnectionRefused: errors.Is(cause, syscall.ECONNREFUSED)}
+}
+
+// IsConnectionRefused reports whether a call has failed with err because no process listens at the address of its peer.
+// A paused or overloaded process still listens, and a reset of an open connection does not count.
+func IsConnectionRefused(err error) bool {
+	inner, found := errors.AsType[*Error](err)
+	return found && inner.IsConnectionRefused
 }

@@ -115,3 +115,26 @@ func TestLongPollPingsOnlyAfterItsDeadline(t *testing.T) {
 	requireCode(t, (<-sendRequest(client, &pollMethod, &message{}, 500*time.Millisecond)).err, rpc.CodeNoReply)
 	testutil.WaitUntil(t, testTimeout, "the dead connection is closed", func() bool { return client.ConnectionCount() == 0 })
 }
+
+func TestOnlyClosedListenerRefusesConnections(t *testing.T) {
+	for _, hasListener := range []bool{false, true} {
+		f := newFixture(t)
+		server, client := f.startServer(serverPeer, rpc.TestLimits{}), f.startClient(clientPeer, rpc.TestLimits{})
+		if hasListener {
+			// The proxy accepts each connection, and closes it once the server is gone.
+			f.startProxy()
+		}
+		testutil.RequireNoError(t, pingServer(client))
+		server.Close()
+		if !hasListener {
+			testutil.WaitUntil(t, testTimeout, "the connection is refused", func() bool { return rpc.IsConnectionRefused(pingServer(client)) })
+			continue
+		}
+		for range 20 {
+			if err := pingServer(client); err == nil || rpc.IsConnectionRefused(err) {
+				t.Fatalf("error=%v, expected a failure other than a refused connection", err)
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+	}
+}

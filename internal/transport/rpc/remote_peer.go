@@ -131,7 +131,7 @@ func (r *remotePeer) clearSuspicionLocked() {
 
 // markDownLocked makes calls fail fast until the failed lane has been dialed again.
 func (r *remotePeer) markDownLocked(failed lane, cause error) {
-	r.failure = Errorf(CodeUnreachable, "%v", cause)
+	r.failure = newUnreachableError(cause)
 	r.isSuspected.Store(true)
 	if !r.isRedialing {
 		slog.Debug("rpc: peer is down", "peer", r.peer, "error", cause)
@@ -177,7 +177,7 @@ func (r *remotePeer) finishRedialAttempt(failed lane, s *socket, err error) {
 		if errors.Is(err, errUnknownAddress) {
 			r.clearSuspicionLocked()
 		} else if r.failure != nil {
-			r.failure = Errorf(CodeUnreachable, "%v", err)
+			r.failure = newUnreachableError(err)
 		}
 		r.mutex.Unlock()
 		return
