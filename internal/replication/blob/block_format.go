@@ -25,6 +25,15 @@ func (f Format) blockSize() int {
 
 func (f Format) storedBlockSize() int { return f.blockSize() + checksumSize }
 
+// readStride is the distance between two blocks in the memory of a rangeReader. Plain blocks are joined there, so that one
+// write sends many. Encrypted ones stay where they are, because the decryption joins them.
+func (f Format) readStride() int {
+	if f == FormatEncrypted {
+		return f.storedBlockSize()
+	}
+	return f.blockSize()
+}
+
 // scaleSize converts plainSize, a whole number of blocks of FormatPlain, to as many blocks of f.
 func (f Format) scaleSize(plainSize int) int { return plainSize / blockSize * f.blockSize() }
 

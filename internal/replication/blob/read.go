@@ -132,7 +132,7 @@ func (h *Header) describesBlob(policy ring.Policy, ref Ref) bool {
 type rangeReader struct {
 	extentReader
 	start, end int
-	// contents holds the bytes of each fragment of the span from its first block, without checksums.
+	// contents holds the bytes of each fragment of the span from its first block, with a block at every Format.readStride.
 	contents stripe
 	err      error
 }
@@ -180,11 +180,14 @@ func (r *rangeReader) fetchRange() *rangeReader {
 	r.err = r.fetchBlocks(r.client.makeExtentDeadline())
 	for fetched := r.fragments; fetched != 0 && r.err == nil; fetched &= fetched - 1 {
 		fragment := fetched.findLowest()
-		contents := rpc.Payload{Data: r.ref.Format.removeChecksums(r.blocks[fragment].Data), Owner: r.blocks[fragment].Owner}
+		contents := r.blocks[fragment]
+		if r.ref.Format.readStride() == r.ref.Format.blockSize() {
+			contents.Data = r.ref.Format.removeChecksums(contents.Data)
+		}
 		if admitted.contains(fragment) {
 			r.client.cache.addChunk(r.makeChunkID(fragment), contents)
 		}
-		contents.Data = contents.Data[(requested.firstBlock-r.firstBlock)*r.ref.Format.blockSize():]
+		contents.Data = contents.Data[(requested.firstBlock-r.firstBlock)*r.ref.Format.readStride():]
 		r.contents[fragment], r.blocks[fragment] = contents, rpc.Payload{}
 	}
 	r.blocks.release()
@@ -214,7 +217,7 @@ func (r *rangeReader) takeCachedChunks() (admitted fragmentSet) {
 		fragment := remaining.findLowest()
 		switch contents, isAdmitted := r.client.cache.findChunk(r.makeChunkID(fragment), amplification); {
 		case contents.Data != nil:
-			contents.Data = contents.Data[r.firstBlock%chunkBlockCount*r.ref.Format.blockSize():]
+			contents.Data = contents.Data[r.firstBlock%chunkBlockCount*r.ref.Format.readStride():]
 			r.contents[fragment] = contents
 			r.fragments &^= 1 << fragment
 		case isAdmitted:
@@ -248,10 +251,15 @@ func (r *rangeReader) writeRange(writer io.Writer) error {
 	return nil
 }
 
-// sliceFragment returns the bytes of the extent from offset to the end of their fragment or of the range.
+// sliceFragment returns the bytes of the range that are contiguous in memory from offset.
 func (r *rangeReader) sliceFragment(offset int) []byte {
-	fragmentSize := r.ref.makeLayout(r.partition.Policy(), r.extent).payloadSize()
-	contents := r.contents[offset/fragmentSize].Data[offset%fragmentSize-r.firstBlock*r.ref.Format.blockSize():]
+	format, fragmentSize := r.ref.Format, r.ref.makeLayout(r.partition.Policy(), r.extent).payloadSize()
+	contents, start := r.contents[offset/fragmentSize].Data, offset%fragmentSize-r.firstBlock*format.blockSize()
+	if format.readStride() != format.blockSize() {
+		contents, _ = format.splitBlock(contents, start/format.blockSize())
+		start %= format.blockSize()
+	}
+	contents = contents[start:]
 	return contents[:min(len(contents), r.end-offset)]
 }
 
