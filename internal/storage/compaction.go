@@ -13,6 +13,8 @@ import (
 const (
 	relocationBatchBytes = 512 << 10
 	windowBytes          = 256 << 10
+	// hardDiskWindowBytes replaces windowBytes on a device with a separate index. It takes three times as long as a seek.
+	hardDiskWindowBytes = 4 << 20
 	// Compaction runs while garbage exceeds one part in garbageDivisor of the flushed segments.
 	garbageDivisor              = 3
 	garbageDivisorUnderPressure = 32
@@ -104,9 +106,13 @@ func (c *compactor) readRange(position logPosition, size int) ([]byte, error) {
 		return c.window.data[offset:][:size], nil
 	}
 	remainingBytes := c.segments.getSegment(position.segmentID).fileBytes - position.offset
+	maxBytes := int64(windowBytes)
+	if c.space.hasSeparateIndex() {
+		maxBytes = hardDiskWindowBytes
+	}
 	var err error
 	// An unreadable sector in the window must not affect the blobs beside it.
-	for _, length := range slices.Compact([]int{max(size, int(min(windowBytes, remainingBytes))), size}) {
+	for _, length := range slices.Compact([]int{max(size, int(min(maxBytes, remainingBytes))), size}) {
 		c.releaseWindow()
 		memory := buffer.Get(length)
 		c.window.memory = memory

@@ -23,7 +23,8 @@ type indexScheduler struct {
 }
 
 func newIndexScheduler() *indexScheduler {
-	// The default scheduler polls ten times a second for changes of a limit that is constant here.
+	// The default scheduler polls ten times a second for changes of Pebble's limit, which rises from one
+	// compaction to three with the backlog. This one reads it at the end of each flush and compaction.
 	return &indexScheduler{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
 }
 

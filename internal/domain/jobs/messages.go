@@ -71,8 +71,10 @@ type Progress struct {
 	DueAt, StartedAt int64
 	// ReadSize is the stored size of the copies that the pass has visited, and Cost also counts their seeks.
 	ReadSize, Cost int64
-	// HasSkipped means that the pass has failed to list a partition.
+	// HasSkipped means that the pass has met a copy of an unknown format.
 	HasSkipped bool
 	// FinishedAt is the end of the last complete pass, or 0. UnauditedSince is that time, or else the first start of the auditor.
 	FinishedAt, UnauditedSince int64
+	// Cursor is that of the first storage.AuditPage that the pass has not completed.
+	Cursor []byte
 }

@@ -3,12 +3,10 @@ package scrub
 import (
 	"cmp"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
-	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/storage"
@@ -32,16 +30,15 @@ const (
 	indexBytesPerSecond = 16 << 20
 )
 
-// auditor reads every copy of a device in ascending order of partitions, and then its index.
+// auditor reads every copy of a device in the order of storage.AuditReader, and then its index.
 type auditor struct {
 	*device
 	progress jobs.Progress
-	iterator jobs.CopyIterator
-	// page holds the unread copies of the last page, which is of progress.Partition.
-	page []blob.CopyInfo
-	// isListed means that iterator holds the rest of the pass. saveAt limits the rate of the saves.
-	isListed bool
-	saveAt   time.Time
+	// page holds the unread copies of the page at progress.Cursor.
+	page storage.AuditPage
+	// hasReadAllPages means that only the index remains. saveAt limits the rate of the saves.
+	hasReadAllPages bool
+	saveAt          time.Time
 	// indexState is that of the current pass, which ends only after the verification of the index.
 	indexState atomic.Int32
 	// finishedAt and unauditedSince publish the progress to Status. Both are cluster times in Unix milliseconds.
@@ -88,75 +85,86 @@ func (a *auditor) isDue(m *catalog.Map) bool {
 		float64(a.progress.Cost) < unpacedCost+elapsed*minCostPerSecond
 }
 
-func (a *auditor) runStep(m *catalog.Map) (cost int, firstErr error) {
-	if !a.isListed {
-		if err := a.listRemainingPartitions(m); err != nil {
-			return 0, err
-		}
-	}
-	verifier := a.Blobs.NewVerifier(storage.PriorityMaintenance)
-	defer verifier.Close()
-	for deadline := a.Runtime.Now().Add(auditStepDuration); cost < auditStepCost && a.Runtime.Now().Before(deadline) && a.isDue(m); {
-		switch {
-		case len(a.page) > 0:
-			copyCost, err := a.auditCopy(verifier, &a.page[0])
-			if err != nil {
-				a.progress.DueAt = a.Maps.ClusterTime().Add(jobs.GetRetryDelay(m)).UnixMilli()
-				return cost, err
-			}
-			cost, a.page = cost+copyCost, a.page[1:]
-		case len(a.iterator.Partitions) > 0:
-			cost, firstErr = cost+jobs.RecordCost, cmp.Or(firstErr, a.readPage())
-		case a.startIndexVerification():
-		default:
-			a.finishPass(m)
-			return cost, firstErr
-		}
-	}
-	return cost, firstErr
-}
-
-// listRemainingPartitions starts a pass, or continues the stored one.
-func (a *auditor) listRemainingPartitions(m *catalog.Map) error {
-	partitions, err := a.Blobs.ListPartitions()
-	if err != nil {
-		return err
-	}
+func (a *auditor) runStep(m *catalog.Map) (cost int, _ error) {
 	// A pass that begins late has the schedule of one that began on time.
 	latestStart := a.progress.UnauditedSince + (m.Settings.AuditPeriod / idlePeriodDivisor).Milliseconds()
 	a.progress.StartedAt = cmp.Or(a.progress.StartedAt, min(a.Maps.ClusterTime().UnixMilli(), latestStart))
-	a.iterator.Partitions = slices.DeleteFunc(partitions, func(partition ring.PartitionID) bool { return partition < a.progress.Partition })
-	a.isListed = true
-	return nil
+	verifier := a.Blobs.NewPassVerifier()
+	defer verifier.Close()
+	a.page.IsPrefetched = false
+	// A step completes a prefetched page, because the next one would need a seek for each copy.
+	for deadline := a.Runtime.Now().Add(auditStepDuration); a.page.IsPrefetched && len(a.page.Blobs) > 0 ||
+		cost < auditStepCost && a.Runtime.Now().Before(deadline) && a.isDue(m); {
+		var err error
+		copyCost := jobs.RecordCost
+		switch {
+		case len(a.page.Blobs) > 0:
+			copyCost, err = a.auditNextCopy(verifier)
+		case !a.hasReadAllPages:
+			err = a.readPage(verifier)
+		case a.startIndexVerification():
+			continue
+		default:
+			a.finishPass(m)
+			return cost, nil
+		}
+		if err != nil {
+			a.progress.DueAt = a.Maps.ClusterTime().Add(jobs.GetRetryDelay(m)).UnixMilli()
+			return cost, err
+		}
+		cost += copyCost
+	}
+	return cost, nil
 }
 
-func (a *auditor) readPage() error {
-	partition, page, err := a.iterator.ReadPage(a.Disk)
-	hasAdvanced := partition != a.progress.Partition
-	a.page, a.progress.Partition, a.progress.HasSkipped = page, partition, a.progress.HasSkipped || err != nil
-	if hasAdvanced && a.Runtime.Now().After(a.saveAt) {
-		a.saveAt = a.Runtime.Now().Add(auditStepDuration)
-		a.SaveProgress(Job, a.progress)
+func (a *auditor) readPage(verifier *blob.PassVerifier) error {
+	page, err := verifier.ReadPage(a.progress.Cursor)
+	if err == nil {
+		a.page = page
+		a.skipCopies(0)
 	}
 	return err
 }
 
-// auditCopy returns the cost of info. After an error, such as a lack of file descriptors, the copy is still unread.
-func (a *auditor) auditCopy(verifier *blob.Verifier, info *blob.CopyInfo) (int, error) {
-	cost := jobs.RecordCost
-	if info.Header.TrashedAt == 0 {
-		address := blob.Address{Partition: a.progress.Partition, Owner: info.Owner, CopyID: info.Header.CopyID()}
+// skipCopies advances to the next page after the last copy.
+func (a *auditor) skipCopies(copyCount int) {
+	a.page.Blobs = a.page.Blobs[copyCount:]
+	if len(a.page.Blobs) > 0 {
+		return
+	}
+	a.page.Blobs, a.progress.Cursor, a.hasReadAllPages = nil, a.page.NextCursor, a.page.NextCursor == nil
+	if !a.hasReadAllPages && a.Runtime.Now().After(a.saveAt) {
+		a.saveAt = a.Runtime.Now().Add(auditStepDuration)
+		a.SaveProgress(Job, a.progress)
+	}
+}
+
+// auditNextCopy returns the cost of the copy. After an error, such as a lack of file descriptors, it is still unread,
+// unless its header has an unknown format.
+func (a *auditor) auditNextCopy(verifier *blob.PassVerifier) (int, error) {
+	cost, listed := jobs.RecordCost, &a.page.Blobs[0]
+	address, isTrashed, err := blob.DecodeAuditedBlob(listed)
+	if err != nil {
+		a.progress.HasSkipped = true
+		a.skipCopies(1)
+		return 0, err
+	}
+	if !isTrashed {
 		// The device quarantines a corrupt copy.
 		if err := verifier.VerifyCopy(address); err != nil && rpc.GetCode(err) != rpc.CodeCorrupt && rpc.GetCode(err) != rpc.CodeNotFound {
 			return 0, err
 		}
-		cost += auditCopyCost + int(info.StoredSize)
+		cost += listed.Size
+		if !a.page.IsPrefetched {
+			cost += auditCopyCost
+		}
 	}
-	a.progress.ReadSize, a.progress.Cost = a.progress.ReadSize+int64(info.StoredSize), a.progress.Cost+int64(cost)
+	a.progress.ReadSize, a.progress.Cost = a.progress.ReadSize+int64(listed.Size), a.progress.Cost+int64(cost)
+	a.skipCopies(1)
 	return cost, nil
 }
 
-// finishPass counts only a pass that has listed every partition as an audit.
+// finishPass counts only a pass that has skipped no copy as an audit.
 func (a *auditor) finishPass(m *catalog.Map) {
 	now, finished := a.Maps.ClusterTime(), a.progress
 	if !finished.HasSkipped {
@@ -164,7 +172,7 @@ func (a *auditor) finishPass(m *catalog.Map) {
 	}
 	idleTime := min(idleRetryDelayCount*jobs.GetRetryDelay(m), m.Settings.AuditPeriod/idlePeriodDivisor)
 	a.progress = jobs.Progress{DueAt: now.Add(idleTime).UnixMilli(), FinishedAt: finished.FinishedAt, UnauditedSince: finished.UnauditedSince}
-	a.page, a.isListed = nil, false
+	a.hasReadAllPages = false
 	a.SaveProgress(Job, a.progress)
 	a.publishProgress()
 	a.indexState.Store(indexUnverified)

@@ -21,6 +21,28 @@ func (d *Device) NewVerifier(priority storage.Priority) *Verifier {
 	return &Verifier{Close: release, device: d, view: view}
 }
 
+// PassVerifier is a Verifier for a pass over all local copies.
+type PassVerifier struct {
+	Verifier
+	// ReadPage is storage.AuditReader.ReadPage.
+	ReadPage func(cursor []byte) (storage.AuditPage, error)
+}
+
+// NewPassVerifier returns a PassVerifier for a few pages.
+func (d *Device) NewPassVerifier() *PassVerifier {
+	reader, release := storage.NewAuditReader(d.Store, storage.PriorityMaintenance)
+	return &PassVerifier{Verifier: Verifier{Close: release, device: d, view: reader}, ReadPage: reader.ReadPage}
+}
+
+// DecodeAuditedBlob leaves a corrupt header to Verifier.VerifyCopy.
+func DecodeAuditedBlob(listed *storage.AuditedBlob) (_ Address, isTrashed bool, _ error) {
+	header, err := decodeHeader(listed.Key, listed.Header)
+	if rpc.GetCode(err) == rpc.CodeCorrupt {
+		err = nil
+	}
+	return parseStorageKey(listed.Key), header.TrashedAt != 0, err
+}
+
 // VerifyCopy reads a whole copy and checks it against the digest from its upload. It updates the quarantine.
 func (v *Verifier) VerifyCopy(address Address) error {
 	err := v.device.verifyStoredCopy(v.view, address)
