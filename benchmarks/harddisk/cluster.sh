@@ -109,6 +109,8 @@ restart_uncached() {
 	# Writes to other keys elect the coordinators, whose commits would otherwise be measured.
 	run_bench --workload put --keys 4000 --operations 4000 --cold-share 0.5 --size 64 --connections 8 >/dev/null
 	sleep 2
+	# The replay of the logs has read the newest segments.
+	find "$case_directory/disks" -name '*.log' -ignore_readdir_race -exec dd if={} iflag=nocache count=0 status=none \;
 	set_delay 1
 }
 

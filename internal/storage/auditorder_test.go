@@ -20,22 +20,12 @@ type readCountingFS struct {
 	readCount atomic.Int32
 }
 
-type readCountingFile struct {
-	vfs.File
-	readCount *atomic.Int32
-}
-
 func (f *readCountingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := f.faultFS.Open(name, options...)
 	if err != nil || !strings.HasPrefix(name, testDirectory) {
 		return file, err
 	}
 	return readCountingFile{File: file, readCount: &f.readCount}, nil
-}
-
-func (f readCountingFile) ReadAt(data []byte, offset int64) (int, error) {
-	f.readCount.Add(1)
-	return f.File.ReadAt(data, offset)
 }
 
 // auditFixture has about 18 MiB in inline blobs, segments and containers, whose key order is not their physical order.

@@ -31,7 +31,9 @@ func (p *AuditPage) addBlob(key, header []byte, size int) {
 	p.byteCount += size
 }
 
-func (p *AuditPage) isFull() bool { return len(p.Blobs) >= maxAuditPageLength || p.byteCount >= auditPageBytes }
+func (p *AuditPage) isFull() bool {
+	return len(p.Blobs) >= maxAuditPageLength || p.byteCount >= auditPageBytes
+}
 
 // AuditReader is the view of WithoutCaches for a pass, which lists every blob that exists from its first page to its last.
 type AuditReader interface {
@@ -42,15 +44,15 @@ type AuditReader interface {
 
 // NewAuditReader lists the blobs in physical order if store has costly seeks, and otherwise in key order. release ends the use of reader.
 func NewAuditReader(store Store, priority Priority) (reader AuditReader, release func()) {
-	view, release := WithoutCaches(store, priority)
+	view, releaseView := WithoutCaches(store, priority)
 	uncached, isDevice := view.(*uncachedView)
 	if !isDevice || !uncached.HasCostlySeeks() {
-		return keyOrderReader{view}, release
+		return keyOrderReader{view}, releaseView
 	}
 	physical := &physicalOrderReader{uncachedView: uncached}
 	return physical, func() {
 		physical.window.memory.Release()
-		release()
+		releaseView()
 	}
 }
 

@@ -8,7 +8,10 @@ var flashLogGroups = []mutationGroup{
 		{"wal-is-emptied-before-its-move", "storage", "moveWAL", "w.writeBehind()", "error(nil)"},
 		{"failed-wal-move-stops-device", "storage", "moveWAL", "&& !exists", "&& (exists || !exists)"},
 		{"former-wal-is-removed", "storage", "removeFormerFile", "w.fs.Remove(w.paths.getPath(walName))", "error(nil)"},
-	}},
+		{"audit-lists-damaged-segment", "storage", "readSegmentPage",
+			"r.listIndexedBlobs(fileName{id: cursor.FileID}, cursor.Offset, page.NextCursor)", "page, nil"},
+		{"audit-lists-damaged-container", "storage", "readContainerPage", "err = errPageUnreadable", "err = nil"},
+		{"audit-checks-operations", "storage", "addFrameBlobs", "!= header.operationChecksum", "== 0"},
 	{[]string{"internal/replication/blob"}, []mutation{
 		{"offer-waits-for-removals", "replication/blob", "storeOfferedCopy", "d.addPendingRemovals(0) > 0", "false"},
 		{"offer-skips-trash", "replication/blob", "storeOfferedCopy", " || header.TrashedAt != 0", ""},

@@ -107,6 +107,9 @@ func (o *diskOracle) getFragment(storageKey []byte) (*storedBlob, *storedFragmen
 // storeFragment requires that the copy of an OperationPutBlob equals all earlier ones.
 func (o *diskOracle) storeFragment(device ring.DeviceID, operation storage.Operation) *storedFragment {
 	b, f := o.getFragment(operation.Key)
+	if o.options.policy == ring.Cold && f == &b.extents[0].fragments[0] {
+		operation.Blob.Data = o.cutPlainCopy(b, operation)
+	}
 	if f.data == nil {
 		f.storageKey, f.data, b.isPart = bytes.Clone(operation.Key), bytes.Clone(operation.Blob.Data), operation.Value[hasUploadOffset] != 0
 	} else if !bytes.Equal(f.data, operation.Blob.Data) {
@@ -114,6 +117,22 @@ func (o *diskOracle) storeFragment(device ring.DeviceID, operation storage.Opera
 			device, len(operation.Blob.Data), len(f.data), b)
 	}
 	return f
+}
+
+// cutPlainCopy returns the fragment 0 of an OperationPutBlob. A plain copy after it must equal the data fragments.
+func (o *diskOracle) cutPlainCopy(b *storedBlob, operation storage.Operation) []byte {
+	const checksumSize = 8
+	extentSize, _ := binary.Uvarint(operation.Value[hasUploadOffset+1:])
+	data, payloadSize := operation.Blob.Data, (int(extentSize)+ring.DataFragmentCount-1)/ring.DataFragmentCount
+	if len(data) != checksumSize+(1+ring.DataFragmentCount)*payloadSize {
+		return data
+	}
+	for index, f := range b.extents[0].fragments[:ring.DataFragmentCount] {
+		if f.data != nil && !bytes.HasPrefix(data[checksumSize+(1+index)*payloadSize:], f.data[:payloadSize]) {
+			o.reportViolation("wrong copy: the plain copy differs from fragment=%d: %v", index, b)
+		}
+	}
+	return data[:payloadSize+checksumSize]
 }
 
 // observeCopy returns the owner of the copy after a removal.

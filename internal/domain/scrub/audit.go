@@ -92,9 +92,7 @@ func (a *auditor) runStep(m *catalog.Map) (cost int, _ error) {
 	verifier := a.Blobs.NewPassVerifier()
 	defer verifier.Close()
 	a.page.IsPrefetched = false
-	// A step completes a prefetched page, because the next one would need a seek for each copy.
-	for deadline := a.Runtime.Now().Add(auditStepDuration); a.page.IsPrefetched && len(a.page.Blobs) > 0 ||
-		cost < auditStepCost && a.Runtime.Now().Before(deadline) && a.isDue(m); {
+	for deadline := a.Runtime.Now().Add(auditStepDuration); a.continuesStep(m, cost, deadline); {
 		var err error
 		copyCost := jobs.RecordCost
 		switch {
@@ -103,7 +101,7 @@ func (a *auditor) runStep(m *catalog.Map) (cost int, _ error) {
 		case !a.hasReadAllPages:
 			err = a.readPage(verifier)
 		case a.startIndexVerification():
-			continue
+			return cost, nil
 		default:
 			a.finishPass(m)
 			return cost, nil
@@ -115,6 +113,15 @@ func (a *auditor) runStep(m *catalog.Map) (cost int, _ error) {
 		cost += copyCost
 	}
 	return cost, nil
+}
+
+// continuesStep completes a prefetched page, for which the next step would need a seek per copy. It then ignores the schedule,
+// because the next page is adjacent on the disk.
+func (a *auditor) continuesStep(m *catalog.Map, cost int, deadline time.Time) bool {
+	if a.page.IsPrefetched && len(a.page.Blobs) > 0 {
+		return true
+	}
+	return cost < auditStepCost && a.Runtime.Now().Before(deadline) && (a.page.IsPrefetched || a.isDue(m))
 }
 
 func (a *auditor) readPage(verifier *blob.PassVerifier) error {
