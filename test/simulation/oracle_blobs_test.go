@@ -121,7 +121,6 @@ func (o *diskOracle) storeFragment(device ring.DeviceID, operation storage.Opera
 
 // cutPlainCopy returns the fragment 0 of an OperationPutBlob. A plain copy after it must equal the data fragments.
 func (o *diskOracle) cutPlainCopy(b *storedBlob, operation storage.Operation) []byte {
-	const checksumSize = 8
 	extentSize, _ := binary.Uvarint(operation.Value[hasUploadOffset+1:])
 	data, payloadSize := operation.Blob.Data, (int(extentSize)+ring.DataFragmentCount-1)/ring.DataFragmentCount
 	if len(data) != checksumSize+(1+ring.DataFragmentCount)*payloadSize {
@@ -175,6 +174,10 @@ func (f *storedFragment) loadCopy(device ring.DeviceID, store storage.Store) {
 		data = make([]byte, size)
 		return data
 	})
+	// A plain copy may follow fragment 0.
+	if err == nil && f.storageKey[len(f.storageKey)-1] == 0 && len(data) == len(f.data)+ring.DataFragmentCount*(len(f.data)-checksumSize) {
+		data = data[:len(f.data)]
+	}
 	if err == nil && bytes.Equal(data, f.data) {
 		f.addCopy(device, header)
 	} else if err == nil {

@@ -14,7 +14,6 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
-	"ringstore/internal/transport/rpc"
 )
 
 // diskStallTimeout is the time without a completed disk operation after which a node continues without a device.
@@ -37,6 +36,8 @@ type deviceOpener struct {
 	mustWait func() bool
 	// mustStayOpen is the storage.Options.MustWait of each device.
 	mustStayOpen func() bool
+	// permitsFormat5 is the storage.Options.PermitsFormat5 of each device.
+	permitsFormat5 func() bool
 	// offerLateDevice, unless it is nil, reports whether it has taken ownership of the result of an abandoned opening.
 	offerLateDevice func(*device) bool
 }
@@ -169,7 +170,7 @@ func (o deviceOpener) openEntry(m *catalog.Map, entry *catalog.Device, setting c
 		DeviceNonce: entry.Nonce, AllowEmpty: formatErr == nil || o.allowEmpty,
 		CapacityBytes: uint64(setting.CapacityBytes), CacheBytes: setting.CacheBytes, ObserveSequence: evidence.ObserveSequence,
 		ObserveCommit: newCommitObserver(setting.Name), ObserveProgress: observeProgress, StallTimeout: o.stallTimeout, MustWait: o.mustStayOpen,
-		PermitsFormat5: func() bool { return o.getMap().ClusterVersion.Permits(rpc.GateDeviceFormat5) },
+		PermitsFormat5: o.permitsFormat5,
 	})
 	if errors.Is(err, storage.ErrEmptyDirectory) {
 		return nil, fmt.Errorf("%w; %w", err, formatErr)

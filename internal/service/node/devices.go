@@ -18,6 +18,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
+	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -71,7 +72,8 @@ func openDevices(
 	m := &deviceManager{connection: connection, settings: settings, running: map[string]*device{}, locks: map[string]*sched.Semaphore{}}
 	m.opener = deviceOpener{
 		getMap: connection.Follower.Current, node: ring.NodeID(connection.Credentials.Peer().ID), stallTimeout: diskStallTimeout,
-		mountPoints: new(sync.Map), evidence: evidence,
+		permitsFormat5: func() bool { return connection.Follower.Current().ClusterVersion.Permits(rpc.GateDeviceFormat5) },
+		mountPoints:    new(sync.Map), evidence: evidence,
 		// A failed device needs a new incarnation, which only a started node with controllers can obtain.
 		mustStayOpen: func() bool { return ctx.Err() == nil && (!m.hasStarted.Load() || !connection.Follower.IsConnected()) },
 	}
