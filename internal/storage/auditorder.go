@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
 	"ringstore/internal/base/buffer"
@@ -18,7 +19,8 @@ const (
 	// A gap between two records of more than maxAuditGapBytes takes longer to read than a seek, and ends the page.
 	maxAuditGapBytes = 1 << 20
 	// lastFrameBytes are read beyond a page, so that its last frame rarely needs a second read.
-	lastFrameBytes = 256 << 10
+	lastFrameBytes   = 256 << 10
+	diskRequestBytes = 512 << 10
 )
 
 // errPageUnreadable means that the frames or labels of a page do not name its blobs, so that the index must.
@@ -255,6 +257,7 @@ func (r *physicalOrderReader) loadWindow(name fileName, span byteRange, limit in
 		return errPageUnreadable
 	}
 	defer file.Close()
+	file.File = sequentialFile{file.File}
 	memory := buffer.Get(int(min(directio.RoundUpToBlock(span.end), limit) - start))
 	if _, err := file.ReadAt(memory.Data[copy(memory.Data, kept):], start+int64(len(kept))); err != nil {
 		memory.Release()
@@ -263,6 +266,20 @@ func (r *physicalOrderReader) loadWindow(name fileName, span byteRange, limit in
 	old.memory.Release()
 	r.window = fileWindow{name: name, start: start, data: memory.Data, memory: memory}
 	return nil
+}
+
+// sequentialFile has one disk request in progress at a time. Those of a larger read can arrive out of order, and delay the clients.
+type sequentialFile struct{ vfs.File }
+
+func (f sequentialFile) ReadAt(data []byte, offset int64) (totalBytes int, _ error) {
+	for piece := range slices.Chunk(data, diskRequestBytes) {
+		readBytes, err := f.File.ReadAt(piece, offset+int64(totalBytes))
+		totalBytes += readBytes
+		if err != nil {
+			return totalBytes, err
+		}
+	}
+	return totalBytes, nil
 }
 
 // ReadBlob takes the bytes from the window if that holds them. Locations are never reused, so they belong to the entry.
