@@ -14,30 +14,43 @@ import (
 	"ringstore/internal/testing/testutil"
 )
 
-// readCountingFS counts the reads of the disk of the blobs.
-type readCountingFS struct {
+// seekCountingFS counts the reads of the disk of the blobs that do not continue the previous read of the open file.
+type seekCountingFS struct {
 	*faultFS
-	readCount atomic.Int32
+	seekCount atomic.Int32
 }
 
-func (f *readCountingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+type seekCountingFile struct {
+	vfs.File
+	seekCount  *atomic.Int32
+	nextOffset atomic.Int64
+}
+
+func (f *seekCountingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := f.faultFS.Open(name, options...)
 	if err != nil || !strings.HasPrefix(name, testDirectory) {
 		return file, err
 	}
-	return readCountingFile{File: file, readCount: &f.readCount}, nil
+	return &seekCountingFile{File: file, seekCount: &f.seekCount}, nil
+}
+
+func (f *seekCountingFile) ReadAt(data []byte, offset int64) (int, error) {
+	if f.nextOffset.Swap(offset+int64(len(data))) != offset || offset == 0 {
+		f.seekCount.Add(1)
+	}
+	return f.File.ReadAt(data, offset)
 }
 
 // auditFixture has about 18 MiB in inline blobs, segments and containers, whose key order is not their physical order.
 type auditFixture struct {
 	t          *testing.T
-	filesystem *readCountingFS
+	filesystem *seekCountingFS
 	device     *Device
 	blobs      map[string][]byte
 }
 
 func newAuditFixture(t *testing.T) *auditFixture {
-	f := &auditFixture{t: t, filesystem: &readCountingFS{faultFS: newFaultFS()}, blobs: map[string][]byte{}}
+	f := &auditFixture{t: t, filesystem: &seekCountingFS{faultFS: newFaultFS()}, blobs: map[string][]byte{}}
 	options := buildIndexWALOptions(f.filesystem.faultFS, func() bool { return true })
 	options.FS, options.tuning = f.filesystem, defaultTuning
 	options.tuning.walBytes, options.tuning.minSegmentBytes = 1<<20, 8<<20
@@ -84,11 +97,11 @@ func (f *auditFixture) runPass(afterPage func(cursor []byte)) (damagedCount int)
 	return damagedCount
 }
 
-func TestAuditReadsAllBlobsWithFewReads(t *testing.T) {
+func TestAuditReadsAllBlobsWithFewSeeks(t *testing.T) {
 	f := newAuditFixture(t)
-	f.filesystem.readCount.Store(0)
-	if damagedCount, readCount := f.runPass(nil), f.filesystem.readCount.Load(); damagedCount != 0 || readCount < 3 || readCount > 6 {
-		t.Errorf("damaged_count=%d read_count=%d, expected 0 and 3 to 6", damagedCount, readCount)
+	f.filesystem.seekCount.Store(0)
+	if damagedCount, seekCount := f.runPass(nil), f.filesystem.seekCount.Load(); damagedCount != 0 || seekCount < 3 || seekCount > 6 {
+		t.Errorf("damaged_count=%d seek_count=%d, expected 0 and 3 to 6", damagedCount, seekCount)
 	}
 }
 

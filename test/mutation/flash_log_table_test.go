@@ -12,6 +12,7 @@ var flashLogGroups = []mutationGroup{
 			"r.listIndexedBlobs(fileName{id: cursor.FileID}, cursor.Offset, page.NextCursor)", "page, nil"},
 		{"audit-lists-damaged-container", "storage", "readContainerPage", "err = errPageUnreadable", "err = nil"},
 		{"audit-checks-operations", "storage", "addFrameBlobs", "!= header.operationChecksum", "== 0"},
+	}},
 	{[]string{"internal/replication/blob"}, []mutation{
 		{"offer-waits-for-removals", "replication/blob", "storeOfferedCopy", "d.addPendingRemovals(0) > 0", "false"},
 		{"offer-skips-trash", "replication/blob", "storeOfferedCopy", " || header.TrashedAt != 0", ""},
