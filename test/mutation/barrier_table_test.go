@@ -22,7 +22,7 @@ var barrierGroups = []mutationGroup{
 		{"settlement-keeps-earlier-ranges", "replication/register", "selectStorableRanges", "return nil", "return ranges"},
 		{"settlement-counts-stored-ranges", "replication/register", "listObsoleteRanges", "coveredThrough.Less(stored.Before)", "true"},
 		{"range-disproves-reproposal", "replication/register", "findOwnWrites", "c.hasObsoleteContents(key, record, record.Version)", "false"},
-		{"reproposal-needs-one-range", "replication/register", "hasObsoleteContents", ", through)", ", record.getContentVersion())"},
+		{"reproposal-needs-one-range", "replication/register", "hasObsoleteContents", ", through)", ", record.GetContentVersion())"},
 		{"obsolete-reproposal-awaits-voter", "replication/register", "dropProposal", "c.mayRepeatObsolete(key, v.record, lower.record)", "false"},
 		{"barrier-confirms-suspicion", "replication/register", "pollVoters", "c.server.isSilentForLeader(device)", "false"},
 	}},

@@ -8,9 +8,9 @@ var breakerGroups = []mutationGroup{
 	{[]string{"internal/domain/object"}, []mutation{
 		{"expiry-stage-is-verified", "domain/object/machine", "expireVersion", "stated != 0 && stated != stage", "false && stated != stage"},
 		{"restore-keeps-client-marker", "domain/object/machine", "PlanRestore",
-			"marker.MarkerOrigin != markerOriginExpiry", "marker.MarkerOrigin == markerOriginUnknown"},
+			"marker.MarkerOrigin != markerOriginExpiry", "marker.MarkerOrigin == MarkerOriginUnknown"},
 		{"marker-entry-ends-with-null-version", "domain/object/machine", "DropExpiredTrash",
-			"version.MarkerOrigin == markerOriginExpiry", "version.MarkerOrigin != markerOriginUnknown"},
+			"version.MarkerOrigin == markerOriginExpiry", "version.MarkerOrigin != MarkerOriginUnknown"},
 		{"marker-entry-ends-without-origin", "domain/object/machine", "DropExpiredTrash",
 			"version.MarkerOrigin == markerOriginExpiry", "version.MarkerOrigin != markerOriginNullExpiry"},
 		{"undone-delete-is-dropped", "domain/object/machine", "addToTrash", "return r == undone", "return false && r == undone"},

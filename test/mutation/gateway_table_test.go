@@ -5,7 +5,7 @@ var gatewayGroups = []mutationGroup{
 		{"null-marker-has-position", "domain/listing", "ListVersions",
 			"cmp.Or(last.marker, last.FormatMarker())", "cmp.Or(last.VersionID)"},
 		{"absent-null-marker-is-refused", "domain/object/machine", "FindUpperBound",
-			"len(v.Versions) == 0", "findVersionIndex(v.Versions, marker) < 0"},
+			"len(v.Versions) == 0", "FindVersionIndex(v.Versions, marker) < 0"},
 		{"closed-upload-marker-has-position", "domain/listing", "selectUploadsAfter",
 			"marker > upperBound", "!slices.Contains(markers, marker)"},
 		{"scan-ends-at-last-name", "domain/listing/table", "GetScanEnd", "min(prefix+EndOfNames, EndOfNames)", "prefix + EndOfNames"},

@@ -36,7 +36,7 @@ var registerGroups = []mutationGroup{
 		{"retry-higher-ballot", "replication/register", "attemptWrite", "w.observation.Above = observed.Ballot\n\t\tif", "if"},
 		{"observed-before-attempt", "replication/register", "attemptWrite", "if w.template.RetryBound.IsZero()", "if true"},
 		{"inherit-discarded", "replication/register", "getContents", "DiscardedThrough: v.markers.ReclaimedThrough", ""},
-		{"inherit-fence", "replication/register", "getContents", "[class] = v.markers.ReclaimedThrough", "[class] = version.Version{}"},
+		{"inherit-fence", "replication/register", "getContents", "[class] = v.markers.ReclaimedThrough", "[class] = history.BlobFences[class]"},
 		{"reclaimed-from-replies", "replication/register", "loadRemoteViews",
 			"views[index] = remote", "remote.markers.ReclaimedThrough = local.markers.ReclaimedThrough\n\t\tviews[index] = remote"},
 		{"blob-fence", "replication/register", "evaluateUpdate",

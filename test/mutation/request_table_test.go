@@ -71,7 +71,7 @@ var requestGroups = []mutationGroup{
 		{"inactive-stream-clears-failure", "domain/listing", "runTimer", "s.hasFailed = false", ""},
 		{"feed-keeps-undecided-key", "domain/listing", "finishRead", " && !slices.Contains(undecidedKeys, read.key)", ""},
 		{"failed-shard-has-bounded-backlog", "domain/listing", "expireClientsLocked", "f.isBacklogFullLocked(s)", "false"},
-		{"full-shard-refuses-new-keys", "replication/register", "applyCommand", "feed.IsShardFull(input.Key)", "false"},
+		{"full-shard-refuses-new-keys", "replication/register", "applyCommand", "c.server.feed.IsShardFull(input.Key)", "false"},
 		{"page-needs-its-commit", "domain/listing", "waitForCommit", "err = commitErr", "_ = commitErr"},
 		{"page-commits-from-reserve", "domain/listing", "waitForCommit", "s.log.needsReserve = true", ""},
 		{"split-target-has-quorum", "domain/listing", "drawTargetID", "return id, err", "_ = err; return id, nil"},
