@@ -118,6 +118,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Thousands of headers made one request expensive](gateway/many-headers.md)
 - [Overload: the test bed, the pieces, and what remains](gateway/overload-isolation.md)
 - [Recovery from overload on 1,000 nodes](gateway/overload-recovery.md)
+- [An overtaken write is applied before the next overwrite of its key](gateway/overtaken-writes-wait.md)
 - [One policy or CORS rule starved a node's processors](gateway/pattern-matching-cost.md)
 - [A pause during a body escaped the age limit](gateway/pause-during-body.md)
 - [A resumed gateway committed requests that their clients had abandoned](gateway/paused-gateway-committed-abandoned-requests.md)

@@ -19,4 +19,14 @@ var confirmationGroups = []mutationGroup{
 		{"reclaimed-tombstone-is-no-refutation", "replication/register/rules", "IsOutdated", " && other.IsTombstone", " && false"},
 		{"void-record-is-no-refutation", "replication/register/rules", "IsOutdated", " && !other.CompleteThrough.Less(local.CompleteThrough)", ""},
 	}},
+	{[]string{"internal/domain/object"}, []mutation{
+		{"overtaken-write-is-deferred", "replication/register", "evaluateBatch", "c.deferUpdate(update)", "false"},
+		{"deferred-write-needs-overwrite", "replication/register", "evaluateAfterDeferred", "!update.isOverwrite() || ", ""},
+		{"deferred-write-needs-prompt-overwrite", "replication/register", "evaluateAfterDeferred",
+			"c.isOvertaken(d.record.History, update) || ", ""},
+		{"deferred-write-needs-applied-overwrite", "replication/register", "evaluateAfterDeferred",
+			" && trial.record.History.FindWrite(update.ID) != nil", ""},
+		{"conditional-put-is-no-overwrite", "domain/object", "isOverwrite", "put.Conditions == WriteConditions{} && ", ""},
+		{"busy-key-has-no-reservation", "domain/object", "ReserveVersionID", "if isBusy {", "if isBusy && false {"},
+	}},
 }

@@ -34,6 +34,7 @@ type clusterOptions struct {
 	timeScale      time.Duration
 	maxClockError  time.Duration
 	removalDelay   time.Duration
+	plainCopyBytes int
 	// secondDiskCount is the number of initial nodes with two devices.
 	secondDiskCount int
 	// hasOperator means that a drained disk stays until an operator discards it.

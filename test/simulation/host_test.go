@@ -251,7 +251,7 @@ func (h *host) runNode(f *follower, attached []*disk) {
 		Environment: f.getEnvironment(), Controller: f.controller, Blobs: c.blobs, Records: c.records, Objects: c.objects,
 		Disks: disks.ListDisks(), GetUsage: c.listings.GetUsage, OpenConsumer: h.makeConsumerOpener(f),
 		// The cache is small, and absent from every third node, so that most reads still need the fragments.
-		PlainCopyBytes: int(h.id%3) * 2048,
+		PlainCopyBytes: max(int(h.id%3)*2048, h.options.plainCopyBytes),
 	}, &observedMachine{history: h.history}, listing.ServerOptions{SplitThreshold: h.options.splitThreshold}, mux))
 	if count := h.options.maxPendingEventCount; count > 0 {
 		h.services.Events.MaxPendingCount = count

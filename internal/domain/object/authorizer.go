@@ -55,10 +55,20 @@ func (h *objectRequest) guardAgainstAbandonment(change *register.Change, command
 	// No later write creates the version that a deletion selects by its timestamp.
 	deletesLatest := command.Delete != nil && command.Delete.Selector.Timestamp == 0
 	change.MayUndoWrites = command.Put != nil || command.PutPart != nil || command.Edit != nil || deletesLatest
+	change.IsOverwrite = isOverwrite(command)
 	// Paging and the bookkeeping of uploads change no version, so their order does not matter.
 	if change.MayUndoWrites || command.Delete != nil || len(command.DeletePaged) > 0 {
 		change.Request, _ = authorizer.(register.TimedRequest)
 	}
+}
+
+// isOverwrite reports whether command replaces the current version, whatever that is.
+func isOverwrite(command *machine.Command) bool {
+	if put := command.Put; put != nil {
+		return put.Conditions == WriteConditions{} && put.Source == nil && put.Reserved == nil
+	}
+	deletion := command.Delete
+	return deletion != nil && deletion.Selector == machine.Selector{} && deletion.Conditions == machine.DeleteConditions{}
 }
 
 // AppendOnlyAuthorizer is a register.Authorizer whose requester may be limited to adding data.

@@ -48,7 +48,7 @@ func (s *Service) attemptCopy(input CopyInput) (CopyOutput, error) {
 		return CopyOutput{}, err
 	}
 	h.reservation = input.Reservation
-	h.reservation.setCommitting(false)
+	h.reservation.startTransfer(s.estimateTimestamp())
 	source, reader, err := s.openCopySource(&input.Source, nil)
 	if err != nil {
 		return CopyOutput{}, err

@@ -2,6 +2,7 @@ package object
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/transport/rpc"
@@ -14,10 +15,13 @@ type VersionReservation struct {
 	// selector is nil until ReserveVersionID has succeeded.
 	selector     *machine.Selector
 	isCommitting bool
+	// startedAt is the time of the start of the transfer in Unix microseconds, or 0 before it.
+	startedAt atomic.Int64
 }
 
-// ReserveVersionID returns the ID that the Copy of input will have if it succeeds, or "" for the null version. It may run
-// concurrently with that Copy. isReserved is false if the key cannot be read, or if the commit has begun and assigns the ID.
+// ReserveVersionID returns the ID that the Copy of input will have if it succeeds, or "" for the null version and for a busy key.
+// It may run concurrently with that Copy.
+// isReserved is false if the key cannot be read, or if the commit has begun and assigns the ID.
 func (s *Service) ReserveVersionID(input *CopyInput) (id VersionID, isReserved bool) {
 	if !s.maps.Current().ClusterVersion.Permits(rpc.GateReservedVersionID) {
 		return "", true
@@ -27,14 +31,15 @@ func (s *Service) ReserveVersionID(input *CopyInput) (id VersionID, isReserved b
 	if err != nil {
 		return "", false
 	}
-	selector := &machine.Selector{IsNull: true}
+	selector, isBusy := &machine.Selector{IsNull: true}, false
 	if h.configuration.Versioning == VersioningEnabled {
 		value, err := h.readValue()
 		if err != nil {
 			return "", false
 		}
-		now := max(s.maps.ReferenceTime().UnixMicro(), s.maps.ProjectedClusterTime().UnixMicro())
-		selector = &machine.Selector{Timestamp: max(now, value.LastTimestamp+1), Nonce: uint32(s.runtime.Uint64())}
+		startedAt := input.Reservation.startedAt.Load()
+		isBusy = startedAt != 0 && value.LastTimestamp > startedAt
+		selector = &machine.Selector{Timestamp: max(s.estimateTimestamp(), value.LastTimestamp+1), Nonce: uint32(s.runtime.Uint64())}
 		id = machine.FormatVersionID(selector.Timestamp, selector.Nonce)
 	}
 	r := input.Reservation
@@ -43,8 +48,25 @@ func (s *Service) ReserveVersionID(input *CopyInput) (id VersionID, isReserved b
 	if r.isCommitting && !selector.IsNull {
 		return "", false
 	}
+	if isBusy {
+		// The next version of the key would void the reservation of every attempt.
+		return "", true
+	}
 	r.selector = selector
 	return id, true
+}
+
+// estimateTimestamp returns the timestamp of a version that is written now.
+func (s *Service) estimateTimestamp() int64 {
+	return max(s.maps.ReferenceTime().UnixMicro(), s.maps.ProjectedClusterTime().UnixMicro())
+}
+
+// startTransfer precedes each attempt of the Copy. It accepts a nil r.
+func (r *VersionReservation) startTransfer(timestamp int64) {
+	if r != nil {
+		r.startedAt.CompareAndSwap(0, timestamp)
+		r.setCommitting(false)
+	}
 }
 
 // setCommitting returns the reserved selector, or nil. It accepts a nil r.

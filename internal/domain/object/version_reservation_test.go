@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 func (f *fixture) makeReservedCopy() CopyInput {
@@ -67,11 +69,28 @@ func TestReservedVersionKeepsOrderOfCommits(t *testing.T) {
 func TestLongCopyOntoKeyThatReceivesVersions(t *testing.T) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.updateBucket(setVersioning(VersioningEnabled))
-		input := f.makeReservedCopy()
-		f.gateway.ReserveVersionID(&input)
+		input := CopyInput{Target: f.target, Source: CopySource{Target: f.target}, Reservation: &VersionReservation{}}
+		input.Source.Name = "source"
+		testutil.MustSucceed(f.gateway.Put(PutInput{Target: input.Source.Target, Payload: makePayload(f.makeData(100))}))
+		client := f.cluster.NewClient(rpc.RoleGateway)
+		var finished sched.Event
+		client.Process.Go(func() {
+			defer finished.Set()
+			client.Process.Pause()
+			_, err := NewService(client.Environment, client.Records, client.Blobs).Copy(input)
+			if err != nil {
+				t.Errorf("the copy has failed: %v", err)
+			}
+		})
 		f.runtime.Sleep(time.Second)
 		f.putObject(f.makeData(100))
-		_, err := f.gateway.Copy(input)
-		testutil.ExpectFailure(t, "a long copy is refused whenever its key receives another version", GetCode(err) == CodeSlowDown)
+		id, isReserved := f.gateway.ReserveVersionID(&input)
+		f.runtime.Sleep(time.Second)
+		f.putObject(f.makeData(100))
+		client.Process.Resume()
+		finished.Wait(f.runtime, time.Time{})
+		if versionCount := len(f.readValue().Versions); id != "" || !isReserved || versionCount != 3 {
+			t.Errorf("reserved_id=%q is_reserved=%t version_count=%d, expected no ID and 3 versions", id, isReserved, versionCount)
+		}
 	})
 }

@@ -134,6 +134,9 @@ type Change struct {
 	Request TimedRequest
 	// MayUndoWrites refuses the write if its key has one that arrived over MaxReordering after Request.
 	MayUndoWrites bool
+	// IsOverwrite means that Command has no condition, and replaces the current value. In place of that refusal, such a
+	// write waits for the next one of its kind, and is applied directly before it.
+	IsOverwrite bool
 }
 
 // TimedRequest is a client request whose arrival is known.

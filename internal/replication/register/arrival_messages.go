@@ -16,6 +16,6 @@ type requestTiming struct {
 	// SentAt is an upper bound of that time on the coordinator's clock.
 	SentAt                        clockReading
 	SinceFirstByte, SinceLastByte int64
-	// MayUndoWrites is Change.MayUndoWrites.
-	MayUndoWrites bool
+	// These fields are those of the Change.
+	MayUndoWrites, IsOverwrite bool
 }

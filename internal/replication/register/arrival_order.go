@@ -82,7 +82,7 @@ func (c *Client) makeTiming(m *catalog.Map, w *writeState, coordinator ring.Devi
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	return &requestTiming{
-		SentAt: node.clock.computeUpperBound(now), MayUndoWrites: w.mayUndoWrites,
+		SentAt: node.clock.computeUpperBound(now), MayUndoWrites: w.mayUndoWrites, IsOverwrite: w.isOverwrite,
 		SinceFirstByte: age.SinceFirstByte.Milliseconds(), SinceLastByte: age.SinceLastByte.Milliseconds(),
 	}
 }

@@ -35,10 +35,15 @@ func (c *scriptedCluster) receiveRequest() timedRequest {
 
 // commitValue writes value to firstKey.
 func (r timedRequest) commitValue(gateway *registertest.Client, value uint64) error {
+	return r.commitChange(gateway, value, false)
+}
+
+func (r timedRequest) commitChange(gateway *registertest.Client, value uint64, isOverwrite bool) error {
 	write, err := gateway.Records.Begin(firstKey, blob.Buffered)
 	if err == nil {
 		_, err = gateway.Records.Commit(write, register.Change{
 			Command: operation{value: value}.encode(), Authorizer: registertest.Authorizer{}, Request: r, MayUndoWrites: true,
+			IsOverwrite: isOverwrite,
 		})
 	}
 	return err
@@ -139,7 +144,12 @@ func TestArrivalIsNotStoredBeforeItsGate(t *testing.T) {
 }
 
 // One client writes rising values through random gateways, and abandons each request after 1 s. No read may be below an acknowledged value.
-func TestSimulationOfAbandonedWrites(t *testing.T) {
+func TestSimulationOfAbandonedWrites(t *testing.T) { simulateAbandonedWrites(t, false, "overtaken") }
+
+// An overtaken overwrite succeeds, and no read returns it.
+func TestSimulationOfAbandonedOverwrites(t *testing.T) { simulateAbandonedWrites(t, true, "inserted") }
+
+func simulateAbandonedWrites(t *testing.T, isOverwrite bool, requiredCounter string) {
 	simtest.RunSeeds(t, 32, func(seed uint64) (map[string]int, error) {
 		c := &scriptedCluster{t: t, Cluster: registertest.NewCluster(registertest.Options{
 			Seed: seed, Machine: swapMachine{}, Catalog: catalogtest.Options{SpareNodeCount: 5, PartitionCount: 1},
@@ -158,7 +168,10 @@ func TestSimulationOfAbandonedWrites(t *testing.T) {
 			}
 			var err error
 			isAnswered := gateway.Process.Run(time.Second, func() {
-				err = request.commitValue(gateway, value)
+				err = request.commitChange(gateway, value, isOverwrite)
+				if err == nil && value < acknowledged {
+					counts["inserted"]++
+				}
 				if err != nil && strings.Contains(err.Error(), "a later request") {
 					counts["overtaken"]++
 				}
@@ -174,7 +187,7 @@ func TestSimulationOfAbandonedWrites(t *testing.T) {
 			}
 		}
 		return counts, nil
-	}, "overtaken")
+	}, requiredCounter)
 }
 
 // This is the order of two uploads by a client that reads no response, such as ffmpeg.

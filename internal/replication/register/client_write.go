@@ -60,11 +60,12 @@ type writeState struct {
 	checkCanceled func() error
 	request       TimedRequest
 	mayUndoWrites bool
+	isOverwrite   bool
 }
 
 // Commit implements Records.
 func (c *Client) Commit(write Write, change Change) ([]byte, error) {
-	w := writeState{authorization: authorization{authorizer: change.Authorizer}, checkCanceled: change.CheckCanceled}
+	w := writeState{authorization: authorization{authorizer: change.Authorizer}, checkCanceled: change.CheckCanceled, isOverwrite: change.IsOverwrite}
 	w.copies, w.request, w.mayUndoWrites = change.makeReceiptSet(write.Key), change.Request, change.MayUndoWrites
 	w.template = updateRequest{Key: write.Key, ID: write.ID, Command: change.Command}
 	result, err := c.runAttempts(&w, change)

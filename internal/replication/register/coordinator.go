@@ -57,6 +57,8 @@ type coordinator struct {
 	mutex  sync.Mutex
 	keys   map[catalog.Key]*keyState
 	rounds []*round
+	// deferredUpdates holds, for each key, the overtaken updates that wait for its next overwrite.
+	deferredUpdates map[catalog.Key][]*queuedUpdate
 	// failedRounds holds the rounds whose outcome is unknown.
 	failedRounds []*round
 	// lastSequence is that of the latest round. unsentSpans holds the spans of the rounds since then that no device has received.

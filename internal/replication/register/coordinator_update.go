@@ -136,6 +136,8 @@ type draft struct {
 	hasIntent bool
 	// mayLackWrites means that a write which the record lacks may be reinstated, unless a proposal supersedes it.
 	mayLackWrites bool
+	// ignoresArrivals means that the draft is discarded unless an overwrite follows its overtaken updates.
+	ignoresArrivals bool
 
 	retired         []blob.ID
 	retiresUnlisted bool
@@ -164,14 +166,7 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 	}
 	d := c.newDraft(key, current)
 	previousSize := len(d.record.State.Value)
-	evaluated := slices.DeleteFunc(updates, func(update *queuedUpdate) bool {
-		update.reply = updateReply{}
-		err := c.evaluateUpdate(d, update)
-		if err != nil {
-			update.respond(nil, err)
-		}
-		return err != nil
-	})
+	evaluated := c.evaluateBatch(d, updates)
 	if len(evaluated) == 0 {
 		return
 	}
@@ -260,6 +255,7 @@ func (c *coordinator) answerUpdates(updates []*queuedUpdate, err error) {
 
 // evaluateUpdate applies update to d and sets its reply. After an error, d is unchanged.
 func (c *coordinator) evaluateUpdate(d *draft, update *queuedUpdate) error {
+	update.reply = updateReply{}
 	maps := c.server.environment.Maps
 	clusterTime := maps.ClusterTime()
 	m, now, history, isRetry := maps.Current(), maps.ReferenceTime(), d.record.History, !update.RetryBound.IsZero()
@@ -273,7 +269,7 @@ func (c *coordinator) evaluateUpdate(d *draft, update *queuedUpdate) error {
 		update.reply.Status = statusHistoryTruncated
 	case now.UnixMilli() > update.Deadline:
 		return rpc.Errorf(rpc.CodeOverloaded, "write to key=%v has passed its deadline", update.Key)
-	case c.isOvertaken(history, update):
+	case !d.ignoresArrivals && c.isOvertaken(history, update):
 		update.reply.Status = statusOvertaken
 	case update.Origin != nil && update.Origin.UploadStartVersion.Less(history.BlobFences[update.Origin.Class]):
 		update.reply.Status = statusBlobFenced

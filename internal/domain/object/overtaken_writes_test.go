@@ -1,0 +1,75 @@
+package object
+
+import (
+	"testing"
+	"time"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/testing/testutil"
+)
+
+// startOvertakenPut lets a PUT of current overtake one of data. finishPut waits for the result of the latter.
+func (f *fixture) startOvertakenPut(data, current []byte) (finishPut func() (PutOutput, error)) {
+	target := f.receiveRequest()
+	f.runtime.Sleep(time.Second)
+	testutil.MustSucceed(f.gateway.Put(PutInput{Target: f.receiveRequest(), Payload: makePayload(current)}))
+	var output PutOutput
+	var err error
+	var finished sched.Event
+	f.runtime.Go(func() {
+		output, err = f.gateway.Put(PutInput{Target: target, Payload: makePayload(data)})
+		finished.Set()
+	})
+	f.runtime.Sleep(time.Second)
+	f.checkContents(GetInput{}, current)
+	return func() (PutOutput, error) {
+		finished.Wait(f.runtime, time.Time{})
+		return output, err
+	}
+}
+
+func TestOvertakenPutPrecedesNextOverwrite(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		overtaken, next := f.makeData(100), f.makeData(100)
+		finishPut := f.startOvertakenPut(overtaken, f.makeData(100))
+		testutil.MustSucceed(f.gateway.Delete(DeleteInput{Target: f.receiveRequest()}))
+		testutil.MustSucceed(finishPut())
+		f.checkHead("", CodeNoSuchKey)
+
+		f.updateBucket(setVersioning(VersioningEnabled))
+		finishPut = f.startOvertakenPut(overtaken, f.makeData(100))
+		testutil.MustSucceed(f.gateway.Put(PutInput{Target: f.receiveRequest(), Payload: makePayload(next)}))
+		f.checkContents(GetInput{VersionID: testutil.MustSucceed(finishPut()).VersionID}, overtaken)
+		f.checkContents(GetInput{}, next)
+		checkEqual(t, "version_count", len(f.readValue().Versions), 3)
+	})
+}
+
+func TestOvertakenPutPrecedesNoOtherWrite(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		current := f.makeData(100)
+		etag := f.putObject(current).ETag
+		for _, test := range []struct {
+			input    PutInput
+			expected Code
+		}{
+			// The overtaken write must not decide a condition.
+			{PutInput{Conditions: WriteConditions{IfMatch: etag}}, ""},
+			{PutInput{Conditions: WriteConditions{IfMatch: "*"}}, ""},
+			// The bucket has no Object Lock, so the Machine refuses this overwrite.
+			{PutInput{Attributes: Attributes{Lock: Lock{LegalHold: LegalHoldOn}}}, CodeInvalidRequest},
+			{PutInput{Target: f.receiveRequest()}, CodeSlowDown},
+		} {
+			finishPut := f.startOvertakenPut(f.makeData(100), current)
+			if test.input.Authorizer == nil {
+				test.input.Target = f.receiveRequest()
+			}
+			test.input.Payload = makePayload(current)
+			_, err := f.gateway.Put(test.input)
+			checkCode(t, err, test.expected)
+			_, err = finishPut()
+			checkCode(t, err, CodeSlowDown)
+			f.checkContents(GetInput{}, current)
+		}
+	})
+}
