@@ -50,9 +50,10 @@ func BenchmarkCallDelays(b *testing.B) {
 	b.Log(text)
 }
 
-// measurePolicy runs an open loop of 90 GETs to 25 PUTs, of 4 KiB and on uniform keys, on 20 nodes with default settings.
+// measurePolicy runs an open loop of 90 GETs to 25 PUTs on uniform keys, on 20 nodes with default settings.
+// objectSize is within clusterOptions.getStreamingThreshold, because a streamed upload takes one more round trip.
 func (p callDelayProfile) measurePolicy(b *testing.B, seed uint64, policy ring.Policy, duration time.Duration) {
-	const nodeCount, gatewayCount, keyCount, objectSize = 20, 8, 2000, 4096
+	const nodeCount, gatewayCount, keyCount, objectSize = 20, 8, 2000, 2048
 	world := sim.NewWorld(seed)
 	defer world.Close()
 	c := newCluster(world, clusterOptions{
