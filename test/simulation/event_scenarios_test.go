@@ -146,6 +146,31 @@ func TestHealthyClusterRepeatsNoEventAndKeepsOutboxesSmall(t *testing.T) {
 	}
 }
 
+func TestWritesThatShareAProposalHaveDistinctSequencers(t *testing.T) {
+	s := newEventScenario(t)
+	s.runTask(func() {
+		sched.ForEach(s.Process, 8, 8, func(int) { s.requireCode(s.putObject(s.key, 16, object.PutInput{}), "") })
+	})
+	s.waitForExactEvents(8)
+}
+
+func TestFullOutboxRefusesOnlyItsKeyUntilTheQueueAnswers(t *testing.T) {
+	s := newEventScenario(t)
+	s.dropRequests("stream.append")
+	acceptedCount := 0
+	s.runTask(func() {
+		for acceptedCount < 1000 && s.putObject(s.key, 16, object.PutInput{}).code == "" {
+			acceptedCount++
+		}
+		s.requireCode(s.putObject(s.key, 16, object.PutInput{}), object.CodeSlowDown)
+		s.requireCode(s.putObject(catalog.MakeObjectKey(s.key.Bucket(), "other"), 16, object.PutInput{}), "")
+	})
+	s.dropRequests()
+	s.waitForExactEvents(acceptedCount + 1)
+	s.world.RunFor(10 * time.Second)
+	s.overwriteRepeatedly(1)
+}
+
 func TestOldestEventsOfAnAbsentTargetBecomeOneGap(t *testing.T) {
 	s := newEventScenario(t)
 	s.limited.isDown = true

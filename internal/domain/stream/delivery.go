@@ -61,13 +61,25 @@ func (d *delivery) run() {
 	}
 }
 
+// loadQueue supersedes the header and the segments of a commit that an earlier ballot has not finished.
+func (d *delivery) loadQueue() error {
+	if err := d.updateHeader(func(*header) {}); err != nil {
+		return err
+	}
+	h := d.getHeader()
+	if err := d.eraseSegments(h.Tail, h.Tail+maxCommitSegmentCount); err != nil {
+		return err
+	}
+	d.firstStored.Store(h.FirstStored)
+	d.loaded.Set()
+	return nil
+}
+
 func (d *delivery) runRound() error {
 	if !d.loaded.IsSet() {
-		if err := d.updateHeader(func(*header) {}); err != nil {
+		if err := d.loadQueue(); err != nil {
 			return err
 		}
-		d.firstStored.Store(d.getHeader().FirstStored)
-		d.loaded.Set()
 	}
 	m := d.maps.Current()
 	if m.IsTargetRemoved(d.target) {

@@ -9,8 +9,8 @@ import (
 
 const (
 	maxPendingAppendCount = 4096
-	// maxCommitSegmentCount is the number of segments at which a commit takes no further request.
-	maxCommitSegmentCount = 64
+	// maxCommitSegmentCount bounds the segments of a commit, and exceeds those of any request.
+	maxCommitSegmentCount = 32
 	// MaxReserveEventCount is the backlog up to which segments may use the reserve of full devices.
 	MaxReserveEventCount = 4096
 	// spaceTimeout is how long events wait for space before they are discarded. They delay the checkpoints that free it.
@@ -24,6 +24,9 @@ type pendingAppend struct {
 
 // enqueueAppend answers request once its events are in the queue or in its Gap.
 func (q *queue) enqueueAppend(request pendingAppend) error {
+	if len(request.segments) > maxCommitSegmentCount {
+		return rpc.Errorf(rpc.CodeInvalid, "segment_count=%d exceeds %d", len(request.segments), maxCommitSegmentCount)
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.appends) == maxPendingAppendCount {
@@ -65,7 +68,7 @@ func (q *queue) takeAppends() (requests []pendingAppend, segments []segment) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	count := 0
-	for ; count < len(q.appends) && len(segments) < maxCommitSegmentCount; count++ {
+	for ; count < len(q.appends) && len(segments)+len(q.appends[count].segments) <= maxCommitSegmentCount; count++ {
 		for _, added := range q.appends[count].segments {
 			segments = appendSegment(segments, added)
 		}

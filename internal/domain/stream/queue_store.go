@@ -81,14 +81,12 @@ func (s queueStore) writeSegments(first uint64, segments []segment, mayUseReserv
 	})
 }
 
-// eraseSegments erases the segments in [first, end). A chosen header must have passed them.
+// eraseSegments erases the segments in [first, end). No chosen header may name them. It also writes the
+// tombstone of an absent one, which supersedes a proposal on a minority.
 func (s queueStore) eraseSegments(first, end uint64) (err error) {
 	for ; first < end && err == nil; first += register.MaxBatchSize {
 		keys := s.makeSegmentKeys(first, min(first+register.MaxBatchSize, end))
-		err = s.coordinator.Modify(keys, true, s.runtime.Now().Add(callTimeout), func(_ int, current *register.Record) *register.State {
-			if !current.IsLive() {
-				return nil
-			}
+		err = s.coordinator.Modify(keys, true, s.runtime.Now().Add(callTimeout), func(int, *register.Record) *register.State {
 			return &register.State{IsTombstone: true}
 		})
 	}
