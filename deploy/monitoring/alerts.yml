@@ -212,6 +212,23 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses writes because the listing index is behind."
           action: Look for partitions without a quorum and for slow devices.
+      - alert: RingstoreTargetBehind
+        expr: >
+          max by (job, target) (ringstore_target_delay_seconds) > 60
+          or max by (job, target) (ringstore_target_backlog_events / ringstore_target_max_backlog_events) > 0.1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The target {{ $labels.target }} has a backlog of events."
+          action: Run `ringstore target list` for the error, and repair the receiver before the backlog is full.
+      - alert: RingstoreTargetDiscarding
+        expr: >
+          max by (job, target) (ringstore_target_gap_pending) > 0
+          or max by (job, target) (increase(ringstore_target_discarded_events_total[10m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The target {{ $labels.target }} has lost events."
+          action: Repair the receiver, and have it list the buckets that the gap event names.
       - alert: RingstoreAccessLogIncomplete
         expr: increase(ringstore_access_log_dropped_lines_total[10m]) > 0
         labels: { severity: warning }

@@ -62,6 +62,21 @@ tests:
       - { expr: *firing, eval_time: 65m, exp_samples: [{ labels: '{alertname="RingstoreAuditOverdue"}', value: 1 }] }
       - { expr: *firing, eval_time: 85m }
 
+  - name: a target falls behind, and later loses events
+    interval: 1m
+    input_series:
+      - { series: 'ringstore_target_backlog_events{job="ringstore", target="a"}', values: 0+5x20 }
+      - { series: 'ringstore_target_max_backlog_events{job="ringstore", target="a"}', values: 100x20 }
+      - { series: 'ringstore_target_gap_pending{job="ringstore", target="a"}', values: 0x19 1 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 2m }
+      - { expr: *firing, eval_time: 5m, exp_samples: [{ labels: '{alertname="RingstoreTargetBehind"}', value: 1 }] }
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="RingstoreTargetBehind"}', value: 1 }
+          - { labels: '{alertname="RingstoreTargetDiscarding"}', value: 1 }
+
   - name: the first corrupt copy
     interval: 1m
     input_series:

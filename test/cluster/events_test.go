@@ -97,6 +97,8 @@ func TestBacklogsOutliveAllNodesAndDelayNoOtherTarget(t *testing.T) {
 		return limited.hasExactly(append([]string{"gap 7 [" + devcluster.HotBucket + "]"}, names[7:]...))
 	})
 
+	h.runCommand("target set delayed --max-backlog 500", 0, "delayed")
+	h.runCommand("target list", 0, "10/500")
 	h.requireNoError(applyToAll(h.Nodes(), (*devcluster.Process).Kill))
 	delayed.isDown.Store(false)
 	h.requireNoError(applyToAll(h.Nodes(), (*devcluster.Process).Start))

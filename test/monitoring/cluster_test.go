@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/service/admin"
 	"ringstore/internal/testing/testutil"
@@ -92,6 +93,9 @@ func TestRunningCluster(t *testing.T) {
 		waitForStatus(t, address, "/-/ready", 200)
 	}
 	checkRequestAccounting(t, cluster, gateway)
+	// No rule names the target, so nothing is delivered.
+	target := catalog.Target{Name: "idle", Credential: &catalog.AccessKey{}, MaxBacklog: 1, BatchSize: 1}
+	testutil.MustSucceed(cluster.Admin.PutTarget(t.Context(), target, []string{"dev"}, false))
 
 	names := metricNamePattern.FindAllString(readFile(t, alertsPath)+readFile(t, dashboardPath)+readFile(t, manualPath), -1)
 	waitUntil(t, func() error { return checkExportedMetrics(addresses, names) })

@@ -118,6 +118,30 @@ func TestUnqueuedEventsOutliveTheirBucket(t *testing.T) {
 	s.waitForExactEvents(3)
 }
 
+// The next coordinator has fed its partition beyond the version of the proposal by the time that it finds and completes it.
+func TestLateCompletionOfAMinorityProposalHasAnEvent(t *testing.T) {
+	s := newEventScenario(t, "node-down-after=1h", "checkpoint-interval=1h")
+	s.overwriteRepeatedly(1)
+	s.world.RunFor(time.Minute)
+	s.dropRequests("register.accept")
+	writer := s.startGateway(func(g *gateway) { g.putObject(s.key, 100, object.PutInput{}) })
+	s.world.RunUntil(time.Second, func() bool { return len(s.disks.keys[s.key].proposals) > 0 })
+	writer.Kill()
+	s.findHost(0).killNode()
+	s.dropRequests()
+	s.runTask(func() {
+		for index := range 300 {
+			s.requireCode(s.putObject(catalog.MakeObjectKey(s.key.Bucket(), fmt.Sprint(index)), 16, object.PutInput{}), "")
+		}
+	})
+	s.waitForExactEvents(301)
+	s.findHost(0).startNode()
+	s.runUntil(time.Minute, s.checkNodesAreActive)
+	s.world.RunFor(5 * time.Second)
+	s.runTask(func() { s.getObject(s.key, "", 0) })
+	s.waitForExactEvents(302)
+}
+
 func TestEventsThatAFullFeederDropsAreFedAgain(t *testing.T) {
 	s := newEventScenario(t, "checkpoint-interval=1h")
 	for _, h := range s.hosts {

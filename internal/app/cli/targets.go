@@ -20,30 +20,35 @@ import (
 
 const targetHeader = "TARGET\tARN\tTENANTS\tENDPOINT\tBACKLOG\tDELAY\tDISCARDED\tERROR"
 
-// targetFlags holds the flags of `target add`.
+// targetFlags holds the flags of `target add` or `target set`.
 type targetFlags struct {
 	target                    catalog.Target
 	address                   notification.Address
 	tenantNames               []string
 	authorityPath, secretPath string
-	replaces                  bool
+	isUpdate                  bool
 }
 
-func newTargetCommand() *cobra.Command {
-	var f targetFlags
-	add := newAdminCommand("add NAME", "Register a webhook or a NATS JetStream subject, and print its ARN", f.addTarget)
-	flags := add.Flags()
+// newCommand takes the defaults of its flags from f.
+func (f *targetFlags) newCommand(use, summary string) *cobra.Command {
+	command := newAdminCommand(use, summary, f.putTarget)
+	flags := command.Flags()
 	flags.StringArrayVar(&f.tenantNames, "tenant", nil, "`name` of a tenant whose buckets may use the target; repeatable")
 	flags.StringVar(&f.address.WebhookURL, "webhook", "", "`URL` that receives signed POST requests")
 	flags.StringVar(&f.secretPath, "secret-file", "", "with --webhook, `file` with the signing secret (default: generate one)")
 	flags.StringVar(&f.address.NATSURLs, "nats", "", "comma-separated `URLs` of NATS servers, as nats://[USER:PASSWORD@]HOST:PORT or tls://...")
 	flags.StringVar(&f.address.Subject, "subject", "", "with --nats, a `subject` of an existing JetStream stream")
 	flags.StringVar(&f.authorityPath, "ca-file", "", "PEM `file` with the receiver's certificate authority (default: the system's)")
-	flags.Int64Var(&f.target.MaxBacklog, "max-backlog", 10_000_000, "undelivered `events` above which the oldest are discarded")
-	flags.IntVar(&f.target.BatchSize, "batch-size", 100, "most `events` in one request")
-	flags.BoolVar(&f.replaces, "replace", false, "replace all properties of an existing target, and keep its rules and backlog")
-	return newGroupCommand("target", "Add, list and remove the destinations of event notifications",
-		add,
+	flags.Int64Var(&f.target.MaxBacklog, "max-backlog", f.target.MaxBacklog, "undelivered `events` above which the oldest are discarded")
+	flags.IntVar(&f.target.BatchSize, "batch-size", f.target.BatchSize, "most `events` in one request")
+	return command
+}
+
+func newTargetCommand() *cobra.Command {
+	add, set := targetFlags{target: catalog.Target{MaxBacklog: 10_000_000, BatchSize: 100}}, targetFlags{isUpdate: true}
+	return newGroupCommand("target", "Manage the destinations of event notifications",
+		add.newCommand("add NAME", "Register a webhook or a NATS JetStream subject, and print its ARN"),
+		set.newCommand("set NAME", "Change the address, tenants or limits of a target, and keep its rules and backlog"),
 		newAdminCommand("list", "List the targets and their backlogs, without their secrets", func(in *invocation) error {
 			targets, err := in.client.ListTargets(in.Context())
 			if err != nil {
@@ -58,10 +63,7 @@ func newTargetCommand() *cobra.Command {
 // completeAddress checks the flags, reads their files, and returns the signing secret if it has generated one.
 func (f *targetFlags) completeAddress() (signingSecret string, _ error) {
 	isWebhook := f.address.WebhookURL != ""
-	switch {
-	case len(f.tenantNames) == 0:
-		return "", newUsageError("pass at least one --tenant")
-	case isWebhook == (f.address.NATSURLs != ""), isWebhook == (f.address.Subject != ""), !isWebhook && f.secretPath != "":
+	if isWebhook == (f.address.NATSURLs != "") || isWebhook == (f.address.Subject != "") || !isWebhook && f.secretPath != "" {
 		return "", newUsageError("pass either --webhook URL [--secret-file FILE], or --nats URL --subject SUBJECT")
 	}
 	if f.authorityPath != "" {
@@ -81,16 +83,26 @@ func (f *targetFlags) completeAddress() (signingSecret string, _ error) {
 	return signingSecret, nil
 }
 
-func (f *targetFlags) addTarget(in *invocation) error {
-	signingSecret, err := f.completeAddress()
-	if err != nil {
-		return err
+func (f *targetFlags) putTarget(in *invocation) (err error) {
+	isPassed := in.Flags().Changed
+	switch {
+	case len(f.tenantNames) == 0 && !f.isUpdate:
+		return newUsageError("pass at least one --tenant")
+	case isPassed("max-backlog") && f.target.MaxBacklog < 1, isPassed("batch-size") && f.target.BatchSize < 1:
+		return newUsageError("--max-backlog and --batch-size must be positive")
 	}
-	f.target.Name, f.target.Credential = in.arguments[0], f.address.MakeCredential()
-	if f.target.Endpoint, err = f.address.DescribeEndpoint(); err != nil {
-		return newUsageError("%w", err)
+	var signingSecret string
+	if !f.isUpdate || slices.ContainsFunc([]string{"webhook", "secret-file", "nats", "subject", "ca-file"}, isPassed) {
+		if signingSecret, err = f.completeAddress(); err != nil {
+			return err
+		}
+		if f.target.Endpoint, err = f.address.DescribeEndpoint(); err != nil {
+			return newUsageError("%w", err)
+		}
+		f.target.Credential = f.address.MakeCredential()
 	}
-	target, err := in.client.AddTarget(in.Context(), f.target, f.tenantNames, f.replaces)
+	f.target.Name = in.arguments[0]
+	target, err := in.client.PutTarget(in.Context(), f.target, f.tenantNames, f.isUpdate)
 	if err != nil {
 		return err
 	}

@@ -63,10 +63,13 @@ func (d *delivery) run() {
 
 // loadQueue supersedes the header and the segments of a commit that an earlier ballot has not finished.
 func (d *delivery) loadQueue() error {
-	if err := d.updateHeader(func(*header) {}); err != nil {
+	h, err := d.readHeader()
+	if err != nil {
 		return err
 	}
-	h := d.getHeader()
+	if err := d.updateHeader(func(initial *header) { *initial = h }); err != nil {
+		return err
+	}
 	if err := d.eraseSegments(h.Tail, h.Tail+maxCommitSegmentCount); err != nil {
 		return err
 	}

@@ -10,10 +10,10 @@ import (
 
 const maxGapBucketCount = 1000
 
-// extendGap adds discarded to the Gap of h, which gets the ID id.
+// extendGap replaces the Gap of h with a copy that has id and includes discarded.
 func (h *header) extendGap(id uint64, discarded []event.Event, isIncomplete bool) {
-	gap := cmp.Or(h.Gap, &Gap{})
-	gap.ID, gap.IsIncomplete = id, gap.IsIncomplete || isIncomplete
+	gap := new(*cmp.Or(h.Gap, &Gap{}))
+	gap.ID, gap.IsIncomplete, gap.Buckets = id, gap.IsIncomplete || isIncomplete, slices.Clone(gap.Buckets)
 	for index := range discarded {
 		e := &discarded[index]
 		gap.FirstTime, gap.LastTime = min(cmp.Or(gap.FirstTime, e.Time), e.Time), max(gap.LastTime, e.Time)

@@ -46,7 +46,9 @@ func (q *queue) getHeader() header {
 func (q *queue) updateHeader(modify func(*header)) error {
 	q.headerLock.Acquire(1, time.Time{})
 	defer q.headerLock.Release(1)
-	updated, err := q.modifyHeader(modify)
+	updated := q.getHeader()
+	modify(&updated)
+	err := q.writeHeader(&updated)
 	if err == nil {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()

@@ -39,24 +39,26 @@ func (s queueStore) makeSegmentKeys(first, end uint64) (keys []catalog.Key) {
 	return keys
 }
 
-// modifyHeader always writes, so its first success supersedes any header that an earlier ballot has left on a minority.
-func (s queueStore) modifyHeader(modify func(*header)) (header, error) {
-	var h header
-	var decodeErr error
+// readHeader asks a quorum, because a header that the local disk has silently lost would discard the queue without a Gap.
+func (s queueStore) readHeader() (h header, _ error) {
+	entries, err := s.records.ReadBatch(s.partition, []catalog.Key{makeHeaderKey(s.target)}, register.ReadOptions{})
+	if err != nil || !entries[0].Record.IsLive() {
+		return h, err
+	}
+	encoded, err := cutFormatVersion(entries[0].Record.State.Value)
+	if err == nil {
+		_, err = h.UnmarshalMsg(encoded)
+	}
+	return h, err
+}
+
+func (s queueStore) writeHeader(h *header) error {
+	// The generated encoder of a struct of plain fields cannot fail.
+	value, _ := h.MarshalMsg([]byte{formatVersion})
 	keys := []catalog.Key{makeHeaderKey(s.target)}
-	err := s.coordinator.Modify(keys, true, s.runtime.Now().Add(callTimeout), func(_ int, current *register.Record) *register.State {
-		if current.IsLive() {
-			decodeErr = h.decode(current.State.Value)
-		}
-		if decodeErr != nil {
-			return nil
-		}
-		modify(&h)
-		// The generated encoder of a struct of plain fields cannot fail.
-		value, _ := h.MarshalMsg([]byte{formatVersion})
+	return s.coordinator.Modify(keys, true, s.runtime.Now().Add(callTimeout), func(int, *register.Record) *register.State {
 		return &register.State{Value: value}
 	})
-	return h, cmp.Or(err, decodeErr)
 }
 
 func cutFormatVersion(value []byte) ([]byte, error) {
@@ -64,14 +66,6 @@ func cutFormatVersion(value []byte) ([]byte, error) {
 		return nil, rpc.Errorf(rpc.CodeCorrupt, "a record of the queue is missing, or has unknown format_version=%.1x", value)
 	}
 	return value[1:], nil
-}
-
-func (h *header) decode(value []byte) error {
-	encoded, err := cutFormatVersion(value)
-	if err == nil {
-		_, err = h.UnmarshalMsg(encoded)
-	}
-	return err
 }
 
 func (s queueStore) writeSegments(first uint64, segments []segment, mayUseReserve bool) error {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -46,8 +47,8 @@ func describeTarget(m *catalog.Map, target *catalog.Target) Target {
 	return described
 }
 
-// AddTarget registers target for tenantNames. If replaces is set, it takes the rules and the backlog of the target with its name.
-func (c *Client) AddTarget(ctx context.Context, target catalog.Target, tenantNames []string, replaces bool) (Target, error) {
+// PutTarget registers target for tenantNames. If isUpdate is set, it changes the target with its name, and zero values change nothing.
+func (c *Client) PutTarget(ctx context.Context, target catalog.Target, tenantNames []string, isUpdate bool) (Target, error) {
 	m, err := c.FetchMap(ctx)
 	if err != nil {
 		return Target{}, err
@@ -59,12 +60,16 @@ func (c *Client) AddTarget(ctx context.Context, target catalog.Target, tenantNam
 		}
 		target.Tenants = append(target.Tenants, tenant.ID)
 	}
-	if replaces {
+	if isUpdate {
 		existing := m.FindTargetByName(target.Name)
 		if existing == nil {
 			return Target{}, rpc.Errorf(rpc.CodeNotFound, "target=%q does not exist", target.Name)
 		}
-		target.ID = existing.ID
+		target.ID, target.Endpoint = existing.ID, cmp.Or(target.Endpoint, existing.Endpoint)
+		target.MaxBacklog, target.BatchSize = cmp.Or(target.MaxBacklog, existing.MaxBacklog), cmp.Or(target.BatchSize, existing.BatchSize)
+		if len(target.Tenants) == 0 {
+			target.Tenants = existing.Tenants
+		}
 	}
 	_, err = c.Administer(controlapi.AdminChange{PutTarget: &target})
 	return describeTarget(m, &target), err
@@ -116,6 +121,6 @@ func (r *Report) addTargets(targets []Target) {
 		"run `ringstore target list` for the error, repair the receiver, and have it list the buckets that the gap event names")
 	r.addNames(HealthAttention, "target_behind", "targets with a backlog", behind,
 		"run `ringstore target list` for the error, and repair the receiver before the backlog is full; "+
-			"`ringstore target add --replace --max-backlog` raises the limit")
+			"`ringstore target set NAME --max-backlog COUNT` raises the limit")
 	r.sortFindings()
 }

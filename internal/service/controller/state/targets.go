@@ -35,19 +35,24 @@ func (t *transaction) checkTarget(target *catalog.Target) error {
 		return rpc.Errorf(rpc.CodeInvalid, "batch_size=%d is not between 1 and %d", target.BatchSize, maxTargetBatchSize)
 	}
 	for _, tenant := range target.Tenants {
-		if err := t.checkTenantIsActive(tenant); err != nil {
+		if _, err := t.copyTenant(tenant); err != nil {
 			return err
 		}
 	}
 	return cmp.Or(checkName("target", target.Name), CheckTargetCredential(target.Credential))
 }
 
-// putTarget adds target if its ID is 0, and otherwise replaces the target with its ID and name.
+// putTarget adds target if its ID is 0. Otherwise it replaces the target with its ID and name, and may omit the address.
 func (t *transaction) putTarget(target *catalog.Target) error {
+	existing := t.current.FindTargetByName(target.Name)
+	if existing != nil && target.Credential == nil {
+		target = target.WithCredential(existing.Credential)
+		target.Endpoint = existing.Endpoint
+	}
 	if err := t.checkTarget(target); err != nil {
 		return err
 	}
-	switch existing := t.current.FindTargetByName(target.Name); {
+	switch {
 	case existing != nil && existing.ID != target.ID:
 		return rpc.Errorf(rpc.CodeConflict, "target=%q already exists", target.Name)
 	case existing == nil && target.ID != 0:
