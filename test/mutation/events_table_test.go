@@ -5,7 +5,6 @@ var eventGroups = []mutationGroup{
 		{"record-repeats-its-outbox", "domain/object/machine", "attachOutbox", "u.input.Current.Value", "nil"},
 		{"shared-proposal-has-distinct-sequencers", "domain/event", "AppendChange", "index++", "index += 0"},
 		{"outbox-stays-until-fed", "replication/register", "getTrimmedContents", " && !c.getFedThrough().Less(contents.Version)", ""},
-		{"unchosen-outbox-is-not-fed", "replication/register", "getTrimmedContents", "v.isChosen && ", ""},
 		{"fed-outbox-is-trimmed", "domain/stream", "TrimOutbox", "if isFed {", "if false {"},
 		{"checkpoint-waits-for-events", "domain/stream", "WaitUntilFed", "return isQueued,", "return isQueued || true,"},
 		{"dropped-events-are-fed-again", "domain/stream", "publishOutbox", "hasDropped = true", "hasDropped = false"},

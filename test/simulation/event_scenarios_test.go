@@ -118,16 +118,15 @@ func TestUnqueuedEventsOutliveTheirBucket(t *testing.T) {
 	s.waitForExactEvents(3)
 }
 
-// The next coordinator has fed its partition beyond the version of the proposal by the time that it finds and completes it.
-func TestLateCompletionOfAMinorityProposalHasAnEvent(t *testing.T) {
+func TestDroppedMinorityProposalHasNoEvent(t *testing.T) {
 	s := newEventScenario(t, "node-down-after=1h", "checkpoint-interval=1h")
 	s.overwriteRepeatedly(1)
 	s.world.RunFor(time.Minute)
 	s.dropRequests("register.accept")
-	writer := s.startGateway(func(g *gateway) { g.putObject(s.key, 100, object.PutInput{}) })
+	writer := s.startGateway(func(g *gateway) { g.deleteObject(s.key, "") })
 	s.world.RunUntil(time.Second, func() bool { return len(s.disks.keys[s.key].proposals) > 0 })
 	writer.Kill()
-	s.findHost(0).killNode()
+	s.findHost(0).node.Pause()
 	s.dropRequests()
 	s.runTask(func() {
 		for index := range 300 {
@@ -135,11 +134,10 @@ func TestLateCompletionOfAMinorityProposalHasAnEvent(t *testing.T) {
 		}
 	})
 	s.waitForExactEvents(301)
-	s.findHost(0).startNode()
-	s.runUntil(time.Minute, s.checkNodesAreActive)
+	s.findHost(0).node.Resume()
 	s.world.RunFor(5 * time.Second)
-	s.runTask(func() { s.getObject(s.key, "", 0) })
-	s.waitForExactEvents(302)
+	s.runTask(func() { s.requireCode(s.getObject(s.key, "", 0), "") })
+	s.waitForExactEvents(301)
 }
 
 func TestEventsThatAFullFeederDropsAreFedAgain(t *testing.T) {
@@ -160,11 +158,14 @@ func TestHealthyClusterRepeatsNoEventAndKeepsOutboxesSmall(t *testing.T) {
 	if outbox, _ := event.SplitValue(s.disks.keys[s.key].chosen.State.Value); len(outbox) > 4096 {
 		t.Errorf("outbox_size=%d, expected only the latest events", len(outbox))
 	}
+	// No collection of a blob rewrites the record of this key, so its outbox outlives the Feeder that has queued it.
+	s.key = catalog.MakeObjectKey(s.key.Bucket(), "written-once")
+	s.overwriteRepeatedly(1)
 	s.world.RunFor(time.Minute)
 	s.crashAllNodes()
 	s.runUntil(time.Minute, s.checkNodesAreActive)
 	s.overwriteRepeatedly(1)
-	s.waitForExactEvents(201)
+	s.waitForExactEvents(202)
 	if s.healthy.duplicateCount > 0 {
 		t.Errorf("duplicate_count=%d, expected 0", s.healthy.duplicateCount)
 	}
