@@ -100,6 +100,10 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Two old controller logs elect a leader](controller/two-old-controller-logs.md)
 - [A working node stayed marked unreachable](controller/unreachable-mark-after-start.md)
 
+## events
+
+- [Events travel in their record, and wait in one queue for each target](events/outbox-and-queues.md)
+
 ## gateway
 
 - [An abandoned DeleteObjects deleted paged versions](gateway/abandoned-batch-delete.md)
