@@ -80,6 +80,11 @@ func checkTenantCommands(s *shell, endpoint string) {
 	s.requireJSON("quota set --bucket hot --max-size 0", "quotas.#=1")
 	s.requireFailure("quota set --bucket hot --max-size large", 2, `--max-size="large"`)
 	s.requireFailure("quota set --bucket hot --max-objects -1", 1, "-1")
+	s.requireJSON("quota set --tenant studio --max-request-rate 500 --max-bandwidth 2MB/s",
+		"quotas.0.max_objects=5 quotas.0.max_requests_per_second=500 quotas.0.max_bytes_per_second=2e+06")
+	s.requireFailure("quota set --bucket hot --max-request-rate -1", 1, "max_requests_per_second=-1")
+	s.requireFailure("quota set --bucket hot --max-bandwidth 100", 1, "max_bytes_per_second=100")
+	s.requireFailure("quota set --bucket hot --max-bandwidth 100Mb", 2, `--max-bandwidth="100Mb"`)
 }
 
 func checkRemovalCommands(s *shell, client *s3.Client) {

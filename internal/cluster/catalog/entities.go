@@ -122,7 +122,19 @@ type Tenant struct {
 type Quota struct {
 	MaxByteCount   int64
 	MaxObjectCount int64
+	// The rate limits cover all gateways together, and need rpc.GateRateLimits.
+	MaxRequestsPerSecond int64 `msg:",omitempty"`
+	MaxBytesPerSecond    int64 `msg:",omitempty"`
 }
+
+// MinBytesPerSecond is the lowest bandwidth limit. Below it, a few concurrent transfers would reach the timeouts of clients.
+const MinBytesPerSecond = 1_000_000
+
+// LimitsStorage reports whether q limits the stored bytes or objects.
+func (q Quota) LimitsStorage() bool { return q.MaxByteCount != 0 || q.MaxObjectCount != 0 }
+
+// LimitsRate reports whether q limits the requests or bytes per second.
+func (q Quota) LimitsRate() bool { return q.MaxRequestsPerSecond != 0 || q.MaxBytesPerSecond != 0 }
 
 // AccessKey is an S3 credential.
 type AccessKey struct {

@@ -275,13 +275,11 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.PurgeAfter)
 	// string "Quota"
 	o = append(o, 0xa5, 0x51, 0x75, 0x6f, 0x74, 0x61)
-	// map header, size 2
-	// string "MaxByteCount"
-	o = append(o, 0x82, 0xac, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.Quota.MaxByteCount)
-	// string "MaxObjectCount"
-	o = append(o, 0xae, 0x4d, 0x61, 0x78, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.Quota.MaxObjectCount)
+	o, err = z.Quota.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Quota")
+		return
+	}
 	return
 }
 
@@ -402,39 +400,10 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Quota":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+			bts, err = z.Quota.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Quota")
 				return
-			}
-			for zb0007 > 0 {
-				zb0007--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Quota")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "MaxByteCount":
-					z.Quota.MaxByteCount, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Quota", "MaxByteCount")
-						return
-					}
-				case "MaxObjectCount":
-					z.Quota.MaxObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Quota", "MaxObjectCount")
-						return
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Quota")
-						return
-					}
-				}
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -457,7 +426,7 @@ func (z *Bucket) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.BytesPrefixSize + len(za0002)
 		}
 	}
-	s += 11 + msgp.Int64Size + 11 + msgp.Int64Size + 6 + 1 + 13 + msgp.Int64Size + 15 + msgp.Int64Size
+	s += 11 + msgp.Int64Size + 11 + msgp.Int64Size + 6 + z.Quota.Msgsize()
 	return
 }
 
@@ -1061,15 +1030,42 @@ func (z *Node) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Quota) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Quota) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "MaxByteCount"
-	o = append(o, 0x82, 0xac, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.MaxByteCount)
-	// string "MaxObjectCount"
-	o = append(o, 0xae, 0x4d, 0x61, 0x78, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.MaxObjectCount)
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.MaxRequestsPerSecond == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.MaxBytesPerSecond == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "MaxByteCount"
+		o = append(o, 0xac, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt64(o, z.MaxByteCount)
+		// string "MaxObjectCount"
+		o = append(o, 0xae, 0x4d, 0x61, 0x78, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt64(o, z.MaxObjectCount)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "MaxRequestsPerSecond"
+			o = append(o, 0xb4, 0x4d, 0x61, 0x78, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x73, 0x50, 0x65, 0x72, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64)
+			o = msgp.AppendInt64(o, z.MaxRequestsPerSecond)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "MaxBytesPerSecond"
+			o = append(o, 0xb1, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x73, 0x50, 0x65, 0x72, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64)
+			o = msgp.AppendInt64(o, z.MaxBytesPerSecond)
+		}
+	}
 	return
 }
 
@@ -1103,6 +1099,18 @@ func (z *Quota) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MaxObjectCount")
 				return
 			}
+		case "MaxRequestsPerSecond":
+			z.MaxRequestsPerSecond, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxRequestsPerSecond")
+				return
+			}
+		case "MaxBytesPerSecond":
+			z.MaxBytesPerSecond, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxBytesPerSecond")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1116,8 +1124,8 @@ func (z *Quota) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Quota) Msgsize() (s int) {
-	s = 1 + 13 + msgp.Int64Size + 15 + msgp.Int64Size
+func (z *Quota) Msgsize() (s int) {
+	s = 1 + 13 + msgp.Int64Size + 15 + msgp.Int64Size + 21 + msgp.Int64Size + 18 + msgp.Int64Size
 	return
 }
 
@@ -1402,13 +1410,11 @@ func (z *Tenant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsPurging)
 	// string "Quota"
 	o = append(o, 0xa5, 0x51, 0x75, 0x6f, 0x74, 0x61)
-	// map header, size 2
-	// string "MaxByteCount"
-	o = append(o, 0x82, 0xac, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.Quota.MaxByteCount)
-	// string "MaxObjectCount"
-	o = append(o, 0xae, 0x4d, 0x61, 0x78, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.Quota.MaxObjectCount)
+	o, err = z.Quota.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Quota")
+		return
+	}
 	return
 }
 
@@ -1473,39 +1479,10 @@ func (z *Tenant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Quota":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			bts, err = z.Quota.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Quota")
 				return
-			}
-			for zb0005 > 0 {
-				zb0005--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Quota")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "MaxByteCount":
-					z.Quota.MaxByteCount, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Quota", "MaxByteCount")
-						return
-					}
-				case "MaxObjectCount":
-					z.Quota.MaxObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Quota", "MaxObjectCount")
-						return
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Quota")
-						return
-					}
-				}
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -1521,7 +1498,7 @@ func (z *Tenant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Tenant) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(z.Name) + 9 + msgp.Uint64Size + 17 + msgp.Uint64Size + 10 + msgp.BoolSize + 6 + 1 + 13 + msgp.Int64Size + 15 + msgp.Int64Size
+	s = 1 + 3 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(z.Name) + 9 + msgp.Uint64Size + 17 + msgp.Uint64Size + 10 + msgp.BoolSize + 6 + z.Quota.Msgsize()
 	return
 }
 

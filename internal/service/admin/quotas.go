@@ -13,6 +13,9 @@ type Quota struct {
 	BucketName     string `json:"bucket,omitempty"`
 	MaxByteCount   int64  `json:"max_bytes"`
 	MaxObjectCount int64  `json:"max_objects"`
+
+	MaxRequestsPerSecond int64 `json:"max_requests_per_second"`
+	MaxBytesPerSecond    int64 `json:"max_bytes_per_second"`
 }
 
 // ListQuotas returns the quotas that set a limit: those of tenants, then those of buckets.
@@ -24,7 +27,9 @@ func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
 	var quotas []Quota
 	addQuota := func(tenant catalog.TenantID, bucketName string, quota catalog.Quota) {
 		if quota != (catalog.Quota{}) {
-			quotas = append(quotas, Quota{m.FindTenant(tenant).Name, bucketName, quota.MaxByteCount, quota.MaxObjectCount})
+			quotas = append(quotas, Quota{
+				m.FindTenant(tenant).Name, bucketName, quota.MaxByteCount, quota.MaxObjectCount, quota.MaxRequestsPerSecond, quota.MaxBytesPerSecond,
+			})
 		}
 	}
 	for tenant := range m.AllTenants() {

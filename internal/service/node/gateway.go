@@ -15,6 +15,7 @@ import (
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/keyring"
 	"ringstore/internal/cluster/member"
+	"ringstore/internal/cluster/ratelimit"
 	"ringstore/internal/domain/client"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/service/s3"
@@ -81,6 +82,7 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 		Catalog: c.connection.Follower, Controller: c.connection.Client, Objects: c.Objects, Listings: c.Listings,
 		IsReady: func() bool { return ctx.Err() == nil && isReady() }, Keys: c.keys, TrustedProxies: trustedProxies,
 		Domains: settings.Domains, AccessLog: accessLog, Limits: admission.Limits{MaxBufferedBytes: int64(settings.MaxBufferedBytes)},
+		RateLimiter: ratelimit.NewLimiter(c.connection.Environment),
 	})
 	defer telemetry.RegisterSource(handler.CollectMetrics)()
 	defer telemetry.RegisterSource(c.collectCacheMetrics)()

@@ -14,6 +14,7 @@ import (
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/member"
+	"ringstore/internal/cluster/ratelimit"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/blob"
@@ -97,6 +98,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 	controlapi.ReserveStopMethod.Handle(mux, devices.reservations.handleReserve)
 	connection.Follower.RegisterHandlers(mux)
 	c.keys.RegisterHandlers(mux)
+	ratelimit.RegisterHandlers(mux, connection.Environment.Runtime)
 	disks.Register(mux)
 	prober := controlapi.NewProber(connection.Endpoint, connection.Follower)
 	health := monitor{connection: connection, devices: devices, records: records, repairs: services.Repairs, feeder: services.Feeder}

@@ -48,8 +48,9 @@ func (r *bodyReader) Read(destination []byte) (byteCount int, err error) {
 		return 0, r.err
 	}
 	r.permit.BeginClientCall()
-	byteCount, err = r.source.Read(destination)
+	byteCount, err = r.source.Read(r.request.pacer.LimitChunk(destination))
 	r.permit.EndClientCall(byteCount)
+	r.request.pacer.WaitForBytes(byteCount)
 	if r.payloadHash != nil {
 		r.payloadHash.Write(destination[:byteCount])
 	}

@@ -110,6 +110,9 @@ func (c *call) run() error {
 	if err := c.target.authorize(); err != nil {
 		return c.requester.confirmDenial(err)
 	}
+	if err := c.applyRateLimits(); err != nil {
+		return err
+	}
 	if c.request.operation.isAnsweredFromCatalog() {
 		if err := c.requester.confirmCatalog(c.target.bucket); err != nil {
 			return err

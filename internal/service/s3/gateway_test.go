@@ -25,6 +25,7 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/keyring"
 	clustermember "ringstore/internal/cluster/member"
+	"ringstore/internal/cluster/ratelimit"
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/blob"
@@ -70,6 +71,7 @@ func TestGateway(t *testing.T) {
 		"absent-targets": testAbsentTargets, "ranges": testRanges, "copy-keep-alive": testCopyKeepAlive,
 		"cors": testCORS, "forms": testForms, "quotas": testQuotas, "version-quotas": testQuotaCountsVersions,
 		"part-quotas": testQuotaCountsParts, "stalled-downloads": testStalledDownloads,
+		"request-limit": testRequestLimit, "bandwidth-limit": testBandwidthLimit,
 		"null-marker": testDeletedNullMarker, "upload-marker": testClosedUploadMarker, "invalid-prefix": testInvalidPrefix,
 		"prefix-encoding": testPrefixEncoding, "part-gaps": testPartNumberGaps, "character-references": testCharacterReferences,
 		"unread-responses": testUnreadResponses, "unread-document": testUnauthorizedDocumentIsNotRead, "expensive-matches": testExpensiveMatches,
@@ -125,6 +127,7 @@ func connectGateway(t *testing.T, cluster *devcluster.Cluster) Dependencies {
 		Catalog: connection.Follower, Controller: connection.Client, Objects: objects, Keys: keys,
 		Listings: listing.NewClient(connection.Environment, records, objects),
 		IsReady:  func() bool { return false }, Domains: []string{"example.test", "s3.example.test"},
+		RateLimiter: ratelimit.NewLimiter(connection.Environment),
 	}
 }
 

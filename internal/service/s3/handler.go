@@ -17,6 +17,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/keyring"
+	"ringstore/internal/cluster/ratelimit"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/accesslog"
 	"ringstore/internal/service/s3/admission"
@@ -43,6 +44,8 @@ type Dependencies struct {
 	Controller Controller
 	Objects    *object.Service
 	Listings   Listings
+	// RateLimiter is used only for requests under a rate limit.
+	RateLimiter *ratelimit.Limiter
 	// Keys opens the sealed secrets of the catalog.
 	Keys *keyring.Cache
 	// IsReady answers GET /-/ready.
@@ -71,6 +74,7 @@ type Handler struct {
 	domains        []string
 	maxSilence     time.Duration
 	trustedProxies addressRanges
+	rateLimiter    *ratelimit.Limiter
 
 	verifier  sigv4.Verifier
 	admission *admission.Controller
@@ -89,7 +93,7 @@ func NewHandler(dependencies Dependencies) *Handler {
 	}
 	slices.SortFunc(domains, func(a, b string) int { return len(b) - len(a) })
 	return &Handler{
-		keys:    dependencies.Keys,
+		keys: dependencies.Keys, rateLimiter: dependencies.RateLimiter,
 		catalog: dependencies.Catalog, controller: dependencies.Controller, objects: dependencies.Objects,
 		listings: dependencies.Listings, isReady: dependencies.IsReady, trustedProxies: dependencies.TrustedProxies,
 		admission:  admission.NewController(dependencies.Limits),

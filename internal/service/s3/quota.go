@@ -125,7 +125,7 @@ func listBucketQuotas(m *catalog.Map, bucket *catalog.Bucket) [2]catalog.Quota {
 // visitQuotas calls visit, with the estimate locked, for each quota of m that applies to q.target.bucket.
 func (q quotaChecker) visitQuotas(m *catalog.Map, visit func(quotaScope, catalog.Quota, *usageEstimate)) {
 	for index, quota := range q.listQuotas(m) {
-		if quota == (catalog.Quota{}) {
+		if !quota.LimitsStorage() {
 			continue
 		}
 		scope := quotaScope{q.target.bucket.Tenant, [...]catalog.BucketID{0, q.target.bucket.ID}[index]}

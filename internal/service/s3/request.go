@@ -6,6 +6,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"ringstore/internal/cluster/ratelimit"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/http1"
 	"ringstore/internal/service/s3/sigv4"
@@ -22,6 +23,7 @@ type request struct {
 	bucketName, key string
 	signature       sigv4.Signature
 	operation       *operation
+	pacer           ratelimit.Pacer
 	// proxyAddress is the peer of the connection if applyForwardedHeaders has replaced exchange.RemoteAddress.
 	proxyAddress string
 	// document is the verified body of an operation that does not stream it.

@@ -98,8 +98,10 @@ func (r *response) send(status int, body []byte) error {
 
 func (r *response) writeBody(data []byte) (total int, err error) {
 	for {
+		chunk := r.request.pacer.LimitChunk(data[total:min(len(data), total+maxResponseWriteSize)])
+		r.request.pacer.WaitForBytes(len(chunk))
 		r.permit.BeginClientCall()
-		byteCount, err := r.exchange.Write(data[total:min(len(data), total+maxResponseWriteSize)])
+		byteCount, err := r.exchange.Write(chunk)
 		r.permit.EndClientCall(byteCount)
 		total += byteCount
 		if err != nil || total == len(data) {

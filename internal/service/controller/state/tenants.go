@@ -113,13 +113,25 @@ func (t *transaction) revokeAccessKey(id string) error {
 	return nil
 }
 
+func (t *transaction) validateQuota(quota catalog.Quota) error {
+	switch {
+	case min(quota.MaxByteCount, quota.MaxObjectCount, quota.MaxRequestsPerSecond) < 0:
+		return rpc.Errorf(rpc.CodeInvalid, "quota with max_byte_count=%d max_object_count=%d max_requests_per_second=%d is negative",
+			quota.MaxByteCount, quota.MaxObjectCount, quota.MaxRequestsPerSecond)
+	case quota.MaxBytesPerSecond != 0 && quota.MaxBytesPerSecond < catalog.MinBytesPerSecond:
+		return rpc.Errorf(rpc.CodeInvalid, "max_bytes_per_second=%d is below %d", quota.MaxBytesPerSecond, catalog.MinBytesPerSecond)
+	case quota.LimitsRate() && !t.current.ClusterVersion.Permits(rpc.GateRateLimits):
+		return rpc.Errorf(rpc.CodeConflict, "rate limits need cluster_version=%d, but %d is active", rpc.GateRateLimits, t.current.ClusterVersion)
+	}
+	return nil
+}
+
 func (t *transaction) setQuota(change *controlapi.QuotaChange) error {
 	if err := checkSelector(change.Bucket, change.Tenant); err != nil {
 		return err
 	}
-	if quota := change.Quota; quota.MaxByteCount < 0 || quota.MaxObjectCount < 0 {
-		return rpc.Errorf(rpc.CodeInvalid, "quota with max_byte_count=%d max_object_count=%d is negative", quota.MaxByteCount,
-			quota.MaxObjectCount)
+	if err := t.validateQuota(change.Quota); err != nil {
+		return err
 	}
 	if change.Tenant != 0 {
 		tenant, err := t.copyTenant(change.Tenant)

@@ -63,6 +63,7 @@ type Controller struct {
 	slots            slotPool
 	pieces           piecePool
 	abortedCount     uint64
+	rateRefusalCount uint64
 	// isTimerPending means that runTimer will be called.
 	isTimerPending bool
 }
@@ -133,9 +134,9 @@ func (c *Controller) Admit(permit *Permit, id catalog.TenantID, connection Conne
 	}
 	switch {
 	case !c.requests.fitsShare(&t.requests, t.requests.used, 1):
-		return t.refuseAndUnlock(&c.requests)
+		return t.refuseAndUnlock(&c.requests.refusalCount)
 	case c.slots.isOverloadedBy(&t.slots, now):
-		return t.refuseAndUnlock(&c.slots.pool)
+		return t.refuseAndUnlock(&c.slots.refusalCount)
 	}
 	c.requests.addUsage(&t.requests, 1, now)
 	c.mutex.Unlock()
@@ -143,9 +144,17 @@ func (c *Controller) Admit(permit *Permit, id catalog.TenantID, connection Conne
 	return true
 }
 
-// refuseAndUnlock charges a refusal by the pool exhausted to t, and returns false.
-func (t *Tenant) refuseAndUnlock(exhausted *pool) bool {
-	exhausted.refusalCount++
+// RecordRateRefusal charges an admitted request that a rate limit has refused as any other refusal.
+func (p *Permit) RecordRateRefusal() {
+	c := p.tenant.controller
+	p.client.wasRefused = true
+	c.mutex.Lock()
+	p.tenant.refuseAndUnlock(&c.rateRefusalCount)
+}
+
+// refuseAndUnlock increments refusalCount, charges the refusal to t, and returns false.
+func (t *Tenant) refuseAndUnlock(refusalCount *uint64) bool {
+	*refusalCount++
 	delay := time.Duration(t.refusalDebt-freeRefusalCount) * delayPerRefusal
 	t.refusalDebt = min(t.refusalDebt+1, maxRefusalDebt)
 	t.controller.mutex.Unlock()
@@ -202,6 +211,7 @@ func (c *Controller) runTimer() {
 func (c *Controller) CollectMetrics(samples telemetry.Samples) {
 	c.mutex.Lock()
 	requests, memory, slots, pieces, abortedCount := c.requests, c.memory, c.slots.pool, c.pieces.pool, c.abortedCount
+	rateRefusalCount := c.rateRefusalCount
 	pieces.capacity = max(pieces.capacity, 1)
 	slots.capacity = max(int64(c.slots.limit.estimate), minConcurrency)
 	c.mutex.Unlock()
@@ -211,6 +221,7 @@ func (c *Controller) CollectMetrics(samples telemetry.Samples) {
 	pieces.collectMetrics(samples.WithLabel("resource", "pieces"))
 	samples.AddGauge("s3_admission_slots", "Adaptive limit of the work that waits for nodes.", float64(slots.capacity))
 	samples.AddCounter("s3_admission_aborted_transfers_total", "Stalled transfers whose memory another tenant needed.", abortedCount)
+	samples.AddCounter("s3_rate_limit_refusals_total", "Requests that got SlowDown from the rate limit of a quota.", rateRefusalCount)
 }
 
 func (p *pool) collectMetrics(samples telemetry.Samples) {

@@ -81,7 +81,7 @@ func (p *Permit) reserveInAccount(a *account, size int64) bool {
 		c.mutex.Unlock()
 		p.hasMemory = true
 	case c.isMemoryDelayedLocked(a, now):
-		t.refuseAndUnlock(&c.memory)
+		t.refuseAndUnlock(&c.memory.refusalCount)
 	default:
 		p.hasMemory = c.waitAndUnlock(&c.memory, &p.memory, now)
 	}

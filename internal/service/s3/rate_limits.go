@@ -1,0 +1,24 @@
+package s3
+
+import "ringstore/internal/service/s3/access"
+
+// applyRateLimits follows the authorization, so that only permitted requests take the tokens of a bucket and of its owner.
+func (c *call) applyRateLimits() error {
+	bucket, ownerID := c.target.bucket, c.requester.tenant()
+	if bucket != nil {
+		ownerID = bucket.Tenant
+	}
+	owner := c.requester.catalog.FindTenant(ownerID)
+	if owner == nil || !owner.Quota.LimitsRate() && (bucket == nil || !bucket.Quota.LimitsRate()) {
+		return nil
+	}
+	pacer, isAdmitted := c.handler.rateLimiter.AdmitRequest(owner, bucket, c.requester.tenant() == access.Anonymous)
+	if !isAdmitted {
+		c.permit.RecordRateRefusal()
+		return errRateExceeded
+	}
+	c.request.pacer = pacer
+	return nil
+}
+
+var errRateExceeded = newError("SlowDown", "The request rate or bandwidth exceeds the quota of the bucket or of its owner.")

@@ -1,0 +1,4 @@
+package rpc
+
+// GateRateLimits adds request and bandwidth limits to quotas.
+const GateRateLimits = Gate(ClusterVersion4)
