@@ -86,6 +86,11 @@ func (m *blobMigration) relocateBlobFiles(entries []loggedOperation) error {
 	if len(puts) == 0 {
 		return nil
 	}
+	for i, put := range puts {
+		if i+1 == len(puts) || !bytes.Equal(put.getRunKey(), puts[i+1].getRunKey()) {
+			put.Blob.Successor = SuccessorNone
+		}
+	}
 	if err := m.writeLargeBlobs(puts, PriorityMaintenance); err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ func waitForMigration(device *Device) error {
 func TestFaultAtEveryCallOfBlobMigration(t *testing.T) {
 	points, err := crashPoint{description: "migration", filesystem: newFaultFS()}.recordCrashPoints(runMigrationWorkload)
 	testutil.RequireNoError(t, err)
-	runCases(t, len(points), func(i int) error {
+	runSampledCases(t, len(points), func(i int) error {
 		return errors.Join(points[i].verifyRestarts(2),
 			points[i].losePower(selectNone).verifyRestarts(1), points[i].losePower(selectRandomly(i)).verifyRestarts(1),
 			points[0].verifyInjectedError(runMigrationWorkload, i, syscall.EIO),

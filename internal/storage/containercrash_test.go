@@ -34,6 +34,15 @@ func runContainerWorkload(filesystem *faultFS, acknowledgedCount *atomic.Uint64)
 	return err
 }
 
+// runSampledCases is runCases that runs every seventh case under -short.
+func runSampledCases(t *testing.T, caseCount int, run func(index int) error) {
+	stride := 1
+	if testing.Short() {
+		stride = 7
+	}
+	runCases(t, caseCount/stride, func(index int) error { return run(index * stride) })
+}
+
 func recordContainerWorkload(t *testing.T) []crashPoint {
 	points, err := crashPoint{description: "containers", filesystem: newFaultFS()}.recordCrashPoints(runContainerWorkload)
 	testutil.RequireNoError(t, err)
@@ -48,7 +57,7 @@ func recordContainerWorkload(t *testing.T) []crashPoint {
 
 func TestContainersSurviveCrashAtEveryCall(t *testing.T) {
 	points := recordContainerWorkload(t)
-	runCases(t, len(points), func(i int) error {
+	runSampledCases(t, len(points), func(i int) error {
 		return errors.Join(points[i].verifyRestarts(2),
 			points[i].losePower(selectNone).verifyRestarts(1), points[i].losePower(selectRandomly(i)).verifyRestarts(2))
 	})
@@ -56,14 +65,14 @@ func TestContainersSurviveCrashAtEveryCall(t *testing.T) {
 
 func TestContainersSurviveErrorAtEveryCall(t *testing.T) {
 	points := recordContainerWorkload(t)
-	runCases(t, 2*len(points), func(i int) error {
+	runSampledCases(t, 2*len(points), func(i int) error {
 		return points[0].verifyInjectedError(runContainerWorkload, i/2, []error{syscall.EIO, syscall.ENOSPC}[i%2])
 	})
 }
 
 func TestContainersWithRevertedDiskAtEveryCall(t *testing.T) {
 	points := recordContainerWorkload(t)
-	runCases(t, 2*len(points), func(i int) error {
+	runSampledCases(t, 2*len(points), func(i int) error {
 		disk, index := []string{"flash", "data"}[i%2], i/2
 		for _, distance := range []int{3, 15, 60} {
 			if _, err := verifyRevertedDisk(points[index], points[max(index-distance, 0)], disk); err != nil {

@@ -10,7 +10,7 @@ import (
 	"ringstore/internal/storage/directio"
 )
 
-// A run is a sequence of adjacent records whose blobs are usually read together. ReadAhead reads it with one seek.
+// A run is a sequence of adjacent records whose blobs are usually read together. A Request with IsSequential reads it with one seek.
 const (
 	// A run keeps its lane until it has minRunBytes, whose transfer takes three times as long as a seek.
 	minRunBytes = 4 << 20

@@ -1,11 +1,8 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
-
-	"ringstore/internal/storage/directio"
 )
 
 // errBlobMoved means that the index no longer names the record from which a blob was read.
@@ -38,32 +35,17 @@ func (d *Device) repeatRead(key []byte, offset int, data []byte, expectedSize in
 	return header, size, err
 }
 
-// ReadAhead is a hint that the caller is about to read the blob under key and the others of its run. A device on a hard disk
-// queues the reads of the whole run at once, so that they take one seek. It changes no result, and may block.
-func ReadAhead(store Store, key []byte) {
-	device, isDevice := store.(*Device)
-	if isDevice && device.appender.policy == hardDiskPolicy && !device.Status().HasDelayedReads && device.life.beginUse() {
-		defer device.life.endUse()
-		_ = device.prefetchRun(key) // The read that follows meets the same error.
+// findRun returns the range of the run of a blob if a hard disk holds one, or else an empty range.
+func (d *Device) findRun(address location) (run byteRange) {
+	if !address.isContainer || d.appender.policy != hardDiskPolicy {
+		return run
 	}
-}
-
-func (d *Device) prefetchRun(key []byte) error {
-	source, err := d.openBlob(key, nil, true, PriorityClient)
-	if err != nil {
-		return err
-	}
-	defer source.release()
-	if !source.address.isContainer {
-		return nil
-	}
-	run := byteRange{start: int64(source.address.runOffset), end: source.address.getEnd()}
-	err = d.containers.scanRecords(source.address.id, source.address.offset, func(address location) bool {
-		if address.runOffset != source.address.runOffset {
-			return false
+	// An error only shortens the range, and confirmLocation reports a failed index.
+	_ = d.containers.scanRecords(address.id, address.offset, func(next location) bool {
+		if next.runOffset == address.runOffset {
+			run = byteRange{start: int64(address.runOffset), end: next.getEnd()}
 		}
-		run.end = address.getEnd()
-		return true
+		return next.runOffset == address.runOffset
 	})
-	return errors.Join(err, directio.PrefetchRange(source.handle.file, run.start, run.getSize()))
+	return run
 }

@@ -38,9 +38,12 @@ func (t *containerTable) runReclamation() {
 				t.space.recordOutOfSpace()
 				err = t.reclaimSpace(task)
 			}
-			if isResourceExhausted(err) {
+			switch {
+			case isResourceExhausted(err):
 				t.postponeReclamation(task)
-			} else if err != nil {
+			case errors.Is(err, errors.ErrUnsupported):
+				t.options.Logger.Warn("the filesystem cannot punch holes, so only an empty container frees space", "container_id", task.containerID)
+			case err != nil:
 				_ = t.life.fail(fmt.Errorf("reclaim the space of container_id=%d: %w", task.containerID, err))
 			}
 		}

@@ -53,14 +53,14 @@ func TestHolesFreeSpaceOfFullFilesystem(t *testing.T) {
 	}
 }
 
-func TestReadAheadCachesWholeRun(t *testing.T) {
+func TestSequentialReadCachesWholeRun(t *testing.T) {
 	directory := mountLoopFilesystem(t, "64M").directory
 	device := openDevice(t, Options{Directory: directory, IndexDirectory: t.TempDir(), AllowEmpty: true, PermitsFormat5: permitFormat5})
 	defer device.Close()
 	testutil.RequireNoError(t, errors.Join(putRunBlob(device, "a1", 1<<20), putRunBlob(device, "a2", 1<<20)))
 	source := testutil.MustSucceed(device.openBlob([]byte("a2"), nil, true, PriorityClient))
 	defer source.release()
-	ReadAhead(device, []byte("a1"))
+	testutil.RequireNoError(t, readSequentially(device, "a1"))
 	testutil.RequireNoError(t, waitUntil("the end of the run is cached", func() bool {
 		return directio.ReadCached(source.handle.descriptor, make([]byte, 1), source.address.getEnd()-1)
 	}))

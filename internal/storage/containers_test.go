@@ -78,6 +78,20 @@ func TestDeletedRecordsBecomeHolesOnFullFilesystem(t *testing.T) {
 	expectTestBlobs(t, device, false, "b", "d")
 }
 
+func TestFilesystemWithoutHolesKeepsDeviceOnline(t *testing.T) {
+	device, filesystem := openWithBlobs(t, "a", "b")
+	refused := make(chan struct{}, 1)
+	setIntercept(filesystem, func(call, _ string) error {
+		if call != "punch" {
+			return nil
+		}
+		notify(refused)
+		return syscall.EOPNOTSUPP
+	})
+	testutil.RequireNoError(t, deleteBlobWithReserve(device, "a"))
+	testutil.RequireNoError(t, errors.Join(waitUntil("a hole is refused", func() bool { return len(refused) > 0 }), device.Close()))
+}
+
 func TestSweepFreesRecordsThatCrashLeft(t *testing.T) {
 	device, filesystem := openWithBlobs(t, "a", "b", "c", "d")
 	setIntercept(filesystem, func(call, _ string) error { return map[string]error{"punch": syscall.ENOSPC}[call] })
@@ -153,6 +167,8 @@ func TestReadDoesNotReturnHole(t *testing.T) {
 func TestHoleUnderOlderIndexIsReported(t *testing.T) {
 	device, filesystem := openWithBlobs(t, "a", "b", "c")
 	testutil.RequireNoError(t, device.Close())
+	// A missing hole sequence would hide one that is out of date.
+	filesystem.findInode(holeSequencePath).persist(selectAll)
 	old := filesystem.clone()
 	device = openDevice(t, buildContainerOptions(filesystem))
 	testutil.RequireNoError(t, deleteBlobWithReserve(device, "b"))
@@ -211,13 +227,18 @@ func putRunBlob(device *Device, key string, size int) error {
 	return prepareAndCommit(device, Operation{Kind: OperationPutBlob, Key: []byte(key), Blob: blob})
 }
 
+func readSequentially(device *Device, key string) error {
+	_, err := readWholeBlob(WithRequest(device, Request{IsSequential: true}), key)
+	return err
+}
+
 func TestInterleavedUploadsFormRuns(t *testing.T) {
 	device, filesystem := openWithBlobs(t)
 	for _, key := range []string{"a1", "b1", "a2", "b2", "a3"} {
 		testutil.RequireNoError(t, errors.Join(putRunBlob(device, key, testBlobBytes), putBlob(device, "single"+key, makeTestBlob(key))))
 	}
 	for _, key := range []string{"a2", "b1", "singleb1"} {
-		ReadAhead(device, []byte(key))
+		testutil.RequireNoError(t, readSequentially(device, key))
 	}
 	expected := []byteRange{{0, 2*testRecordBytes + 8022}, {testRecordBytes, 2*testRecordBytes + 8022}, {0, 8028}}
 	if !slices.Equal(filesystem.prefetched, expected) {

@@ -19,8 +19,8 @@ type appendPolicy struct {
 }
 
 var (
-	// flashPolicy uses several files, because ext4 serializes the appends to one.
-	flashPolicy = appendPolicy{groupCount: 3, laneCount: 1, maxGroupBytes: 3 << 20, maxWriteBytes: directio.StagingBytes}
+	// flashPolicy uses several files, because ext4 serializes the appends to one, and so that writes continue during a sync.
+	flashPolicy = appendPolicy{groupCount: 8, laneCount: 1, maxGroupBytes: 3 << 20, maxWriteBytes: directio.StagingBytes}
 	// hardDiskPolicy delays a read by at most the 100 ms that a group takes. The kernel would split a larger write into
 	// requests that can reach the disk out of order.
 	hardDiskPolicy = appendPolicy{groupCount: 1, laneCount: 32, maxGroupBytes: 16 << 20, maxWriteBytes: 1 << 20}

@@ -55,6 +55,9 @@ func (h *fileHandle) readForRequest(data []byte, offset int64, request Request) 
 		}
 		defer h.cache.reads.endRead()
 	}
+	if request.run.getSize() > 0 {
+		_ = directio.PrefetchRange(h.file, request.run.start, request.run.getSize()) // The read does not depend on it.
+	}
 	_, err := h.file.ReadAt(data, offset)
 	return err
 }

@@ -39,13 +39,19 @@ type Request struct {
 	Tenant uint64
 	// ID, unless it is zero, names the request for CancelReads.
 	ID uint64
+	// IsSequential is a hint that the other blobs of the run will be read too. A hard disk then reads them with the same seek.
+	IsSequential bool
+	// run is the range of the file to prefetch. readBlob sets it.
+	run byteRange
 }
 
 // WithRequest is WithPriority for the reads of request.
 func WithRequest(store Store, request Request) Store {
 	store = WithPriority(store, request.Priority)
 	if view, isDevice := store.(*deviceView); isDevice {
-		return &deviceView{Device: view.Device, priority: view.priority, tenant: request.Tenant, requestID: request.ID}
+		return &deviceView{
+			Device: view.Device, priority: view.priority, tenant: request.Tenant, requestID: request.ID, isSequential: request.IsSequential,
+		}
 	}
 	return store
 }
@@ -55,10 +61,11 @@ type deviceView struct {
 	*Device
 	priority          Priority
 	tenant, requestID uint64
+	isSequential      bool
 }
 
 func (v *deviceView) getRequest() Request {
-	return Request{Priority: v.priority, Tenant: v.tenant, ID: v.requestID}
+	return Request{Priority: v.priority, Tenant: v.tenant, ID: v.requestID, IsSequential: v.isSequential}
 }
 
 func (v *deviceView) ReadBlob(key []byte, offset int, allocate func(size int) []byte) ([]byte, int, error) {

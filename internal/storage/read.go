@@ -179,6 +179,9 @@ func (d *Device) readBlob(key, knownEntry []byte, offset int, allocate func(size
 	case source.handle == nil:
 		copy(data, source.inMemory[offset:size])
 	default:
+		if request.IsSequential {
+			request.run = d.findRun(source.address)
+		}
 		if err := source.handle.readForRequest(data, int64(source.address.offset)+int64(offset), request); err != nil {
 			return nil, 0, wrapBlobReadError(key, err)
 		}

@@ -38,6 +38,7 @@ func makeRequestID(caller rpc.Peer, readID uint32) uint64 {
 
 func (s *Server) makeStorageRequest(caller rpc.Peer, request *readRequest) storage.Request {
 	described := storage.Request{Priority: storage.Priority(request.Priority), ID: makeRequestID(caller, request.ReadID)}
+	described.IsSequential = request.IsSequential
 	if bucket := s.environment.Maps.Current().FindBucket(request.Owner.Bucket()); bucket != nil {
 		described.Tenant = uint64(bucket.Tenant)
 	}

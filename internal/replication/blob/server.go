@@ -156,9 +156,6 @@ func readCopy(device *Device, view storage.Store, key []byte, request *readReque
 	if request.WithHeader {
 		bytesPerBlock = maxStoredBlockSize
 	}
-	if request.IsSequential {
-		storage.ReadAhead(device.Store, key)
-	}
 	header, err := device.readBlocks(view, request.Route.Partition.Policy(), key, int(request.FirstBlock)*bytesPerBlock,
 		func(remainingSize int) []byte {
 			reply.Owner = buffer.Get(min(remainingSize, int(request.BlockCount)*bytesPerBlock))
