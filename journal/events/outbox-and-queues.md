@@ -42,8 +42,20 @@ A header makes loading constant and the count exact. A headerless set of segment
 
 ## Measurements
 
-`benchmarks/events.sh DIR none webhook nats down`: 5 nodes, 64-byte objects, Zipf keys, 25,000 PUT/s offered for 10 s. One run each, on a 32-core machine with
-a load average of 120 to 170, where the nodes got 4 to 6 cores. So these runs show overload, and their rates compare nothing.
+`benchmarks/events.sh DIR none webhook nats down`: 5 nodes, 64-byte objects, Zipf keys, 25,000 PUT/s offered for 10 s.
+One run each, on an idle machine with 32 EPYC vCPUs, at commit 3ab72542. No PUT failed, and no event was repeated.
+
+| Target | PUTs | Events | Delay p50 | Delay p99 | Delay max | PUT p99 | Server CPU per PUT |
+|---|---|---|---|---|---|---|---|
+| No rule | 250,000 | 0 | | | | 360 ms | 671 µs |
+| Webhook | 250,000 | 250,000 | 32 ms | 122 ms | 171 ms | 190 ms | 762 µs |
+| JetStream | 250,000 | 250,000 | 105 ms | 336 ms | 415 ms | 193 ms | 789 µs |
+
+So a webhook cost 14% more CPU, far above the roofline of its encoding. In one profile at 15,000 PUT/s on a busy machine, the code of events took about 4% of the
+nodes' samples, and Pebble's compactions rose from 1.5% to 5.3%. The larger records of busy keys may cause that, or the order of the runs; it was not isolated.
+Without a rule, the code of events took about 0.2%.
+
+The same load, one run each, on a 32-core machine with a load average of 120 to 170, where the nodes got 4 to 6 cores. So these runs show overload, and their rates compare nothing.
 
 | Target | PUT/s | Acknowledged | Events | Delay p50 | Delay p99 | `SlowDown` |
 |---|---|---|---|---|---|---|
@@ -53,6 +65,7 @@ a load average of 120 to 170, where the nodes got 4 to 6 cores. So these runs sh
 | Down | 8,366 | 93,579 | 93,579 queued | | | 132 |
 
 The sampled refusals were those of the busiest key, whose 64 KiB outbox filled while an append took hundreds of milliseconds. A key sustains about 450 writes per append latency.
+Five more runs with a webhook and two with JetStream, at load averages of 50 to 85, also delivered every event. Their p99 delays were 0.6 to 0.9 s, and 1.2 and 3.4 s.
 
 With boto3, 1,000 PUTs while one node was killed and another paused gave the 1,000 listed versions, in order of their sequencers, and 15 repetitions.
 
