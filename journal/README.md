@@ -450,6 +450,8 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 - [`device stop` succeeded while an abandoned opening held the disk](storage/abandoned-device-open.md)
 - [Blob layout and hedging](storage/blob-layout.md)
+- [Containers for large blobs](storage/containers.md)
+- [Contiguous large transfers on hard disks](storage/contiguous-large-transfers.md)
 - [Log replay found corrupt blobs and only logged them](storage/corruption-found-by-replay.md)
 - [A delete marker was refused on full disks](storage/delete-marker-on-full-disks.md)
 - [On full disks a DELETE was refused together with a PUT](storage/delete-refused-with-put.md)

@@ -27,6 +27,8 @@ const (
 func buildContainerOptions(filesystem *faultFS) Options {
 	options := buildIndexWALOptions(filesystem, permitFormat5)
 	options.tuning.containerBytes = defaultTuning.containerBytes
+	// The ring of the crash tests is too small to admit a delete on a full filesystem.
+	options.tuning.walBytes = buildFullOptions(filesystem).tuning.walBytes / indexWALFactor
 	return options
 }
 
