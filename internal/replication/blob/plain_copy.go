@@ -173,6 +173,11 @@ func (c *Client) SelectPlainCopySource(placement ring.Placement) ring.DeviceID {
 	if c.plainHitRate.Load() < minHitRate {
 		return 0
 	}
+	return c.LocatePlainCopy(placement)
+}
+
+// LocatePlainCopy returns the device of a cold partition whose probe may return a plain copy, or 0.
+func (c *Client) LocatePlainCopy(placement ring.Placement) ring.DeviceID {
 	return c.findPlainCopyHolder(c.environment.Maps.Current(), placement)
 }
 

@@ -103,7 +103,11 @@ func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]view
 	a.probes.HedgesEarly, a.probes.BlobSource, a.probes.ReplacementCount = hedge == &a.client.probeHedge, 0, 0
 	if a.options.WithBlob {
 		a.probes.BlobSource, a.probes.ReplacementCount = source, 1
-		if source != 0 {
+		if source == 0 && a.placement.Partition.Policy() == ring.Cold {
+			// On hard disks only this probe reads, so it is always the last. A round that ended without it would cost 8 more seeks.
+			a.probes.BlobSource = a.client.blobs.LocatePlainCopy(a.placement)
+		}
+		if a.probes.BlobSource != 0 {
 			a.probes.ReplacementCount = blob.CountDataFragments(a.placement.Partition.Policy())
 		}
 	}
