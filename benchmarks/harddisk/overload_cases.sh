@@ -34,16 +34,31 @@ case_burst() {
 		"$case_directory/ranges.json"
 }
 
+# start_mix sets load_pid.
+start_mix() {
+	run_bench "${small_key_flags[@]}" --no-preload --workload mix --rate $((40 * disk_count)) --connections $((20 * disk_count)) \
+		--warmup 2s --duration "${DURATION}s" >"$case_directory/load.json" &
+	load_pid=$!
+	sleep 3
+}
+
+# finish_mix JSON prints its argument with the results of the load.
+finish_mix() {
+	wait "$load_pid" || fail "ringstore bench has failed: $(jq -r .error "$case_directory/load.json")"
+	jq -c --argjson first "$1" --argjson progress "$("$ringstore" ring progress --json)" '$first + {
+		errors: .total.live_errors, p99_ms: .total.p99_ms, no_op_p99_ms: .no_op_probe.p99_ms,
+		p99_ms_by_second: [.timeline[].p99_ms | round], remaining_partitions: $progress.remaining_partitions
+	}' "$case_directory/load.json"
+}
+
 case_rebuild() {
 	preload_small_objects
 	run_bench --keys "$MASTER_COUNT" --operations $((MASTER_COUNT / 2)) --size 32MiB --cold-share 0.8 --workload put \
 		--distribution sequential --connections 4 >/dev/null
 	restart_uncached
+	start_mix
 	remove_dead_node $((NODE_COUNT - 1))
-	NODE_COUNT=$((NODE_COUNT - 1)) measure_bench rebuild "${small_key_flags[@]}" --workload mix --rate $((40 * disk_count)) \
-		--connections $((20 * disk_count)) --duration "${DURATION}s" |
-		jq -c --arg hedges "$(count_hedges)" --argjson progress "$("$ringstore" ring progress --json)" \
-			'. + {$hedges, remaining_partitions: $progress.remaining_partitions}'
+	finish_mix '{}'
 }
 
 # count_rebuilt_bytes EARLIER_COUNTERS prints the bytes that the disks have written since then, beyond those of the median disk.
@@ -58,26 +73,20 @@ has_rebuilt() { (($(count_rebuilt_bytes "$1") >= $2)); }
 
 # The versions of one key fill one cold partition. The load is hot, and no replicator runs, so nothing else is rebuilt.
 case_rebuild-partition() {
-	local index before start start_bytes start_counters load_pid size=$((MASTER_COUNT * 4 << 20))
+	local index before start start_bytes start_counters size=$((MASTER_COUNT * 4 << 20))
 	COLD_SHARE=0 preload_small_objects
 	run_bench --keys 1 --operations "$MASTER_COUNT" --size 32MiB --cold-share 1 --cold-bucket masters --versioning \
 		--workload put --distribution sequential --connections 1 >/dev/null
 	restart_uncached
 	stop_processes 'daemon-*'
 	for index in $node_indexes; do RINGSTORE_ROLES=reconstructor start_daemon "$index"; done
-	run_bench "${small_key_flags[@]}" --no-preload --workload mix --rate $((40 * disk_count)) --connections $((20 * disk_count)) \
-		--duration "${DURATION}s" >"$case_directory/load.json" &
-	load_pid=$!
-	sleep 2
+	start_mix
 	before=$(read_counters)
 	remove_dead_node $(($(jq 'map(.written_bytes) | index(max)' <<<"$before") / DISKS_PER_NODE))
 	wait_until 60 has_rebuilt "$before" $((size / 10))
 	start=$(get_time) start_bytes=$(count_rebuilt_bytes "$before") start_counters=$(read_counters)
 	while ! has_rebuilt "$before" $((size * 9 / 10)) && ! has_exited "$load_pid"; do sleep 0.1; done
 	size=$(($(count_rebuilt_bytes "$before") - start_bytes))
-	jq -cn --argjson costs "$(compute_disk_costs "$start_counters" $((size >> 20)))" \
-		"{rebuilt_mb_per_s: ($size / 1e6 / ($(get_time) - $start) | round), per_mib_with_load: \$costs}" >"$case_directory/rate.json"
-	wait "$load_pid" || fail "ringstore bench has failed: $(jq -r .error "$case_directory/load.json")"
-	jq -cs '.[0] + (.[1] | {errors: .total.live_errors, p99_ms: .total.p99_ms, no_op_p99_ms: .no_op_probe.p99_ms})' \
-		"$case_directory/rate.json" "$case_directory/load.json"
+	finish_mix "$(jq -cn --argjson costs "$(compute_disk_costs "$start_counters" $((size >> 20)))" \
+		"{rebuilt_mb_per_s: ($size / 1e6 / ($(get_time) - $start) | round), per_mib_with_load: \$costs}")"
 }

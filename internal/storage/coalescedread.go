@@ -30,7 +30,7 @@ type coalescedRead struct {
 	unreadCount int
 }
 
-// planReads returns the read of each key that shares one with another key.
+// planReads returns the read of each key that shares one with another key, or lies in a container.
 func planReads(entries map[string][]byte, maxGapBytes int64) map[string]*coalescedRead {
 	blobs := make([]locatedBlob, 0, len(entries))
 	for key, entry := range entries {
@@ -53,7 +53,7 @@ func planReads(entries map[string][]byte, maxGapBytes int64) map[string]*coalesc
 			}
 			end = nextEnd
 		}
-		if count > 1 {
+		if count > 1 || first.isContainer {
 			read := &coalescedRead{blobs: blobs[:count], start: start, end: end, unreadCount: count}
 			for _, member := range read.blobs {
 				reads[member.key] = read
@@ -80,11 +80,26 @@ func (v *locatedView) loadRange(read *coalescedRead) {
 		handle = source.handle
 	}
 	memory := buffer.Get(int(read.end - read.start))
-	if handle.readAt(memory.Data, read.start, v.priority) != nil || slices.ContainsFunc(read.blobs, v.hasMoved) {
+	if v.readRange(read, handle, memory.Data) != nil || slices.ContainsFunc(read.blobs, v.hasMoved) {
 		memory.Release()
 		return
 	}
 	read.memory = memory
+}
+
+// readRange bypasses the page cache for a container. The cache would read it in pieces, with seeks of clients between them.
+func (v *locatedView) readRange(read *coalescedRead, handle *fileHandle, data []byte) error {
+	name := read.blobs[0].address.fileName
+	if !name.isContainer {
+		return handle.readAt(data, read.start, v.priority)
+	}
+	file, err := v.openUncached(v.paths.getFilePath(name), v.priority)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.ReadAt(data, read.start)
+	return err
 }
 
 // readCoalesced serves key from the read that it shares. Unless isServed, it has not called allocate.

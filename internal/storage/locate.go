@@ -11,7 +11,7 @@ import (
 func LocateBlobs(store Store, priority Priority, keys [][]byte) Store {
 	store = WithPriority(store, priority)
 	view, isDevice := store.(*deviceView)
-	if !isDevice || len(keys) < 2 {
+	if !isDevice {
 		return store
 	}
 	ranges := make([]KeyRange, 0, len(keys))
