@@ -43,8 +43,9 @@ type ioScheduler struct {
 	// clientCount operations of clients are in progress. That count last changed at clientChangeTime.
 	clientCount      int
 	clientChangeTime time.Time
-	clientEndTime    time.Time
-	clientLatency    time.Duration
+	// clientStartTime begins the current wait of clients. clientEndTime is the end of their last operation.
+	clientStartTime, clientEndTime time.Time
+	clientLatency                  time.Duration
 	// clientUtilization is the fraction of the time with a client operation. clientBusyTime counts since periodStart.
 	clientUtilization float64
 	clientBusyTime    time.Duration
@@ -94,8 +95,13 @@ func (s *ioScheduler) endOperation(operation ioOperation) {
 		return
 	}
 	s.runningCount--
-	// The time that the operation has spent behind those of clients is not its use of the disk.
-	s.chargeLocked(operation.priority, min(duration, max(now.Sub(s.clientEndTime), duration/maxChargeDivisor)), now)
+	// The time that the operation has spent behind those of clients is not its use of the disk, and neither is the reverse.
+	duration = min(duration, max(now.Sub(s.clientEndTime), duration/maxChargeDivisor))
+	if s.clientCount > 0 {
+		s.clientBusyTime -= min(duration, now.Sub(s.clientStartTime))
+		s.clientStartTime = now
+	}
+	s.chargeLocked(operation.priority, duration, now)
 	s.admitWaitersLocked(now)
 }
 
@@ -121,6 +127,8 @@ func (s *ioScheduler) chargeDuration(priority Priority, duration time.Duration) 
 func (s *ioScheduler) addClientsLocked(delta int, now time.Time) {
 	if s.clientCount > 0 {
 		s.clientBusyTime += now.Sub(s.clientChangeTime)
+	} else {
+		s.clientStartTime = now
 	}
 	s.clientCount, s.clientChangeTime = s.clientCount+delta, now
 	if elapsed := now.Sub(s.periodStart); elapsed >= utilizationPeriod {
