@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,6 +22,11 @@ const sampleInterval = 250 * time.Millisecond
 var stateCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "ringstore_scheduler_seconds_total", Help: "Time in which requests were batched on one processor, or the reason why they were not.",
 }, []string{"state"})
+
+var isBusy atomic.Bool
+
+// IsBusy reports whether the process has used over a third of its processors in the last sample.
+func IsBusy() bool { return isBusy.Load() }
 
 // RunGovernor owns GOMAXPROCS until ctx ends, and never raises it above its value at the start.
 func RunGovernor(ctx context.Context) {
@@ -46,6 +52,7 @@ func RunGovernor(ctx context.Context) {
 		}
 	}
 	defer setTiming(nil)
+	defer isBusy.Store(false)
 	for previousAt, previousCPUTime, ticks := time.Now(), readCPUTime(), time.Tick(sampleInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -56,6 +63,7 @@ func RunGovernor(ctx context.Context) {
 		seconds := now.Sub(previousAt).Seconds()
 		s := takeTraffic(seconds)
 		s.coreCount = (cpuTime - previousCPUTime).Seconds() / seconds
+		isBusy.Store(s.coreCount > float64(maxProcessorCount)/3)
 		if current != nil {
 			s.suspendedShare = current.takeSuspendedTime().Seconds() / seconds
 		}

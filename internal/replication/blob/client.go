@@ -38,12 +38,18 @@ type Client struct {
 	cache                 readCache
 	// plainHitRate is the recent share, of fullHitRate, of the reads of small cold blobs that found a plain copy.
 	plainHitRate atomic.Int32
-	slowSources  slowSources
-	lastReadID   atomic.Uint32
+	// silentSources holds those of slowSources that have returned no copy.
+	slowSources, silentSources slowSources
+	lastReadID                 atomic.Uint32
 }
 
 // NewClient returns a Client that starts no task while it is idle.
-func NewClient(environment catalog.Environment) *Client { return &Client{environment: environment} }
+func NewClient(environment catalog.Environment) *Client {
+	c := &Client{environment: environment}
+	// With a rate of 0, the first reads of small cold blobs would take five seeks each, and overload hard disks after a restart.
+	c.plainHitRate.Store(fullHitRate)
+	return c
+}
 
 // hedgeSet holds one quorum.Hedge for transfers below 32 KiB, 256 KiB and 2 MiB, and one for the rest.
 type hedgeSet [sizeClassCount]quorum.Hedge

@@ -42,7 +42,7 @@ type Device struct {
 	// quarantine holds the copies that inventories report as corrupt.
 	quarantine quarantine
 	announced  announcedBytes
-	// copyReadCounts holds the read_copies requests in progress, by priority.
+	// copyReadCounts holds the read requests of repair in progress, by priority.
 	copyReadCounts [storage.PriorityRepair + 1]atomic.Int32
 
 	// stateMutex guards the fields below. It is taken after orderMutex, and by commit callbacks.

@@ -58,7 +58,7 @@ func (w *extentWriter) storeCopies(deadline time.Time) (Receipts, error) {
 	policy, size := w.partition.Policy(), len(w.copies[0].Data)
 	w.puts.Environment, w.puts.Method = w.client.environment, putMethod
 	w.puts.Hedge, w.puts.TransferSize, w.puts.FaultTolerance = w.client.putHedges.selectHedge(size), size, policy.FaultTolerance()
-	w.puts.SlowRequests = &w.client.slowPuts
+	w.puts.SlowRequests, w.puts.HedgesEarly = &w.client.slowPuts, size <= MaxInlineSize
 	w.puts.Reserve(policy.CopyCount())
 	w.attempts = slices.Grow(w.attempts, policy.CopyCount())
 	return w.continuePuts(deadline)

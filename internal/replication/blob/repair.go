@@ -143,8 +143,8 @@ func (r *extentRepair) planPuts() {
 }
 
 // planReads selects one source for each fragment of the puts if all exist, and otherwise enough for a reconstruction.
-// It selects slowDevices only if the others do not suffice.
-func (r *extentRepair) planReads(plan *transferPlan, slowDevices ring.List) {
+// It selects slowDevices only if the others do not suffice, or for a plain copy, whose one read replaces 8.
+func (r *extentRepair) planReads(plan *transferPlan, slowDevices, silentDevices ring.List) {
 	var sources [maxCopyCount]ring.DeviceID
 	var existing fragmentSet
 	requiredCount := CountDataFragments(r.status.getPolicy())
@@ -158,7 +158,7 @@ func (r *extentRepair) planReads(plan *transferPlan, slowDevices ring.List) {
 			break
 		}
 	}
-	if source := r.findPlainCopySource(slowDevices); source != 0 && r.fragments&^existing != 0 {
+	if source := r.findPlainCopySource(silentDevices); source != 0 && r.fragments&^existing != 0 {
 		plan.addTransfer(source, transfer{extentRepair: r})
 		return
 	}
@@ -174,9 +174,10 @@ func (r *extentRepair) planReads(plan *transferPlan, slowDevices ring.List) {
 // obtainCopies gives each of repairs the fragments of its puts, or stops it.
 func (c *Client) obtainCopies(repairs []*extentRepair) {
 	var plan transferPlan
-	slowDevices := c.slowSources.listDevices(c.environment.Runtime.Now())
+	now := c.environment.Runtime.Now()
+	slowDevices, silentDevices := c.slowSources.listDevices(now), c.silentSources.listDevices(now)
 	for _, r := range repairs {
-		r.planReads(&plan, slowDevices)
+		r.planReads(&plan, slowDevices, silentDevices)
 	}
 	c.readCopies(repairs[0].status.Placement, plan)
 	var incomplete []*extentRepair

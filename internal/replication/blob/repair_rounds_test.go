@@ -43,3 +43,19 @@ func TestRepairWaitsForBusySource(t *testing.T) {
 		c.requireComplete(statuses)
 	})
 }
+
+func TestBusySourceRefusesSingleReadsOfRepairOnly(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot, 5)
+	status := c.surveyDamagedBlobs(1)[0]
+	for _, device := range c.placement.Current {
+		c.devices[device].copyReadCounts[storage.PriorityRepair].Add(2 * maxReadCopiesCount)
+	}
+	for priority := range storage.PriorityRepair + 1 {
+		err := c.runTask(func() error {
+			return c.client.fetchCopies(status, 0, 1, &stripe{}, priority, c.client.makeExtentDeadline())
+		})
+		if (err != nil) != (priority == storage.PriorityRepair) {
+			t.Errorf("priority=%d: error=%v", priority, err)
+		}
+	}
+}

@@ -135,6 +135,13 @@ func (s *Server) handleRead(caller rpc.Peer, request *readRequest) (*readReply, 
 			request.FirstBlock, request.BlockCount)
 	}
 	key := Address{request.Route.Partition, request.Owner, CopyID{request.Blob, request.Extent, request.Fragment}}.StorageKey()
+	if storage.Priority(request.Priority) == storage.PriorityRepair {
+		// These reads follow a timeout. Without a bound they would make every other request of repair time out too.
+		defer device.copyReadCounts[storage.PriorityRepair].Add(-1)
+		if err := device.countCopyRead(storage.PriorityRepair, 2*maxReadCopiesCount); err != nil {
+			return nil, err
+		}
+	}
 	view := storage.WithRequest(device.Store, s.makeStorageRequest(caller, request))
 	reply, err := readCopy(device, view, key, request)
 	if alternatives := fragmentSet(request.Alternatives) &^ (1 << request.Fragment); rpc.GetCode(err) == rpc.CodeNotFound &&

@@ -142,9 +142,9 @@ func (t transfer) getPlainCopySize() int {
 }
 
 // findPlainCopySource returns a device from which one read yields all data fragments, or 0.
-func (r *extentRepair) findPlainCopySource(slowDevices ring.List) ring.DeviceID {
+func (r *extentRepair) findPlainCopySource(excluded ring.List) ring.DeviceID {
 	for _, location := range r.status.Extents[r.extent].Locations {
-		if location.hasPlainCopy && !location.IsCorrupt && !slices.Contains(slowDevices, location.Device) {
+		if location.hasPlainCopy && !location.IsCorrupt && !slices.Contains(excluded, location.Device) {
 			return location.Device
 		}
 	}

@@ -87,6 +87,9 @@ func (c *Client) readCopies(placement ring.Placement, plan transferPlan) {
 			planned.transfers = planned.transfers[attemptedCount:]
 			if now := runtime.Now(); now.Sub(startedAt) >= maxReadCopiesDuration {
 				c.slowSources.addDevice(planned.device, now)
+				if attemptedCount == 0 {
+					c.silentSources.addDevice(planned.device, now)
+				}
 			}
 		}
 	})

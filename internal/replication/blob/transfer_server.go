@@ -13,7 +13,7 @@ const (
 	// maxReadCopiesDuration ends the reads of one request early.
 	maxReadCopiesDuration = time.Second
 	// maxReadCopiesCount bounds the requests of one priority that wait for the scheduler of a device.
-	maxReadCopiesCount = 24
+	maxReadCopiesCount = 8
 )
 
 // selectPriority bypasses the scheduler of an idle node, which would take the commits of the moves for those of clients.
@@ -22,6 +22,14 @@ func (s *Server) selectPriority(isUrgent bool) storage.Priority {
 		return storage.PriorityClient
 	}
 	return selectRepairPriority(isUrgent)
+}
+
+// countCopyRead increments copyReadCounts, also if it fails.
+func (d *Device) countCopyRead(priority storage.Priority, maxCount int32) error {
+	if d.copyReadCounts[priority].Add(1) > maxCount {
+		return rpc.Errorf(rpc.CodeOverloaded, "device=%d already serves request_count=%d reads of repair", d.ID, maxCount)
+	}
+	return nil
 }
 
 // handleReadCopies omits each copy that is absent, corrupt or of another size.
@@ -43,10 +51,11 @@ func (s *Server) handleReadCopies(caller rpc.Peer, request *readCopiesRequest) (
 		return nil, rpc.Errorf(rpc.CodeInvalid, "read of total_size=%d exceeds the limit of %d bytes", totalSize, maxTransferSize)
 	}
 	priority := s.selectPriority(request.IsUrgent)
-	requestCount := device.copyReadCounts[priority].Add(1)
-	defer device.copyReadCounts[priority].Add(-1)
-	if requestCount > maxReadCopiesCount && priority != storage.PriorityClient {
-		return nil, rpc.Errorf(rpc.CodeOverloaded, "device=%d serves request_count=%d reads of copies", device.ID, maxReadCopiesCount)
+	if priority != storage.PriorityClient {
+		defer device.copyReadCounts[priority].Add(-1)
+		if err := device.countCopyRead(priority, maxReadCopiesCount); err != nil {
+			return nil, err
+		}
 	}
 	reply := &readCopiesReply{IsRead: make([]bool, 0, len(request.Copies)), Payload: rpc.Payload{Owner: buffer.Get(totalSize)}}
 	view := storage.LocateBlobs(device.Store, priority, keys)

@@ -3,6 +3,7 @@ package quorum
 import (
 	"time"
 
+	"ringstore/internal/base/cpuload"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/ring"
 )
@@ -28,11 +29,11 @@ func (f *Fanout[Request, Reply]) computeHedgeCost(device ring.DeviceID) int {
 	return fanoutCost / f.sentCount
 }
 
-// isLateAtOnce reports whether device is slow. Congestion also makes devices appear slow, so one that still replies is
-// replaced by several reads only while the budget lasts.
+// isLateAtOnce reports whether device is slow. Congestion also makes devices appear slow, so the blob reads of one that still
+// replies are replaced only while half of the budget is left.
 func (f *Fanout[Request, Reply]) isLateAtOnce(device ring.DeviceID) bool {
 	if f.Hedge != nil && f.Hedge.IsSlow(device) {
-		return f.ReplacementCount <= 1 || !f.readsBlob(device) || f.Hedge.isSilent(device) || f.Hedge.budget.tryCharge(0, maxDebt)
+		return !f.readsBlob(device) || f.Hedge.isSilent(device) || f.Hedge.budget.tryCharge(0, maxDebt/2)
 	}
 	return f.WriteHedge != nil && f.WriteHedge.IsSlow(device)
 }
@@ -40,7 +41,8 @@ func (f *Fanout[Request, Reply]) isLateAtOnce(device ring.DeviceID) bool {
 func (f *Fanout[Request, Reply]) startHedgeTimerLocked(now time.Time) {
 	f.lastSentAt, f.hedgeDelay = now, f.Hedge.Delay()+f.getTransferTime()
 	f.hedgeDeadline = now.Add(f.hedgeDelay)
-	if f.HedgesEarly {
+	// The replies to a busy process are late because of the load, which hedges would raise.
+	if f.HedgesEarly && !cpuload.IsBusy() {
 		f.hedgeDeadline = now.Add(f.Hedge.computeEarlyDelay() + f.getTransferTime())
 	}
 }

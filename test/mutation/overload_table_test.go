@@ -1,0 +1,18 @@
+package mutation_test
+
+var overloadGroups = []mutationGroup{
+	{[]string{"internal/replication/quorum"}, []mutation{
+		{"overload-bounds-hedges", "replication/quorum", "tryCharge", "b.debt.Load() >= limit", "false"},
+		{"overload-charges-blob-source", "replication/quorum", "awaitsBlob", "r.BlobSource != 0", "false"},
+		{"overload-replaces-overdue-request", "replication/quorum", "admitHedge",
+			"age >= max(overdueFactor*f.hedgeDelay, minOverdueTime)", "false"},
+	}},
+	{[]string{"internal/replication/blob"}, []mutation{
+		{"overload-cancels-replaced-read", "replication/blob", "fetchBlocks", "r.cancelUnansweredReads()", ""},
+		{"overload-keeps-repair-priority", "replication/blob", "fetchCopies", "priority: priority,", ""},
+		{"overload-bounds-repair-reads", "replication/blob", "countCopyRead", "> maxCount", "< 0"},
+	}},
+	{[]string{"internal/storage"}, []mutation{
+		{"overload-cancellation-is-no-damage", "storage", "wrapBlobReadError", "errors.Is(err, errReadCancelled)", "false"},
+	}},
+}
