@@ -237,6 +237,24 @@ case_repair-large-cold() { measure_repair --connections 32 --size 8MiB --keys "$
 case_repair-small-hot() { measure_repair --connections 512 --keys "${KEYS:-1000000}" --operations "${KEYS:-1000000}"; }
 case_repair-small-cold() { measure_repair --connections 512 --keys "${KEYS:-300000}" --operations "${KEYS:-300000}" --cold-share 1; }
 
+case_repair-under-load() {
+	local start seconds load=("${archive[@]}" --keys 20000 --size 4KiB --workload mix --rate $((240 * 14)) --state "$case_directory/state")
+	start_cluster 14 --max-threads 4 --partitions 128
+	run_load put --workload put --distribution sequential --duration 0 --warmup 0 --connections 512 --size 512 --cold-share 0.85 \
+		--keys "${KEYS:-500000}" --operations "${KEYS:-500000}"
+	run_load healthy "${load[@]}" --warmup "${PEAK_WARMUP:-45}s"
+	signal_node KILL 3
+	run_admin node remove node-3 >/dev/null
+	start=$(get_time)
+	start_load impaired "${load[@]}" --duration 0 --warmup 0
+	wait_for_moves
+	seconds=$(get_elapsed_seconds "$start")
+	kill -INT "$load_pid"
+	wait_for_load "$load_pid"
+	echo "redundant after $seconds s, p99 $(compute_ratio impaired healthy .total.p99_ms)x;" \
+		"healthy $(format_report healthy); impaired $(format_report impaired)"
+}
+
 case_head() { measure_load 5 "${small[@]}" --workload head; }
 case_delete() { measure_load 5 "${small[@]}" --workload delete --distribution sequential --duration 0 --warmup 0 --operations "${KEYS:-100000}"; }
 case_delete-objects() { measure_load 5 "${small[@]}" --workload delete-objects --connections 64 --distribution uniform --duration 0 --warmup 0 --operations $((${KEYS:-100000} / 20)); }
