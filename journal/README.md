@@ -278,6 +278,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Background work waits until it can share its calls](performance/background-calls.md)
 - [The cost of a catch-up](performance/catch-up-cost.md)
 - [Latency with one faulty node](performance/faulty-node-latency.md)
+- [A budget for hedges](performance/hedge-budget.md)
 - [One hedging engine](performance/hedging-engine.md)
 - [Large objects](performance/large-object-transfers.md)
 - [The cost of the moves off a dead node](performance/move-cost.md)
@@ -404,6 +405,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Taking over from a silent daemon](repair/daemon-takeover.md)
 - [Corrupt copies were found and then forgotten](repair/durable-quarantine.md)
 - [The wait for silent handoffs stopped the repair of records](repair/handoff-wait-stopped-record-repair.md)
+- [Rebuilds on hard disks](repair/hard-disk-rebuilds.md)
 - [Daemons logged `invalid progress` at the first start](repair/invalid-progress.md)
 - [A move skipped blobs whose removed holders were restarting](repair/move-skipped-restarting-holders.md)
 - [Open: a move to three emptied disks stays unavailable](repair/move-to-emptied-disks.md)

@@ -1,0 +1,44 @@
+# A budget for hedges
+
+Emulator figures are single runs of `benchmarks/harddisk.sh` on 32 cores with a load average of 30 to 150, so percentiles include waits for a processor.
+
+## The problem
+
+Hard disks and slow networks ask for opposite things. On hard disks a late cold range became 8 more reads, so a burst fed itself. With the delays of 240
+machines, the hedge delay of twice the mean plus 6 deviations replaced only 0.25% of the calls, and hardly cut the tail.
+
+Roofline of `burst`: 280 reads of 7.3 ms on 14 disks that are 30% busy drain in 0.2 s.
+
+| Code | p99 of each second from the burst, ms | Hedged `blob.read` |
+|---|---|---|
+| 4d29c61c, already overloaded by its first seconds on empty caches | 3,981, 4,227, 4,129, and normal after 8 s | 10,527 |
+| Budget, cancellation and the device's queue, measured only together | 193, 23, 21 | 366 |
+
+## The design
+
+One token bucket serves both cases. Its unit is the load of one operation, not one request: a budget of requests would let the cheap probes pay for
+8 disk reads. The probe that returns the blob is charged for the reads that replace it. The round also waits for that probe, because the hedge of
+another one could complete the quorum without it, and cause those reads free of charge.
+
+Early hedges use only the first quarter of the bucket. Their delay rises with the debt, so the budget goes to the slowest requests without a percentile estimate.
+They stop while the process uses over a third of its processors. That threshold is reasoned, not measured.
+
+`BenchmarkCallDelays`, 3 seeds, virtual time, at dc1efd4d:
+
+| Early hedges of | p99: all | Hot GET | Hot PUT | Cold PUT | Calls per operation |
+|---|---|---|---|---|---|
+| Nothing | 72.5 | 57.5 | 69.6 | 108 | 4.73 |
+| Probes | 70.5 | 49.6 | 69.9 | 108 | 5.00 |
+| And Accepts | 66.8 | 49.5 | 64.9 | 103 | 5.07 |
+| And small puts (chosen) | 62.3 | 49.5 | 64.9 | 87 | 5.13 |
+
+So under those delays the shorter tail costs 8% more calls. Hedged writes cost more later: with 3 minutes of background work counted, they
+raised the calls from 6.2 to 6.8 per operation, a third of it inventories. Replies within 10 ms cause no hedge.
+
+## Rejected, and wrong guesses
+
+| Option | Result |
+|---|---|
+| Twice the budget for writes | 1.2 ms less at the p99. |
+| A free replacement of every slow device | After a restart the mean latency is 0, so all devices appear slow. With 80% cold the mix had a p99 of 2.5 s for 5 s. A gateway also began with five fragment reads for each GET. Both were changed together, and the first second then had 15 to 66 ms. |
+| Priority, tenant and cancellation in the frame header | Not built. The node derives the tenant from the key, and two trailing fields of `blob.read` carry the rest. The price is that a probe cannot be cancelled. |
