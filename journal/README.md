@@ -451,6 +451,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 ## storage
 
 - [`device stop` succeeded while an abandoned opening held the disk](storage/abandoned-device-open.md)
+- [The audit reads a hard disk in physical order](storage/audit-order.md)
 - [Blob layout and hedging](storage/blob-layout.md)
 - [Containers for large blobs](storage/containers.md)
 - [Contiguous large transfers on hard disks](storage/contiguous-large-transfers.md)
@@ -473,6 +474,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An index compaction took all free space](storage/index-compaction-took-all-space.md)
 - [Disks that opened late multiplied the memory for plain copies](storage/late-disks-exceeded-cache-budget.md)
 - [A lazily unmounted device wrote into the bare mount point](storage/lazily-unmounted-device.md)
+- [The write-ahead log moves to the index's disk](storage/log-on-flash.md)
 - [A node exited if all its disks were slow at its start](storage/node-exited-on-slow-disks.md)
 - [Overwrites exhausted the reserve of a shard's full disks](storage/overwrites-exhausted-the-reserve.md)
 - [Parts used up the reserve of a full listing shard](storage/parts-exhaust-reserve.md)
@@ -490,6 +492,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Storage under sustained load: the disk, the commits and the index](storage/storage-sustained-load.md)
 - [Storage: a write-ahead log in front of the segments](storage/storage-write-ahead-log.md)
 - [Storage: a hash table in place of Pebble's memtable](storage/storage-write-buffer.md)
+- [One seek for a small cold GET](storage/stored-plain-copies.md)
 - [A delete of a noncurrent null version was refused on full disks](storage/suspended-delete-on-full-disks.md)
 
 ## testing

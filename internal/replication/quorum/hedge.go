@@ -11,6 +11,8 @@ import (
 const (
 	minHedgeDelay = 10 * time.Millisecond
 	maxHedgeDelay = 2 * time.Second
+	// Each sample has a weight of 1/sampleWindow.
+	sampleWindow = 64
 
 	// A reply is late at lateFactor times the mean latency, or at half of that if its device is already slow.
 	lateFactor = 4
@@ -27,6 +29,8 @@ const (
 type Hedge struct {
 	// mean and deviation are moving averages in nanoseconds. A lost concurrent update is harmless.
 	mean, deviation atomic.Int64
+	// sampleCount stops at sampleWindow.
+	sampleCount atomic.Int32
 	// replyMean covers single replies, whereas mean covers the last reply of each round.
 	replyMean atomic.Int64
 	// scores holds the late minus the prompt replies of each device, and silences its abandoned requests since its last reply.
@@ -52,9 +56,15 @@ func (c *deviceCounts) storeCount(device ring.DeviceID, count uint64) {
 func (h *Hedge) AddSample(latency time.Duration) {
 	// The cap keeps one paused peer from inflating the delay for all peers.
 	difference := int64(min(latency, 2*h.Delay())) - h.mean.Load()
-	h.mean.Add(difference / 64)
-	h.deviation.Add((max(difference, -difference) - h.deviation.Load()) / 64)
+	if !h.hasEnoughSamples() {
+		h.sampleCount.Add(1)
+	}
+	h.mean.Add(difference / sampleWindow)
+	h.deviation.Add((max(difference, -difference) - h.deviation.Load()) / sampleWindow)
 }
+
+// hasEnoughSamples is false while the averages are still rising from zero.
+func (h *Hedge) hasEnoughSamples() bool { return h.sampleCount.Load() >= sampleWindow }
 
 // Delay returns the current hedge delay.
 func (h *Hedge) Delay() time.Duration {

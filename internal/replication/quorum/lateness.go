@@ -80,6 +80,10 @@ func (f *Fanout[Request, Reply]) expireHedgeDeadlineLocked() {
 
 // admitHedge reports whether a request of age may be replaced, and charges the budget unless device appears to have failed.
 func (f *Fanout[Request, Reply]) admitHedge(device ring.DeviceID, age time.Duration) bool {
+	// A new process would take an ordinary seek for a late reply, and its replacements would congest the disks.
+	if device == f.BlobSource && !f.Hedge.hasEnoughSamples() && age < time.Duration(f.ReplacementCount)*minHedgeDelay {
+		return false
+	}
 	if age < f.hedgeDelay {
 		return !f.readsBlob(device) && f.Hedge.budget.tryCharge(f.computeHedgeCost(device), maxEarlyDebt)
 	}
