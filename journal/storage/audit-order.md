@@ -32,3 +32,9 @@ With a separate index, compaction reads 4 MiB instead of 256 KiB, and the log wr
 
 `indexScheduler` was suspected of allowing one compaction of the index. It forwards Pebble's limit, which rises from one to three with the backlog.
 Only its comment was wrong.
+
+## Garbage scan
+
+The `sweep` of a device with about 36,000 small fragments took about 9 s, near its throttle of 4,700 blobs per second per node. A full disk with 1.2 million
+small copies and at most 13 million others then takes a calculated 5 to 60 minutes, and a node with 24 disks 2 to 24 hours.
+The 80 s around that scan had 123 read seeks per disk, whose source was not identified.
