@@ -28,6 +28,7 @@ var restrictedNames = map[string][]string{
 	"CommitRemoval":          {"domain/removal/blob_removal.go:commitRemoval"},
 	"ExecuteRecordRemoval":   {"domain/removal/records.go:commitRecordRemoval"},
 	"ExecuteRemoval":         {"domain/removal/versions.go:executeVersion"},
+	"CommitTransition":       {"domain/removal/transitions.go:commitTransition"},
 	"DropPages":              {"domain/removal/lost_pages.go:handleLostPages"},
 	"RaiseFence":             {"domain/removal/blob_removal.go:raiseFenceBatch"},
 	"OperationDelete":        {"storage/"},

@@ -23,7 +23,7 @@ var groups = slices.Concat(confirmationGroups,
 	proposalGroups, barrierGroups, registerGroups, startGroups, removalGroups, requestGroups, accessGroups,
 	controllerGroups, controlPlaneGroups, breakerGroups, verdictGroups, storageGroups, gatewayGroups, healthGroups, hangGroups,
 	writeGroups, restoreGroups, witnessGroups, continuityGroups, keyringGroups, eventGroups,
-	encryptionGroups)
+	storageClassGroups, encryptionGroups)
 
 func runForMutations(t *testing.T, test func(t *testing.T, m mutation, packages []string)) {
 	for _, group := range groups {

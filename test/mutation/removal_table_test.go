@@ -9,7 +9,7 @@ var removalGroups = []mutationGroup{
 		{"removal-permit-is-live", "domain/removal", "checkPermitIsLive", "!now.Before(permit.Deadline)", "false"},
 		{"removal-not-paused", "domain/removal", "checkNotPaused", "if m.AreRemovalsPaused {", "if false {"},
 		{"removal-not-joint", "domain/removal", "checkNotJoint", "placement.IsJoint()", "false"},
-		{"removal-owner-kind", "domain/removal", "checkOwner", "owner.Kind() != catalog.KindObject", "false"},
+		{"removal-owner-kind", "domain/removal", "checkOwner", "!owner.OwnsBlobs()", "false"},
 		{"removal-owner-partition", "domain/removal", "checkOwner",
 			"m.CheckKey(catalog.Route{Partition: partition}, owner, catalog.Access{})", "nil"},
 		{"removal-purge-order", "domain/removal", "CheckPurgeIsDue", "bucket.State != catalog.BucketPurging", "false"},

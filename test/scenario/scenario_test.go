@@ -34,6 +34,7 @@ func TestScenarios(t *testing.T) {
 		{"returning-node", "collected_objects paced_collections", "old-records", "revived-object"},
 		{"stale-reconstructor", "refused_stale_requests", "removals", "lost-copy"},
 		{"misrouted-purge", "restored_objects", "purge-orders", "lost-object"},
+		{"paused-transition", "planned_transitions anchored_blobs_on_disk", "transitions", "lost-object"},
 	}
 	expectPass := func(t *testing.T, guard, expectedCount string, arguments ...string) {
 		if report, exitCode := runScenario(t, release, guard, arguments...); exitCode != 0 || !report.HasPassed ||

@@ -37,6 +37,8 @@ type clusterOptions struct {
 	plainCopyBytes int
 	// secondDiskCount is the number of initial nodes with two devices.
 	secondDiskCount int
+	// hasColdClasses gives the versions of hot buckets cold storage classes.
+	hasColdClasses bool
 	// hasOperator means that a drained disk stays until an operator discards it.
 	hasOperator bool
 	// clusterVersion defaults to rpc.SupportedClusterVersion.
@@ -93,7 +95,8 @@ func newCluster(world *sim.World, options clusterOptions) *cluster {
 	c.Injector = sim.NewInjector(c.network, options.timeScale, simtest.GetTraceWriter())
 	c.controllers = &controllers{cluster: c, state: state.New(), revisions: []*catalog.Map{catalog.NewMap()}}
 	c.disks, c.history = newDiskOracle(c), newHistory(c)
-	spec := statetest.MakeClusterSpec(options.policy.MinListLength()+options.spareNodeCount, options.partitionCount, options.settings...)
+	nodeCount := options.getWidestPolicy().MinListLength() + options.spareNodeCount
+	spec := statetest.MakeClusterSpec(nodeCount, options.partitionCount, options.settings...)
 	for index := range spec.Nodes[:options.secondDiskCount] {
 		spec.Nodes[index].Devices = append(spec.Nodes[index].Devices, controlapi.DeviceSpec{Name: "second", Weight: 1})
 	}

@@ -105,7 +105,7 @@ func (c *cluster) checkRingsAreSettled() error {
 // and too few nodes remain to replace it.
 func (c *cluster) lacksColdSpare(device ring.DeviceID) bool {
 	assignable := slices.DeleteFunc(slices.Collect(c.getMap().AllDevices()), func(other *catalog.Device) bool { return !other.IsAssignable() })
-	return c.options.policy == ring.Hot && len(assignable) < ring.Cold.MinListLength() &&
+	return c.options.getWidestPolicy() == ring.Hot && len(assignable) < ring.Cold.MinListLength() &&
 		len(slices.Collect(c.getMap().Rings[ring.Cold].PlacementsWithDevices(device))) > 0
 }
 
@@ -120,7 +120,7 @@ func (c *cluster) checkRemovalsAreFinished() error {
 			}
 		}
 	}
-	return nil
+	return c.checkTransitionsAreFinished()
 }
 
 // checkRedundancy requires every referenced copy on its primary. Unless isAudited, it may be corrupt.

@@ -149,7 +149,7 @@ func (f *faultSet) jumpControllerClock() bool {
 // isListed ignores a cold ring that added nodes have created in a hot run, because it has no spare node.
 func (c *cluster) isListed(device ring.DeviceID) bool {
 	for placement := range c.getMap().AllPlacements() {
-		if placement.Partition.Policy() <= c.options.policy && slices.Contains(placement.Devices(), device) {
+		if placement.Partition.Policy() <= c.options.getWidestPolicy() && slices.Contains(placement.Devices(), device) {
 			return true
 		}
 	}
@@ -222,7 +222,7 @@ func (f *faultSet) hasSpareNode(h *host) bool {
 			count++
 		}
 	}
-	return count >= f.options.policy.MinListLength()
+	return count >= f.options.getWidestPolicy().MinListLength()
 }
 
 func (f *faultSet) destroyHost(h *host) bool {

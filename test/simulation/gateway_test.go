@@ -77,7 +77,7 @@ func (g *gateway) putObject(key catalog.Key, size int, input object.PutInput) *o
 		retainUntil: input.Attributes.Lock.Retention.RetainUntil, isHeld: input.Attributes.Lock.LegalHold == object.LegalHoldOn,
 	}
 	input.Payload, o.added.etag = g.makePayload(size)
-	input.Target = g.beginOperation(o)
+	input.Target, input.Attributes.StorageClass = g.beginOperation(o), g.drawAttributes().StorageClass
 	output, err := g.objects.Put(input)
 	if err == nil && g.keyring != nil {
 		g.disks.checkNoPlaintext(key, g.contents[o.added.etag])
@@ -93,7 +93,7 @@ func (g *gateway) copyObject(source, destination catalog.Key) *operation {
 	sourceTarget := object.Target{Bucket: source.Bucket(), Name: source.Name(), Authorizer: &operation{kind: kindGet, key: source}}
 	sourceTarget.Encryption = g.selectEncryption(source)
 	output, err := g.objects.Copy(object.CopyInput{
-		Target: g.beginOperation(o), Source: object.CopySource{Target: sourceTarget}, ReplacesHeaders: true,
+		Target: g.beginOperation(o), Source: object.CopySource{Target: sourceTarget}, ReplacesHeaders: true, Attributes: g.drawAttributes(),
 	})
 	if err == nil && !g.hasAdded(source, output.ETag) {
 		g.reportViolation("source=%v never had the copied version: %v", source, o)
@@ -164,7 +164,7 @@ type upload struct {
 // createUpload returns nil after a failure.
 func (g *gateway) createUpload(key catalog.Key) *upload {
 	o := &operation{kind: kindCreateUpload, key: key}
-	info, err := g.objects.CreateUpload(object.CreateUploadInput{Target: g.beginOperation(o)})
+	info, err := g.objects.CreateUpload(object.CreateUploadInput{Target: g.beginOperation(o), Attributes: g.drawAttributes()})
 	g.finishOperation(o, err)
 	if err != nil {
 		return nil

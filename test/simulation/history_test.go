@@ -138,6 +138,10 @@ type observedRecords struct {
 }
 
 func (r observedRecords) Commit(write register.Write, change register.Change) ([]byte, error) {
+	if write.Key.Kind() == catalog.KindAnchor {
+		// No client sees an anchor. diskOracle.checkAnchors covers it.
+		return r.Client.Commit(write, change)
+	}
 	if timed, isTimed := change.Authorizer.(timedOperation); isTimed {
 		change.Authorizer = timed.operation
 	}
@@ -173,7 +177,9 @@ type observedMachine struct {
 
 func (m *observedMachine) Apply(input register.Input) (register.Outcome, error) {
 	outcome, err := m.Machine.Apply(input)
-	m.history.observeEvaluation(m.history.commands[string(input.Command)], input)
+	if input.Key.Kind() != catalog.KindAnchor {
+		m.history.observeEvaluation(m.history.commands[string(input.Command)], input)
+	}
 	if outcome.Next != nil && input.Key.Kind() == catalog.KindObject {
 		effect := testutil.MustSucceed(object.DescribeEffect(input, outcome.Next, m.history.disks.readPage))
 		attempt := attemptID{string(input.Command), input.Version.Ballot}
@@ -213,6 +219,10 @@ func (h *history) checkBarrier(o *operation, attempt attemptID) {
 func (h *history) recordEffect(o *operation, effect object.Effect) {
 	if effect.IsPaging {
 		h.Counts["object.paging"]++
+		return
+	}
+	if effect.IsTransition {
+		h.Counts["object.transition"]++
 		return
 	}
 	if effect.IsUsageUpdate {

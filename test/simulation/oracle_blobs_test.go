@@ -97,8 +97,12 @@ func (o *diskOracle) getFragment(storageKey []byte) (*storedBlob, *storedFragmen
 	if b == nil {
 		b = &storedBlob{id: id, owner: o.getKey(catalog.Key(storageKey[4 : len(storageKey)-copyIDSize]))}
 		o.blobs[id], o.blobList, b.owner.blobs = b, append(o.blobList, b), append(b.owner.blobs, b)
+		if b.owner.key.Kind() == catalog.KindAnchor {
+			referrer := o.getKey(b.owner.key.ObjectKey())
+			referrer.anchored = append(referrer.anchored, b)
+		}
 	}
-	for policy := o.options.policy; len(b.extents) <= extent; {
+	for policy := ring.PartitionID(binary.BigEndian.Uint32(storageKey)).Policy(); len(b.extents) <= extent; {
 		b.extents = append(b.extents, &storedExtent{fragments: make([]storedFragment, 1+blob.GetPositionFragment(policy, policy.CopyCount()-1))})
 	}
 	return b, &b.extents[extent].fragments[suffix[copyIDSize-1]]
@@ -107,7 +111,7 @@ func (o *diskOracle) getFragment(storageKey []byte) (*storedBlob, *storedFragmen
 // storeFragment requires that the copy of an OperationPutBlob equals all earlier ones.
 func (o *diskOracle) storeFragment(device ring.DeviceID, operation storage.Operation) *storedFragment {
 	b, f := o.getFragment(operation.Key)
-	if o.options.policy == ring.Cold && f == &b.extents[0].fragments[0] {
+	if len(b.extents[0].fragments) > 1 && f == &b.extents[0].fragments[0] {
 		operation.Blob.Data = o.cutPlainCopy(b, operation)
 	}
 	if f.data == nil {
@@ -187,7 +191,7 @@ func (f *storedFragment) loadCopy(device ring.DeviceID, store storage.Store) {
 
 // findNamedBlobs needs no knowledge of the object format: an ID is 16 random bytes, stored verbatim.
 func (k *storedKey) findNamedBlobs(encoded []byte) (named []*storedBlob) {
-	for _, b := range k.blobs {
+	for _, b := range slices.Concat(k.blobs, k.anchored) {
 		if bytes.Contains(encoded, b.id[:]) {
 			named = append(named, b)
 		}
@@ -230,7 +234,7 @@ func (k *storedKey) isUploadOpen(part catalog.Key) bool {
 }
 
 func (o *diskOracle) updateReferences(owner *storedKey) {
-	for _, b := range owner.blobs {
+	for _, b := range slices.Concat(owner.blobs, owner.anchored) {
 		b.isReferenced = false
 	}
 	if owner.chosen.IsLive() {
@@ -279,6 +283,8 @@ func (e *storedExtent) matchCopies(listHolders func(*storedFragment) deviceSet) 
 	return count
 }
 
+func (e *storedExtent) countDataFragments() int { return min(len(e.fragments), ring.DataFragmentCount) }
+
 // getLossTolerance returns the number of devices whose loss the extent must survive.
 func (e *storedExtent) getLossTolerance() int {
 	if e.wasComplete && len(e.fragments) > 1 {
@@ -289,7 +295,7 @@ func (e *storedExtent) getLossTolerance() int {
 
 func (o *diskOracle) checkCopyCount(b *storedBlob) {
 	for _, e := range b.extents {
-		if expected := blob.CountDataFragments(o.options.policy) + e.getLossTolerance(); b.isReferenced && e.countCopies() < expected {
+		if expected := e.countDataFragments() + e.getLossTolerance(); b.isReferenced && e.countCopies() < expected {
 			o.reportViolation("too few blob copies: copy_count=%d, expected %d: %v", e.countCopies(), expected, b)
 		}
 	}

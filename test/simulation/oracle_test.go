@@ -69,6 +69,8 @@ type storedKey struct {
 	// blobs and parts are those of an object key.
 	blobs []*storedBlob
 	parts []*storedKey
+	// anchored holds the blobs of the anchor keys of an object key.
+	anchored []*storedBlob
 }
 
 type proposal struct {
@@ -215,10 +217,14 @@ func (o *diskOracle) chooseRecord(k *storedKey, record *register.Record) {
 		}
 	}
 	k.chosen = record
-	if k.key.Kind() != catalog.KindIndex {
+	if k.key.Kind() == catalog.KindIndex {
+		return
+	}
+	if k.key.Kind() != catalog.KindAnchor {
 		o.history.observeChosenRecord(record)
 		o.updateReferences(o.getKey(k.key.Owner()))
 	}
+	o.checkAnchors(o.getKey(k.key.ObjectKey()))
 }
 
 // checkDurability requires f+1 copies of a live chosen record, and the write rule for all that it references.
@@ -234,7 +240,7 @@ func (o *diskOracle) checkDurability(k *storedKey) {
 	}
 	policy := ring.Hot
 	if k.key.Kind() != catalog.KindIndex {
-		policy = o.options.policy
+		policy = testutil.MustSucceed(o.getMap().Locate(k.key)).Partition.Policy()
 		for _, b := range o.getKey(k.key.Owner()).blobs {
 			o.checkCopyCount(b)
 		}

@@ -75,8 +75,8 @@ func (o *diskOracle) checkRecentCopies(ref blob.Ref, since time.Time) {
 		}
 		return holders
 	}
-	dataCount := blob.CountDataFragments(o.options.policy)
 	for _, e := range b.extents {
+		dataCount := e.countDataFragments()
 		lacksData := slices.ContainsFunc(e.fragments[:dataCount], func(f storedFragment) bool { return listHolders(&f) == 0 })
 		if count := e.matchCopies(listHolders); lacksData || count < dataCount+ring.MinParityCount {
 			o.reportViolation("write rule: a write has succeeded with copy_count=%d lacks_data=%t on running devices: %v", count, lacksData, b)

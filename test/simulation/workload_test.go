@@ -84,7 +84,7 @@ func (w *workload) drawConfigurations(name string) map[string][]byte {
 	documents := w.makeNotificationDocuments()
 	if name != transientBucket && w.world.DrawBool(0.5) {
 		documents[object.LifecycleDocument] = testutil.MustSucceed(object.EncodeLifecycle(&lifecycle.Configuration{
-			Rules: []lifecycle.Rule{rule},
+			Rules: append(w.listTransitionRules(), rule),
 		}))
 	}
 	if name == versionedBucket || name == transientBucket && w.world.DrawBool(0.3) {

@@ -24,6 +24,12 @@ func newLocateCommand() *cobra.Command {
 
 func writeLocation(writer io.Writer, location *admin.ObjectLocation) {
 	writeRow(writer, "Partition", fmt.Sprintf("%s/%d%s", location.Policy, location.Partition, selectText(location.IsMoving, " (moving)", "")))
+	if location.ColdPartition != nil {
+		writeRow(writer, "Fragments", fmt.Sprintf("cold/%d", *location.ColdPartition))
+	}
+	if location.StorageClass != "" {
+		writeRow(writer, "Storage class", location.StorageClass)
+	}
 	writeRow(writer, "GET answers", fmt.Sprintf("%d %s", location.GetStatus, location.GetAnswer))
 	writeRow(writer, "Also stored", fmt.Sprintf("%d noncurrent versions and delete markers, %d open uploads",
 		location.NoncurrentCount, location.UploadCount))
@@ -42,6 +48,6 @@ func writeLocation(writer io.Writer, location *admin.ObjectLocation) {
 			fragment = strconv.Itoa(*stored.FragmentIndex)
 		}
 		writeRow(writer, stored.Node, stored.Device, stored.Role, fragment,
-			fmt.Sprintf("%d/%d", stored.ExtentCount, location.ExtentCount), stored.State)
+			fmt.Sprintf("%d/%d", stored.ExtentCount, stored.ExpectedExtentCount), stored.State)
 	}
 }

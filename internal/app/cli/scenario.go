@@ -20,7 +20,9 @@ const defaultScenarioRate = 200
 
 func newScenarioCommand() *cobra.Command {
 	command := newGroupCommand("scenario", "Inject a failure under load, and check the client history and the disks", newHistoryCommand())
-	for _, s := range []*scenario.Scenario{scenario.StaleReconstructor, scenario.ReturningNode, scenario.MisroutedPurge, scenario.Chaos} {
+	for _, s := range []*scenario.Scenario{
+		scenario.StaleReconstructor, scenario.ReturningNode, scenario.MisroutedPurge, scenario.PausedTransition, scenario.Chaos,
+	} {
 		command.AddCommand(newFailureCommand(s))
 	}
 	return command

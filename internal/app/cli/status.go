@@ -90,6 +90,11 @@ func writeNodeObservations(writer io.Writer, report *admin.Report) {
 		fmt.Sprintf("epoch %d, %d partitions to move", report.Epoch, report.MovingPartitionCount+report.HeldPartitionCount))
 	writeRow(writer, "Objects", fmt.Sprintf("%d degraded, %d lost", report.Statistics.DegradedObjectCount, report.Statistics.LostObjectCount))
 	writeRow(writer, "Unconfirmed", fmt.Sprintf("%d partitions", report.Statistics.ScanningPartitionCount))
+	if backlog := report.Statistics.Transitions; backlog.VersionCount > 0 {
+		remainingTime := time.Duration(backlog.RemainingSeconds) * time.Second
+		writeRow(writer, "Transitions", fmt.Sprintf("%d versions with %s due, %s", backlog.VersionCount, formatBytes(backlog.ByteCount),
+			selectText(remainingTime > 0, fmt.Sprintf("about %v remaining", remainingTime), "remaining time unknown")))
+	}
 }
 
 func describeRemovalState(status *controlapi.Status) string {

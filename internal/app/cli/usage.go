@@ -25,10 +25,10 @@ func newUsageCommand() *cobra.Command {
 }
 
 func writeUsageReport(writer io.Writer, report *admin.UsageReport) {
-	const usageHeader = "OBJECTS\tSIZE\tNONCURRENT\tSIZE\tUPLOADS\tSIZE"
+	const usageHeader = "OBJECTS\tSIZE\tNONCURRENT\tSIZE\tUPLOADS\tSIZE\tCOLD CLASSES"
 	writeUsage := func(u admin.Usage, names ...any) {
 		writeRow(writer, append(names, u.ObjectCount, formatBytes(u.ByteCount), u.NoncurrentCount, formatBytes(u.NoncurrentByteCount),
-			u.UploadCount, formatBytes(u.PartByteCount))...)
+			u.UploadCount, formatBytes(u.PartByteCount), formatBytes(u.ColdClassByteCount))...)
 	}
 	fmt.Fprintln(writer, "TENANT\tBUCKET\tPOLICY\t"+usageHeader)
 	for _, bucket := range report.Buckets {

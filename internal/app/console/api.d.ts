@@ -45,6 +45,13 @@ interface Statistics {
   scanning_partitions: number;
   degraded_objects: number;
   lost_objects: number;
+  transitions: TransitionBacklog;
+}
+
+interface TransitionBacklog {
+  versions: number;
+  bytes: number;
+  remaining_seconds: number;
 }
 
 interface NodeStatus {

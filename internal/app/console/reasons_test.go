@@ -18,9 +18,9 @@ func TestRemovalReasonsHaveDescriptions(t *testing.T) {
 		register.ReasonTombstone, register.ReasonSurplus, removal.JobGarbage, removal.JobSurplusReplicas, removal.JobSurplusFragments,
 		removal.JobSweep,
 		removal.JobTrash, removal.JobRecords, removal.JobFinishedBuckets, removal.JobParts, removal.JobCleanup, removal.JobExpiry,
-		removal.JobPurge,
+		removal.JobPurge, removal.JobAnchors, removal.JobAnchorSweep, removal.JobTransition,
 	}
-	for kind := object.ExpireVersion; kind <= object.EmptyTrash; kind++ {
+	for kind := object.ExpireVersion; kind <= object.TransitionVersion; kind++ {
 		reasons = append(reasons, kind)
 	}
 	for _, reason := range reasons {

@@ -12,4 +12,6 @@ const (
 	VoidsOldRecords = true
 	// ChecksPurgeOrders makes a purge require an administrator's order for the bucket ID.
 	ChecksPurgeOrders = true
+	// ChecksTransitions makes the commit of a transition require the copied version, a due rule and all fragments.
+	ChecksTransitions = true
 )

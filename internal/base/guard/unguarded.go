@@ -9,6 +9,7 @@ var (
 	ChecksRemovals    = isKept("removals")
 	VoidsOldRecords   = isKept("old-records")
 	ChecksPurgeOrders = isKept("purge-orders")
+	ChecksTransitions = isKept("transitions")
 )
 
 func isKept(name string) bool { return os.Getenv("REMOVED_GUARD") != name }

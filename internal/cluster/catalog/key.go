@@ -15,6 +15,7 @@ import (
 //	object     'o' bucket(8) name 0xFF
 //	part       'o' bucket(8) name 0xFF upload(16) part_number(2)
 //	index      'i' bucket(8) shard(8) suffix
+//	anchor     't' bucket(8) name 0xFF blob_id(16)
 //
 // A name is valid UTF-8 and so contains no 0xFF: the key of an object is a prefix of the keys of
 // its parts and of no other key.
@@ -29,7 +30,27 @@ const (
 	KindObject
 	KindPart
 	KindIndex
+	KindAnchor
+	kindCount
 )
+
+// kindRoles has a row for each kind. Repair, moves and removals ask it, so that they omit the blobs of no kind.
+var kindRoles = [...]struct{ ownsBlobs, referencesBlobs bool }{
+	KindInvalid: {},
+	KindObject:  {ownsBlobs: true, referencesBlobs: true},
+	KindPart:    {referencesBlobs: true},
+	KindIndex:   {},
+	KindAnchor:  {ownsBlobs: true, referencesBlobs: true},
+}
+
+// A kind without a row fails to compile.
+var _ = kindRoles[kindCount-1]
+
+// OwnsBlobs reports whether blobs may be stored under k. It accepts an invalid key.
+func (k Key) OwnsBlobs() bool { return kindRoles[k.Kind()].ownsBlobs }
+
+// ReferencesBlobs reports whether the record of k may reference blobs of k.Owner(). It accepts an invalid key.
+func (k Key) ReferencesBlobs() bool { return kindRoles[k.Kind()].referencesBlobs }
 
 // UploadID identifies a multipart upload. It is random.
 type UploadID [16]byte
@@ -83,13 +104,17 @@ func (k Key) Kind() KeyKind {
 	if len(k) >= shardPrefixSize && len(k) <= maxIndexKeySize && k[0] == indexTag {
 		return KindIndex
 	}
-	if len(k) <= bucketPrefixSize || k[0] != objectTag {
+	if len(k) <= bucketPrefixSize || k[0] != objectTag && k[0] != anchorTag {
 		return KindInvalid
 	}
 	name, suffix, found := strings.Cut(string(k[bucketPrefixSize:]), nameTerminator)
 	switch {
 	case !found || name == "" || len(name) > MaxNameLength || !utf8.ValidString(name):
 		return KindInvalid
+	case k[0] == anchorTag:
+		if len(suffix) == anchorSuffixSize {
+			return KindAnchor
+		}
 	case suffix == "":
 		return KindObject
 	case len(suffix) == partSuffixSize:
@@ -103,19 +128,34 @@ func (k Key) Bucket() BucketID {
 	return BucketID(binary.BigEndian.Uint64([]byte(k[1:bucketPrefixSize])))
 }
 
-// Owner returns the prefix of k that determines its partition: the object key for an object or a
-// part, and the shard prefix for an index key. Blobs are stored under an object key.
+// BucketEnd returns the lowest key above all keys with the bucket and the first byte of k.
+func (k Key) BucketEnd() Key { return makeBucketPrefix(k[0], k.Bucket()+1) }
+
+// Owner returns the key under which the blobs of k are stored: the object key for an object or a part, and k
+// for an anchor. For an index key it returns the shard prefix.
 func (k Key) Owner() Key {
+	if k[0] == anchorTag {
+		return k
+	}
+	return k.getHashedPrefix()
+}
+
+// getHashedPrefix returns the prefix of k that determines its partition.
+func (k Key) getHashedPrefix() Key {
 	if k[0] == indexTag {
 		return k[:shardPrefixSize]
 	}
-	return k[:bucketPrefixSize+strings.Index(string(k[bucketPrefixSize:]), nameTerminator)+1]
+	return k[:k.findNameEnd()]
 }
 
-// Name returns the object name of an object or part key.
+// findNameEnd returns the index after the terminator of the name.
+func (k Key) findNameEnd() int {
+	return bucketPrefixSize + strings.Index(string(k[bucketPrefixSize:]), nameTerminator) + 1
+}
+
+// Name returns the object name of an object, part or anchor key.
 func (k Key) Name() string {
-	owner := k.Owner()
-	return string(owner[bucketPrefixSize : len(owner)-1])
+	return string(k[bucketPrefixSize : k.findNameEnd()-1])
 }
 
 // Part returns the upload and part number of a part key.
@@ -153,6 +193,8 @@ func (k Key) String() string {
 	case KindIndex:
 		shard, suffix := k.Shard()
 		return fmt.Sprintf("index(%d,%d,%q)", k.Bucket(), shard, suffix)
+	case KindAnchor:
+		return fmt.Sprintf("anchor(%d,%q,%x)", k.Bucket(), k.Name(), k.AnchoredBlobID())
 	default:
 		return fmt.Sprintf("invalid(%.64q)", string(k))
 	}

@@ -97,6 +97,9 @@ func (m *Map) Locate(key Key) (ring.Placement, error) {
 	if bucket == nil {
 		return ring.Placement{}, rpc.Errorf(rpc.CodeInvalid, "bucket_id=%d does not exist", key.Bucket())
 	}
+	if key[0] == anchorTag && !m.permitsAnchors(bucket) {
+		return ring.Placement{}, m.refuseStale("key=%v needs a hot bucket and a cold ring", key)
+	}
 	placement, _ := m.FindPlacement(m.locateInBucket(bucket, key))
 	return placement, nil
 }
@@ -104,11 +107,14 @@ func (m *Map) Locate(key Key) (ring.Placement, error) {
 // locateInBucket relies on the controller creating a bucket only when its ring exists.
 func (m *Map) locateInBucket(bucket *Bucket, key Key) ring.PartitionID {
 	policy := bucket.Policy
-	if key[0] == indexTag {
+	switch {
+	case key[0] == indexTag:
 		policy = ring.Hot
+	case key[0] == anchorTag && m.HasRing(ring.Cold):
+		policy = ring.Cold
 	}
 	// The capacity keeps the copy of a usual key on the stack.
-	hash := siphash.Hash(m.HashSecret[0], m.HashSecret[1], append(make([]byte, 0, 256), key.Owner()...))
+	hash := siphash.Hash(m.HashSecret[0], m.HashSecret[1], append(make([]byte, 0, 256), key.getHashedPrefix()...))
 	return ring.MakePartitionID(policy, int(hash%uint64(m.Rings[policy].PartitionCount())))
 }
 

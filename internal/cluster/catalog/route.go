@@ -93,6 +93,9 @@ func (m *Map) CheckKey(route Route, key Key, access Access) error {
 	if bucket == nil {
 		return m.refuseUnknown(route, "bucket_id=%d does not exist", key.Bucket())
 	}
+	if key[0] == anchorTag && !m.permitsAnchors(bucket) {
+		return m.refuseUnknown(route, "key=%v needs a hot bucket and a cold ring", key)
+	}
 	if partition := m.locateInBucket(bucket, key); partition != route.Partition {
 		return rpc.Errorf(rpc.CodeInvalid, "key=%v belongs to partition=%v, not %v", key, partition, route.Partition)
 	}

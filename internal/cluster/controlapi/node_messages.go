@@ -101,7 +101,17 @@ type Statistics struct {
 	// PartialReplicaCount counts the replicas that have recovered without a key that they had lost.
 	PartialReplicaCount int64 `json:"-" msg:",omitempty"`
 	// UndecidedKeyCount counts the keys whose coordinators wait for a silent device.
-	UndecidedKeyCount int64 `json:"-" msg:",omitempty"`
+	UndecidedKeyCount int64             `json:"-" msg:",omitempty"`
+	Transitions       TransitionBacklog `json:"transitions"`
+}
+
+// TransitionBacklog is an estimate of the versions whose transitions are due.
+type TransitionBacklog struct {
+	VersionCount int64 `json:"versions" msg:",omitempty"`
+	// ByteCount is the size of those that are still replicated.
+	ByteCount int64 `json:"bytes" msg:",omitempty"`
+	// RemainingSeconds follows from the recent rate of the slowest node that has finished a copy. It is 0 if none has.
+	RemainingSeconds int64 `json:"remaining_seconds" msg:",omitempty"`
 }
 
 // Add adds every gauge of other to s.
@@ -113,6 +123,9 @@ func (s *Statistics) Add(other Statistics) {
 	s.DiscardedEpochCount += other.DiscardedEpochCount
 	s.PartialReplicaCount += other.PartialReplicaCount
 	s.UndecidedKeyCount += other.UndecidedKeyCount
+	s.Transitions.VersionCount += other.Transitions.VersionCount
+	s.Transitions.ByteCount += other.Transitions.ByteCount
+	s.Transitions.RemainingSeconds = max(s.Transitions.RemainingSeconds, other.Transitions.RemainingSeconds)
 }
 
 // PeerProbe is the result of a node's recent probes of another.

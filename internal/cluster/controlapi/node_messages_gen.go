@@ -2570,8 +2570,8 @@ func (z *StartedDevice) Msgsize() (s int) {
 func (z *Statistics) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.DiscardedEpochCount == 0 {
 		zb0001Len--
@@ -2616,6 +2616,45 @@ func (z *Statistics) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "UndecidedKeyCount"
 			o = append(o, 0xb1, 0x55, 0x6e, 0x64, 0x65, 0x63, 0x69, 0x64, 0x65, 0x64, 0x4b, 0x65, 0x79, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 			o = msgp.AppendInt64(o, z.UndecidedKeyCount)
+		}
+		// string "Transitions"
+		o = append(o, 0xab, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+		// check for omitted fields
+		zb0002Len := uint32(3)
+		var zb0002Mask uint8 /* 3 bits */
+		_ = zb0002Mask
+		if z.Transitions.VersionCount == 0 {
+			zb0002Len--
+			zb0002Mask |= 0x1
+		}
+		if z.Transitions.ByteCount == 0 {
+			zb0002Len--
+			zb0002Mask |= 0x2
+		}
+		if z.Transitions.RemainingSeconds == 0 {
+			zb0002Len--
+			zb0002Mask |= 0x4
+		}
+		// variable map header, size zb0002Len
+		o = append(o, 0x80|uint8(zb0002Len))
+
+		// skip if no fields are to be emitted
+		if zb0002Len != 0 {
+			if (zb0002Mask & 0x1) == 0 { // if not omitted
+				// string "VersionCount"
+				o = append(o, 0xac, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+				o = msgp.AppendInt64(o, z.Transitions.VersionCount)
+			}
+			if (zb0002Mask & 0x2) == 0 { // if not omitted
+				// string "ByteCount"
+				o = append(o, 0xa9, 0x42, 0x79, 0x74, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+				o = msgp.AppendInt64(o, z.Transitions.ByteCount)
+			}
+			if (zb0002Mask & 0x4) == 0 { // if not omitted
+				// string "RemainingSeconds"
+				o = append(o, 0xb0, 0x52, 0x65, 0x6d, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64, 0x73)
+				o = msgp.AppendInt64(o, z.Transitions.RemainingSeconds)
+			}
 		}
 	}
 	return
@@ -2685,6 +2724,51 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "UndecidedKeyCount")
 				return
 			}
+		case "Transitions":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Transitions")
+				return
+			}
+			if zb0002 > zc76a82f1limitMaps {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Transitions")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "VersionCount":
+					z.Transitions.VersionCount, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Transitions", "VersionCount")
+						return
+					}
+				case "ByteCount":
+					z.Transitions.ByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Transitions", "ByteCount")
+						return
+					}
+				case "RemainingSeconds":
+					z.Transitions.RemainingSeconds, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Transitions", "RemainingSeconds")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Transitions")
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2699,6 +2783,107 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Statistics) Msgsize() (s int) {
-	s = 1 + 25 + msgp.Int64Size + 20 + msgp.Int64Size + 16 + msgp.Int64Size + 23 + msgp.Int64Size + 20 + msgp.Int64Size + 20 + msgp.Int64Size + 18 + msgp.Int64Size
+	s = 1 + 25 + msgp.Int64Size + 20 + msgp.Int64Size + 16 + msgp.Int64Size + 23 + msgp.Int64Size + 20 + msgp.Int64Size + 20 + msgp.Int64Size + 18 + msgp.Int64Size + 12 + 1 + 13 + msgp.Int64Size + 10 + msgp.Int64Size + 17 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z TransitionBacklog) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.VersionCount == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.ByteCount == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.RemainingSeconds == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "VersionCount"
+			o = append(o, 0xac, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+			o = msgp.AppendInt64(o, z.VersionCount)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "ByteCount"
+			o = append(o, 0xa9, 0x42, 0x79, 0x74, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+			o = msgp.AppendInt64(o, z.ByteCount)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "RemainingSeconds"
+			o = append(o, 0xb0, 0x52, 0x65, 0x6d, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64, 0x73)
+			o = msgp.AppendInt64(o, z.RemainingSeconds)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TransitionBacklog) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zc76a82f1limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "VersionCount":
+			z.VersionCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "VersionCount")
+				return
+			}
+		case "ByteCount":
+			z.ByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ByteCount")
+				return
+			}
+		case "RemainingSeconds":
+			z.RemainingSeconds, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemainingSeconds")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z TransitionBacklog) Msgsize() (s int) {
+	s = 1 + 13 + msgp.Int64Size + 10 + msgp.Int64Size + 17 + msgp.Int64Size
 	return
 }

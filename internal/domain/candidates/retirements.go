@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/jobs"
+	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/removal"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/transport/rpc"
@@ -111,8 +112,14 @@ func (q *nameQueue) popBatch(cutoff time.Time) *nameBatch {
 // recordRetirement is register.Server.OnRetirement.
 func (s *Server) recordRetirement(partition ring.PartitionID, key catalog.Key, retired []blob.ID, retiresUnlisted bool) {
 	now, owner := s.Runtime.Now(), key.Owner()
+	hasAnchors := slices.Contains(retired, object.RetiredAnchorsID)
 	for _, id := range retired {
-		s.retirements.addNames(partition, now, blob.Name{Owner: owner, ID: id})
+		if hasAnchors {
+			s.retiredAnchors.addNames(partition, now, blob.Name{Owner: owner, ID: id})
+		}
+		if id != object.RetiredAnchorsID {
+			s.retirements.addNames(partition, now, blob.Name{Owner: owner, ID: id})
+		}
 	}
 	if retiresUnlisted {
 		s.retirements.addNames(partition, now, blob.Name{Owner: owner})
@@ -127,6 +134,9 @@ func (s *Server) recordAbandonment(partition ring.PartitionID, name blob.Name, c
 		queue = &s.abandonments
 	}
 	queue.addNames(partition, s.Runtime.Now(), name)
+	if partition.Policy() == ring.Hot && object.SupportsColdClasses(s.Maps.Current()) {
+		s.retiredAnchors.addNames(partition, s.Runtime.Now(), name)
+	}
 }
 
 // makeBatchCutoff returns the start of the newest batch that has accumulated for long enough.

@@ -66,6 +66,8 @@ type bucketScan struct {
 	// isPartitionLive means that the current partition has, or may have, a live record of the bucket.
 	isPartitionLive bool
 	emptyPartitions []controlapi.PartitionEpoch
+	// dueTransitions counts those of the current partition, for removal.JobExpiry.
+	dueTransitions backlogEntry
 }
 
 // scanPlanner plans the removals of versions from the chosen records of the partitions in which its
@@ -223,6 +225,11 @@ func (p *scanPlanner) planEntry(entry register.Entry, plan *removal.PendingPlan)
 	}
 	scan := p.pass[index]
 	removals, err := p.Objects.PlanRemovals(entry.Key, entry.Record)
+	if p.rules.job == removal.JobExpiry {
+		due, transitionErr := p.Objects.PlanTransitions(entry.Key, entry.Record)
+		p.transitions.countTransitions(&scan.dueTransitions, due)
+		err = cmp.Or(err, transitionErr)
+	}
 	scan.recordCount++
 	scan.isPartitionLive, scan.hasFailed = scan.isPartitionLive || entry.Record.IsLive(), scan.hasFailed || err != nil
 	for _, planned := range removals {
@@ -241,6 +248,11 @@ func (p *scanPlanner) finishPartition(placement ring.Placement, isComplete bool)
 		}
 		if p.rules.job == removal.JobPurge && removal.IsPartitionPurged(isComplete && !scan.isRefused, scan.isPartitionLive) {
 			scan.emptyPartitions = append(scan.emptyPartitions, controlapi.PartitionEpoch{Partition: placement.Partition, Epoch: placement.Epoch})
+		}
+		if p.rules.job == removal.JobExpiry && (isComplete || scan.dueTransitions.versionCount > 0) {
+			scan.dueTransitions.backlogKey, scan.dueTransitions.device = backlogKey{scan.ID, placement.Partition}, p.ID
+			p.transitions.setEntry(scan.dueTransitions, p.Runtime.Now())
+			scan.dueTransitions = backlogEntry{}
 		}
 		scan.isPartitionLive, scan.hasFailed = false, scan.hasFailed || !isComplete
 	}

@@ -22,7 +22,8 @@ type Server struct {
 	removals *removal.Server
 	devices  ring.DeviceTable[*device]
 	// These queues hold what the local coordinators have retired.
-	retirements, abandonments, closedUploads nameQueue
+	retirements, abandonments, closedUploads, retiredAnchors nameQueue
+	transitions                                              transitionBacklog
 }
 
 // device holds the candidates on one disk.
@@ -40,6 +41,8 @@ func NewServer(removals *removal.Server, disks []register.Disk) *Server {
 	s.Replicas.OnRetirement = s.recordRetirement
 	s.Jobs.AddWorker(JobRetirements, nil, newForwarder(s))
 	removals.AddPlanner(removal.JobParts, nil, &partsPlanner{Server: s})
+	removals.AddPlanner(removal.JobAnchors, nil, &retiredAnchorsPlanner{Server: s})
+	removals.AddPlanner(removal.JobTransition, nil, newTransitionPlanner(s))
 	for _, disk := range disks {
 		s.AddDisk(disk)
 	}
@@ -67,6 +70,7 @@ func (s *Server) AddDisk(started register.Disk) {
 	s.removals.AddPlanner(removal.JobSurplusReplicas, disk, d.marks[ring.Hot])
 	s.removals.AddPlanner(removal.JobSurplusFragments, disk, d.marks[ring.Cold])
 	s.removals.AddPlanner(removal.JobSweep, disk, newSweepPlanner(d))
+	s.removals.AddPlanner(removal.JobAnchorSweep, disk, newAnchorSweepPlanner(d))
 	s.removals.AddPlanner(removal.JobRecords, disk, newRecordsPlanner(d))
 	s.removals.AddPlanner(removal.JobFinishedBuckets, disk, newFinishedBucketsPlanner(d))
 	for _, rules := range []scanRules{cleanupRules, expiryRules, purgeRules} {

@@ -29,6 +29,7 @@ const (
 	TagsPut
 	TagsDeleted
 	ACLPut
+	Transitioned
 )
 
 var typeNames = [...]string{
@@ -36,7 +37,7 @@ var typeNames = [...]string{
 	CreatedByUpload: "ObjectCreated:CompleteMultipartUpload",
 	Deleted:         "ObjectRemoved:Delete", DeleteMarkerCreated: "ObjectRemoved:DeleteMarkerCreated",
 	Expired: "LifecycleExpiration:Delete", ExpiryMarkerCreated: "LifecycleExpiration:DeleteMarkerCreated",
-	TagsPut: "ObjectTagging:Put", TagsDeleted: "ObjectTagging:Delete", ACLPut: "ObjectAcl:Put",
+	TagsPut: "ObjectTagging:Put", TagsDeleted: "ObjectTagging:Delete", ACLPut: "ObjectAcl:Put", Transitioned: "LifecycleTransition",
 }
 
 // String returns S3's name without the prefix "s3:".

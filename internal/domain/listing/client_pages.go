@@ -138,7 +138,7 @@ func (c *Client) appendVersions(
 			rows = append(rows,
 				ObjectVersion{Name: target.Name, IsLatest: info.IsLatest, IsDeleteMarker: info.IsDeleteMarker, CurrentVersion: object.CurrentVersion{
 					VersionID: info.VersionID, Size: info.Size, ETag: info.ETag, LastModified: info.LastModified,
-					ChecksumAlgorithm: info.Checksum.Algorithm, ChecksumType: info.Checksum.Type(),
+					ChecksumAlgorithm: info.Checksum.Algorithm, ChecksumType: info.Checksum.Type(), StorageClass: info.StorageClass,
 				}, marker: marker})
 		}
 		if !list.IsTruncated {

@@ -173,8 +173,10 @@ type Usage struct {
 	ObjectCount int64
 	// ByteCount is the size of their current versions.
 	ByteCount int64
-	// The remaining fields are the sums of those of object.HiddenUsage.
+	// These fields are the sums of those of object.HiddenUsage.
 	NoncurrentCount, NoncurrentByteCount, UploadCount, PartByteCount int64
+	// ColdClassByteCount is the share of ByteCount and NoncurrentByteCount that has a cold storage class.
+	ColdClassByteCount int64
 }
 
 // Add adds other to u if sign is 1, and subtracts it if sign is -1.
@@ -185,6 +187,7 @@ func (u *Usage) Add(other Usage, sign int64) {
 	u.NoncurrentByteCount += sign * other.NoncurrentByteCount
 	u.UploadCount += sign * other.UploadCount
 	u.PartByteCount += sign * other.PartByteCount
+	u.ColdClassByteCount += sign * other.ColdClassByteCount
 }
 
 type shardRequest struct{ Address shardAddress }

@@ -209,7 +209,9 @@ func (v *snapshot) computeBlockUsage(index int, from, upper string) (Usage, erro
 // decodeUsage requires an entry that is not a tombstone.
 func decodeUsage(e table.Entry) Usage {
 	hidden := e.DecodeHiddenUsage()
-	usage := Usage{0, e.Size(), hidden.NoncurrentCount, hidden.NoncurrentByteCount, hidden.UploadCount, hidden.PartByteCount}
+	usage := Usage{
+		0, e.Size(), hidden.NoncurrentCount, hidden.NoncurrentByteCount, hidden.UploadCount, hidden.PartByteCount, e.ColdClassByteCount(),
+	}
 	if e.IsShownIn(table.ObjectView) {
 		usage.ObjectCount = 1
 	}

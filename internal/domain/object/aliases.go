@@ -82,9 +82,11 @@ const (
 	NullVersion                       = machine.NullVersion
 	PurgeUpload                       = machine.PurgeUpload
 	PurgeVersion                      = machine.PurgeVersion
+	ReleaseAnchor                     = machine.ReleaseAnchor
 	StageAddMarker                    = machine.StageAddMarker
 	StageRemoveHiddenVersion          = machine.StageRemoveHiddenVersion
 	StageRemoveMarker                 = machine.StageRemoveMarker
+	TransitionVersion                 = machine.TransitionVersion
 	Unversioned                       = machine.Unversioned
 	UploadHeaderPrefix                = machine.UploadHeaderPrefix
 	VersioningDocument                = machine.VersioningDocument

@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/base/encryption"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/event"
 	"ringstore/internal/domain/object/lifecycle"
 	"ringstore/internal/replication/blob"
@@ -94,8 +95,8 @@ type GetInput struct {
 
 // MemoryReserver bounds the memory of concurrent reads.
 type MemoryReserver interface {
-	// ReserveMemory precedes the reading of a Body of size bytes. Get returns its error.
-	ReserveMemory(size int64) error
+	// ReserveMemory precedes the reading of a Body of size bytes that policy stores. Get returns its error.
+	ReserveMemory(policy ring.Policy, size int64) error
 }
 
 // GetOutput is the output of Get and Head.

@@ -8,8 +8,10 @@ import (
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/base/encryption"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/transport/rpc"
 )
 
 // copyChunkSize is the number of bytes that a copy reads at a time: a whole number of extents.
@@ -25,15 +27,21 @@ type section struct {
 	// Unless dataKey is nil, encrypted describes each of refs, and the range is one of their plaintext.
 	dataKey   *encryption.DataKey
 	encrypted []encryption.Blob
+	// relocation is zero unless a transition may replace refs.
+	relocation relocation
 }
 
 // makeSection reads the manifest, if version has one. dataKey is nil for plaintext.
 func (h *objectRequest) makeSection(version *machine.Descriptor, dataKey *encryption.DataKey, offset, length int64) (section, error) {
 	parts, err := h.readVersionParts(version)
+	partCount := len(parts)
 	for len(parts) > 0 && offset >= parts[0].Blob.ContentSize() {
 		parts, offset = parts[1:], offset-parts[0].Blob.ContentSize()
 	}
 	selected := section{blobs: h.blobs, owner: h.key, offset: offset, length: length, dataKey: dataKey}
+	if GetContentPolicy(h.bucket, version.Attributes.StorageClass) == ring.Hot && SupportsColdClasses(h.maps.Current()) {
+		selected.relocation = relocation{service: h.Service, version: version.MakeSelector(), firstPart: partCount - len(parts)}
+	}
 	for size := int64(0); len(parts) > 0 && size < offset+length; parts = parts[1:] {
 		selected.refs, size = append(selected.refs, parts[0].Blob), size+parts[0].Blob.ContentSize()
 		if dataKey != nil {
@@ -47,7 +55,12 @@ func (h *objectRequest) makeSection(version *machine.Descriptor, dataKey *encryp
 }
 
 func (s *section) writeStoredBytes(writer io.Writer, offset, length int64) error {
-	return convertReadError(s.blobs.ReadStream(writer, s.owner, s.refs, uint64(offset), uint64(length), s.throttle))
+	counter := countingWriter{destination: writer}
+	err := s.blobs.ReadStream(&counter, s.owner, s.refs, uint64(offset), uint64(length), s.throttle)
+	if code, _ := rpc.FindCode(err); code == rpc.CodeUnavailable && s.followTransition() {
+		return s.writeStoredBytes(writer, offset+counter.byteCount, length-counter.byteCount)
+	}
+	return convertReadError(err)
 }
 
 func (s *section) writeBytes(writer io.Writer) error {

@@ -99,7 +99,7 @@ func (h *objectRequest) planPagedDeletion(value *machine.Value, input *DeleteInp
 		return nil
 	}
 	// The other attributes would only enlarge the command.
-	version.Attributes, paged.Version = Attributes{Lock: version.Attributes.Lock}, &version
+	version.Attributes, paged.Version = Attributes{Lock: version.Attributes.Lock, StorageClass: version.Attributes.StorageClass}, &version
 	request := machine.DeleteCommand{Selector: s, Conditions: input.Conditions, BypassGovernance: input.BypassGovernance}
 	// The page is immutable, so the check above holds at the commit.
 	request.Conditions.Access = nil

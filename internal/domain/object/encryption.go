@@ -128,6 +128,11 @@ func (h *objectRequest) uploadBlob(
 	if size == UnknownSize {
 		storedSize = blob.UnknownSize
 	}
+	if h.needsAnchor(&m.command) {
+		return h.uploadAnchored(write.ID, Anchor{Origin: write.Origin}, func(anchor register.Write) (*blob.Upload, error) {
+			return upload(anchor.Key, anchor.ID, anchor.Origin, contents, storedSize, throttle)
+		})
+	}
 	return upload(h.key, write.ID, write.Origin, contents, storedSize, throttle)
 }
 

@@ -44,7 +44,7 @@ func (s *Service) Get(input GetInput) (GetOutput, error) {
 		return output, err
 	}
 	if input.Memory != nil {
-		if err := input.Memory.ReserveMemory(output.Length); err != nil {
+		if err := input.Memory.ReserveMemory(GetContentPolicy(h.bucket, output.StorageClass), output.Length); err != nil {
 			return GetOutput{}, err
 		}
 	}

@@ -94,6 +94,7 @@ func makePageRef(versions []machine.Descriptor) machine.PageRef {
 		}
 		ref.Newest, ref.Oldest = max(ref.Newest, position), min(ref.Oldest, position)
 		ref.ByteCount += versions[index].Size
+		ref.ColdClassByteCount += versions[index].ColdClassSize()
 	}
 	return ref
 }

@@ -34,7 +34,7 @@ func (v Verdict) String() string {
 
 // References holds the blobs that one chosen record references. The zero References keeps every blob.
 type References struct {
-	// Blobs is ordered by ID, and holds no empty blob.
+	// Blobs is ordered by ID, and holds no empty blob. The anchored ones lie in another partition.
 	Blobs []blob.Ref
 	// Unreadable holds the page or manifest that each failure has concerned, or a zero ID for a failure of another kind.
 	Unreadable []blob.ID
@@ -47,8 +47,11 @@ type References struct {
 // ListReferences returns the blobs that record, the chosen record of the object key or nil,
 // references: those of its versions and its trash, their pages, manifests and parts, and the parts
 // of its open uploads. After an error the result holds the blobs that could be listed, and
-// classifies no blob as garbage.
+// classifies no blob as garbage. key may also be an anchor key.
 func (s *Service) ListReferences(key catalog.Key, record *register.Record) (References, error) {
+	if key.Kind() == catalog.KindAnchor {
+		return listAnchorReferences(record)
+	}
 	h, err := s.openKey(key)
 	var value machine.Value
 	if err = cmp.Or(err, value.DecodeRecord(record)); err != nil {

@@ -141,6 +141,9 @@ func (s *Service) ExecuteRemoval(removal Removal, permit Permit) error {
 		if h, isClosed, err = s.openPartKey(removal.Key); err == nil && !isClosed {
 			err = machine.NewError(CodePreconditionFailed, "the upload of key=%v is open", removal.Key)
 		}
+	} else if removal.Kind == ReleaseAnchor && removal.Key.Kind() == catalog.KindAnchor {
+		h, err = s.openKey(removal.Key.ObjectKey())
+		h.key = removal.Key
 	} else {
 		h, err = s.openKey(removal.Key)
 	}

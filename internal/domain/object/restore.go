@@ -166,8 +166,7 @@ func (h *objectRequest) storePages(write register.Write, pages [][]machine.Descr
 	err := sched.TryEach(h.runtime, len(pages), pageWriteConcurrency, func(index int) (err error) {
 		id := write.ID
 		if index > 0 {
-			binary.BigEndian.PutUint64(id[:], h.runtime.Uint64())
-			binary.BigEndian.PutUint64(id[8:], h.runtime.Uint64())
+			id = h.generateBlobID()
 		}
 		uploads[index], err = h.blobs.StoreBytes(h.key, id, write.Origin, machine.Encode(&machine.Page{Versions: pages[index]}))
 		if err == nil {
@@ -177,6 +176,12 @@ func (h *objectRequest) storePages(write register.Write, pages [][]machine.Descr
 		return err
 	})
 	return refs, uploads, err
+}
+
+func (s *Service) generateBlobID() (id blob.ID) {
+	binary.BigEndian.PutUint64(id[:], s.runtime.Uint64())
+	binary.BigEndian.PutUint64(id[8:], s.runtime.Uint64())
+	return id
 }
 
 func choosePageSize(versions []machine.Descriptor) int {

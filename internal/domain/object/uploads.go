@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object/machine"
+	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 )
 
@@ -192,7 +193,7 @@ func (h *objectRequest) putPart(upload *machine.OpenUpload, partNumber int, payl
 	if err != nil {
 		return nil, convertUploadKeyError(err)
 	}
-	stored := &machine.Part{Number: partNumber}
+	stored := &machine.Part{Number: partNumber, Blob: blob.Ref{IsAnchored: upload.Attributes.HasAnchoredBlobs(h.bucket)}}
 	if dataKey != nil {
 		stored.Salt = encryption.GenerateSalt()
 	}

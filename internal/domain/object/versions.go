@@ -147,7 +147,7 @@ func (h *objectRequest) readVersionsBelow(value *machine.Value, upperBound int64
 		if index := slices.IndexFunc(versions, func(version machine.Descriptor) bool { return version.Timestamp < upperBound }); index >= 0 {
 			selected = append(selected, versions[index:]...)
 			for added := len(selected) - len(versions[index:]); added < len(selected) && !withAttributes; added++ {
-				selected[added].Attributes = Attributes{}
+				selected[added].Attributes = Attributes{StorageClass: selected[added].Attributes.StorageClass}
 			}
 		}
 	}

@@ -50,12 +50,17 @@ type candidate struct {
 	isAlwaysCharged bool
 	// earlierPartsSize is the size of the other parts that the fence of this candidate excludes.
 	earlierPartsSize int64
+	// anchor is set if the candidate stands for an anchor. headers then has one element, with only an ID and an Origin.
+	anchor *object.Anchor
 }
 
 func (c *candidate) isTrashed() bool { return c.headers[0].TrashedAt != 0 }
 
 func (c *candidate) sumExtentSizes() (size int64) {
 	size = c.earlierPartsSize
+	if c.anchor != nil {
+		return size + c.anchor.Blob.ContentSize()
+	}
 	for index := range c.headers {
 		size += c.headers[index].ContentSize()
 	}
@@ -65,6 +70,8 @@ func (c *candidate) sumExtentSizes() (size int64) {
 // inspection is the evidence for one Target.
 type inspection struct {
 	*removal
+	// holder is the ID of device. For anchors, device is nil.
+	holder     ring.DeviceID
 	device     *device
 	placement  ring.Placement
 	candidates []*candidate
@@ -193,7 +200,7 @@ func (i *inspection) classifyCandidates(candidates []*candidate) {
 		var absent []*candidate
 		for index, c := range batch {
 			if index == 0 || keys[index-1] != c.Owner {
-				references, err = i.Objects.ListReferences(c.Owner, entries[index].Record)
+				references, err = i.Objects.ListRetainedBlobs(c.Owner, entries[index].Record)
 			}
 			if _, isReferenced := references.FindBlob(c.ID); isReferenced || err == nil {
 				i.classifyCandidate(c, entries[index].Record, &references)
@@ -209,7 +216,7 @@ func (i *inspection) classifyCandidates(candidates []*candidate) {
 func (i *inspection) classifyCandidate(c *candidate, record *register.Record, references *object.References) {
 	header := &c.headers[0]
 	verdict := i.classifyBlob(c.ID, header.Origin, references)
-	_, isRetired := i.retired[c.ID]
+	isRetired := i.isRetired(c)
 	isPart := header.Origin.Upload != nil
 	isLostPart := isPart && (record == nil || isGarbage(verdict)) && !isRetired && i.mayHaveLostUpload(c)
 	if isLostPart {
@@ -217,7 +224,7 @@ func (i *inspection) classifyCandidate(c *candidate, record *register.Record, re
 	}
 	c.recordVersion = record.GetVersion()
 	switch {
-	case verdict == object.Referenced && isMisplaced(i.placement, i.device.ID, header.Fragment):
+	case verdict == object.Referenced && isMisplaced(i.placement, i.holder, header.Fragment):
 		c.finding, c.reason = findingNeedsConfirmation, ReasonSurplus
 		c.ref, _ = references.FindBlob(c.ID)
 	case verdict == object.Referenced:
@@ -233,10 +240,12 @@ func (i *inspection) classifyCandidate(c *candidate, record *register.Record, re
 		c.finding, c.reason = findingNeedsFence, ReasonGarbage
 	case verdict == object.NeedsFence:
 		c.finding, c.reason = findingNeedsFence, ReasonOrphan
+		// Each restart of a node leaves the copies of its unfinished transitions, which must trip no breaker.
+		c.isPaced = c.isPaced || c.anchor != nil && c.anchor.IsTransition && !i.precedesRebuild(c)
 	default:
 		// The write may still commit, which makes a misplaced copy surplus.
 		c.finding = findingKeep
-		if FindOwnFragment(i.placement, i.device.ID) != int(header.Fragment) {
+		if FindOwnFragment(i.placement, i.holder) != int(header.Fragment) {
 			i.markUnsettled(i.placement.Partition)
 		}
 	}

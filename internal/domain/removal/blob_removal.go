@@ -27,14 +27,12 @@ func (r *removal) removeBlobs() error {
 	inspections := make([]*inspection, len(targets))
 	sched.ForEach(r.Runtime, len(targets), evidenceConcurrency, func(index int) {
 		if d, placement, err := r.checkTarget(targets[index]); err == nil {
-			inspections[index] = &inspection{removal: r, device: d, placement: placement}
+			inspections[index] = &inspection{removal: r, holder: d.ID, device: d, placement: placement}
 			inspections[index].collectEvidence(targets[index].Blobs)
 		}
 	})
 	inspections = slices.DeleteFunc(inspections, func(i *inspection) bool { return i == nil })
-	r.raiseFences(inspections, controlapi.RemovalRedundant)
-	r.raiseFences(inspections, controlapi.RemovalOrphan)
-	r.raiseFences(inspections, controlapi.RemovalPacedOrphan)
+	r.raiseAllFences(inspections)
 	volumes := bucketVolumes{}
 	for _, i := range inspections {
 		i.restoreCandidates()
@@ -63,6 +61,12 @@ func (r *removal) commitEach(count int, commit func(index int) error) error {
 		r.recordRefusal(Entry{}, err)
 	}
 	return err
+}
+
+func (r *removal) raiseAllFences(inspections []*inspection) {
+	r.raiseFences(inspections, controlapi.RemovalRedundant)
+	r.raiseFences(inspections, controlapi.RemovalOrphan)
+	r.raiseFences(inspections, controlapi.RemovalPacedOrphan)
 }
 
 // raiseFences turns the candidates that need a fence under a permit of class into garbage.
@@ -121,7 +125,7 @@ func selectLatestUploads(candidates []*candidate) []*candidate {
 	for _, c := range sorted {
 		if len(selected) == 0 || compareFences(selected[len(selected)-1], c) != 0 {
 			c.earlierPartsSize, selected = 0, append(selected, c)
-		} else if c.headers[0].Origin.Upload != nil {
+		} else if c.headers[0].Origin.Upload != nil || c.anchor != nil {
 			selected[len(selected)-1].earlierPartsSize += c.sumExtentSizes()
 		}
 	}

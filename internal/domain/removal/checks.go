@@ -1,6 +1,7 @@
 package removal
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -59,17 +60,17 @@ func checkNotJoint(placement ring.Placement) error {
 	return nil
 }
 
-// checkOwner requires an object key of a known bucket that hashes to partition.
+// checkOwner requires an object or anchor key of a known bucket that hashes to partition.
 func checkOwner(m *catalog.Map, partition ring.PartitionID, owner catalog.Key) error {
-	if owner.Kind() != catalog.KindObject {
-		return rpc.Errorf(rpc.CodeInvalid, "owner=%v is not an object key", owner)
+	if !owner.OwnsBlobs() {
+		return rpc.Errorf(rpc.CodeInvalid, "owner=%v is not an object key or an anchor key", owner)
 	}
 	return m.CheckKey(catalog.Route{Partition: partition}, owner, catalog.Access{})
 }
 
 // isOwnerDropped holds for the objects of a bucket that a restore has dropped. Their copies stay.
 func isOwnerDropped(m *catalog.Map, owner catalog.Key) bool {
-	return owner.Kind() == catalog.KindObject && m.IsBucketDropped(owner.Bucket())
+	return owner.OwnsBlobs() && m.IsBucketDropped(owner.Bucket())
 }
 
 // CheckPurgeIsDue requires a purge order whose grace period has passed.
@@ -95,6 +96,24 @@ func checkReplacementsVerified(verifiedCount, requiredCount int) error {
 	if guard.ChecksRemovals && verifiedCount < requiredCount {
 		return rpc.Errorf(rpc.CodeConflict, "verified_count=%d of required_count=%d replacing copies match their digest",
 			verifiedCount, requiredCount)
+	}
+	return nil
+}
+
+// checkAllFragmentsExist requires all 12 live fragments on distinct devices of the list, before they replace replicas.
+func checkAllFragmentsExist(status *blob.Status) error {
+	if guard.ChecksTransitions && !status.IsFullyRedundant() {
+		return rpc.Errorf(rpc.CodeConflict, "blob=%x lacks fragments at placement_epoch=%d: silent_devices=%v",
+			status.Ref.ID, status.Placement.Epoch, status.SilentDevices)
+	}
+	return nil
+}
+
+// checkInventoryIsRecent refuses a node that was paused between the inventory of the fragments and its permit.
+func checkInventoryIsRecent(deadline, now time.Time) error {
+	if now.After(deadline) {
+		message := fmt.Sprintf("the inventory of the fragments lapsed %v before the commit", now.Sub(deadline))
+		return &object.Error{Code: object.CodePreconditionFailed, Message: message}
 	}
 	return nil
 }

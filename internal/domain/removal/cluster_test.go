@@ -59,6 +59,8 @@ type testCluster struct {
 	requestedByteCount uint64
 	// onPermit runs in the node's task between the permit and the commit.
 	onPermit func(node *sim.Process)
+	// beforePermit runs there between the evidence and the permit.
+	beforePermit func(node *sim.Process)
 }
 
 func newTestCluster(t *testing.T, seed uint64, policy ring.Policy) *testCluster {

@@ -68,6 +68,9 @@ func (c controllerClient) sendCommand(command state.Command) (state.Result, erro
 }
 
 func (c controllerClient) RequestPermit(request controlapi.PermitRequest) (controlapi.Permit, error) {
+	if c.beforePermit != nil {
+		c.beforePermit(c.process)
+	}
 	copy(request.ID[:], rand.Text())
 	for _, removed := range request.Removals {
 		c.requestedByteCount = max(c.requestedByteCount, removed.ByteCount)

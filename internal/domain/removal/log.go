@@ -51,9 +51,10 @@ func selectLog(entry *Entry) int {
 	}
 	switch entry.Reason {
 	case ReasonGarbage, ReasonAbandoned, ReasonFinishedBucket,
-		Reason(register.ReasonTombstone), Reason(register.ReasonSurplus), Reason(object.ClearPart.String()):
+		Reason(register.ReasonTombstone), Reason(register.ReasonSurplus), Reason(object.ClearPart.String()),
+		Reason(object.ReleaseAnchor.String()):
 		return routineLog
-	case ReasonSurplus:
+	case ReasonSurplus, Reason(object.TransitionVersion.String()):
 		return surplusLog
 	}
 	return destructiveLog

@@ -19,7 +19,7 @@ func (i *inspection) judgeLostPart(c *candidate, record *register.Record, refere
 	origin.Upload = nil
 	if record != nil && record.ExcludesBlob(c.ID, origin) && !i.permittedOwners[c.Owner] {
 		origin.UploadStartVersion = record.History.BlobFences[origin.Class]
-		c.isAlwaysCharged = i.placement.BlobPrimaries()[0] == i.device.ID
+		c.isAlwaysCharged = i.placement.BlobPrimaries()[0] == i.holder
 	}
 	return i.classifyBlob(c.ID, origin, references)
 }

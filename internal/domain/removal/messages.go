@@ -39,6 +39,10 @@ const (
 	JobCleanup jobs.Name = "cleanup"
 	JobExpiry  jobs.Name = "expiry"
 	JobPurge   jobs.Name = "purge"
+
+	JobAnchors     jobs.Name = "anchors"
+	JobAnchorSweep jobs.Name = "anchor-sweep"
+	JobTransition  jobs.Name = "transition"
 )
 
 // JobLog trims the removal log. It is a jobs.Worker.

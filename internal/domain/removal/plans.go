@@ -28,6 +28,9 @@ var executors = map[jobs.Name]func(*removal) error{
 	JobParts:            (*removal).removeVersions,
 	JobCleanup:          (*removal).removeVersions,
 	JobExpiry:           (*removal).removeVersions,
+	JobAnchors:          (*removal).releaseAnchors,
+	JobAnchorSweep:      (*removal).releaseAnchors,
+	JobTransition:       (*removal).commitTransitions,
 	JobPurge:            (*removal).removeVersions,
 }
 
@@ -46,6 +49,8 @@ type PendingPlan struct {
 	Plan
 	// Retired holds blobs and multipart uploads that a coordinator has reported as retired by a chosen update.
 	Retired map[blob.ID]struct{}
+	// Transitions holds the prepared transition of each of Versions, for JobTransition.
+	Transitions []*Transition
 	// Finish, if set, receives the outcome of the Request that served the Plan.
 	Finish func(served *Outcome) error
 	// abandoned holds trashed blobs that a chosen record has shown as abandoned.

@@ -32,9 +32,12 @@ type removal struct {
 	m *catalog.Map
 	// clusterTime was read before m, which therefore has all of its time gaps.
 	clusterTime time.Time
-	// retired and abandoned are those of the PendingPlan.
+	// retired, abandoned and prepared are those of the PendingPlan.
 	retired   map[blob.ID]struct{}
 	abandoned map[blob.ID]bool
+	prepared  []*Transition
+	// confirmed holds those of prepared that may commit.
+	confirmed map[transitionID]confirmedTransition
 	// permittedOwners holds the keys for whose orphans the latest raiseOrphanFences has had a permit.
 	permittedOwners map[catalog.Key]bool
 	// workDeadline and copyCount bound the collection of evidence.
@@ -71,7 +74,7 @@ func (s *Server) handleRemove(caller rpc.Peer, request *Request) (*Result, error
 	isPending := pending != nil && pending.ID == request.Plan.ID
 	r.workDeadline = s.Runtime.Now().Add(jobs.WorkTimeout)
 	if isPending {
-		r.retired, r.abandoned = pending.Retired, pending.abandoned
+		r.retired, r.abandoned, r.prepared = pending.Retired, pending.abandoned, pending.Transitions
 	}
 	if err = executors[request.Plan.Job](r); err == nil && isPending {
 		j.pending.Store(nil)

@@ -28,7 +28,7 @@ type versionBatch struct {
 	removals []object.Removal
 }
 
-// ClassifyKind returns 0 for an unknown kind.
+// ClassifyKind returns 0 for an unknown kind, and for one whose evidence the coordinator cannot collect.
 func ClassifyKind(kind object.RemovalKind) controlapi.RemovalClass {
 	switch kind {
 	case object.ExpireVersion, object.ExpireUpload:
@@ -70,15 +70,26 @@ func (r *removal) removeVersions() error {
 			r.recordRefusal(Entry{Reason: Reason(planned.Kind.String()), Key: planned.Key}, err)
 			continue
 		}
-		bucket, class := planned.Key.Bucket(), r.classifyRemoval(planned)
-		index := slices.IndexFunc(batches, func(b versionBatch) bool {
-			return b.bucket == bucket && b.class == class && len(b.removals) < VersionBatchSize
-		})
-		if index < 0 {
-			index, batches = len(batches), append(batches, versionBatch{bucket: bucket, class: class})
-		}
-		batches[index].removals = append(batches[index].removals, planned)
+		batches = addToBatch(batches, planned, r.classifyRemoval(planned))
 	}
+	r.executeBatches(batches)
+	return nil
+}
+
+func addToBatch(batches []versionBatch, planned object.Removal, class controlapi.RemovalClass) []versionBatch {
+	bucket := planned.Key.Bucket()
+	index := slices.IndexFunc(batches, func(b versionBatch) bool {
+		return b.bucket == bucket && b.class == class && len(b.removals) < VersionBatchSize
+	})
+	if index < 0 {
+		index, batches = len(batches), append(batches, versionBatch{bucket: bucket, class: class})
+	}
+	batches[index].removals = append(batches[index].removals, planned)
+	return batches
+}
+
+// executeBatches requests one permit for each batch.
+func (r *removal) executeBatches(batches []versionBatch) {
 	for _, batch := range batches {
 		if isRefused := r.failedBuckets[batch.bucket]; isRefused {
 			continue
@@ -94,7 +105,6 @@ func (r *removal) removeVersions() error {
 			r.failedBuckets[batch.bucket] = rpc.GetCode(err) == rpc.CodeConflict
 		}
 	}
-	return nil
 }
 
 func (r *removal) checkVersion(planned object.Removal) error {
@@ -169,6 +179,8 @@ func (r *removal) makeVersionEntry(planned object.Removal) Entry {
 	switch planned.Kind {
 	case object.ExpireVersion, object.PurgeVersion:
 		entry.Action, entry.Detail = ActionTrashed, fmt.Sprintf("version_id=%s size=%d %s", planned.VersionID, planned.Size, entry.Detail)
+	case object.TransitionVersion:
+		entry.Detail = fmt.Sprintf("version_id=%s size=%d %s", planned.VersionID, planned.Size, entry.Detail)
 	case object.ExpireUpload, object.PurgeUpload:
 		entry.Detail = fmt.Sprintf("upload_id=%s %s", object.FormatUploadID(planned.Upload), entry.Detail)
 	}
@@ -183,7 +195,12 @@ func (r *removal) executeVersion(planned object.Removal, permit controlapi.Permi
 	if err := r.checkCommit(permit); err != nil {
 		return r.refuse(entry, err)
 	}
-	err := r.Objects.ExecuteRemoval(planned, terms)
+	var err error
+	if planned.Kind == object.TransitionVersion {
+		err = r.commitTransition(planned, terms)
+	} else {
+		err = r.Objects.ExecuteRemoval(planned, terms)
+	}
 	if code := object.GetCode(err); code != "" && code.HTTPStatus() < 500 {
 		return r.refuse(entry, err)
 	}

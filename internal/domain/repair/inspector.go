@@ -64,6 +64,8 @@ type Inspector struct {
 	// throttle is nil if surveys are not paced.
 	throttle    *Throttle
 	readOptions register.ReadOptions
+	// followsAnchors attributes an anchored blob to its object. Otherwise it belongs to its anchor, which is an Object too.
+	followsAnchors bool
 }
 
 // NewInspector returns an Inspector that starts no task while it is idle.
@@ -88,14 +90,21 @@ func (i *Inspector) WithUndecidedKeys() *Inspector {
 	return &tolerant
 }
 
+// WithAnchoredBlobs returns an Inspector for reports on whole objects, which surveys their blobs in both rings. It must not repair.
+func (i *Inspector) WithAnchoredBlobs() *Inspector {
+	following := *i
+	following.followsAnchors = true
+	return &following
+}
+
 // InspectKeys passes the objects that own keys to visit, in batches. It ignores index keys. The objects of dropped buckets are absent.
 func (i *Inspector) InspectKeys(placement ring.Placement, keys []catalog.Key, depth Depth, visit func([]Object)) error {
 	var owners []catalog.Key
 	var dropped []Object
 	m := i.environment.Maps.Current()
 	for _, key := range keys {
-		switch kind := key.Kind(); {
-		case kind != catalog.KindObject && kind != catalog.KindPart:
+		switch {
+		case !key.ReferencesBlobs():
 		case m.IsBucketDropped(key.Bucket()):
 			dropped = append(dropped, Object{Key: key.Owner()})
 		default:
@@ -143,7 +152,8 @@ func (i *Inspector) InspectRange(
 func (i *Inspector) selectLiveObjects(entries []register.Entry) []register.Entry {
 	m := i.environment.Maps.Current()
 	return slices.DeleteFunc(entries, func(entry register.Entry) bool {
-		return entry.Key.Kind() != catalog.KindObject || !entry.Record.IsLive() && !entry.IsUndecided || m.IsBucketDropped(entry.Key.Bucket())
+		isOmitted := !entry.Key.OwnsBlobs() || i.followsAnchors && entry.Key.Kind() == catalog.KindAnchor
+		return isOmitted || !entry.Record.IsLive() && !entry.IsUndecided || m.IsBucketDropped(entry.Key.Bucket())
 	})
 }
 
@@ -195,7 +205,11 @@ func (i *Inspector) listReferences(entry register.Entry) (object.References, err
 	if entry.IsUndecided {
 		return object.References{}, rpc.Errorf(rpc.CodeUnavailable, "the record of key=%v waits for a silent voter", entry.Key)
 	}
-	return i.objects.ListReferences(entry.Key, entry.Record)
+	references, err := i.objects.ListReferences(entry.Key, entry.Record)
+	if !i.followsAnchors {
+		references.Blobs = slices.DeleteFunc(references.Blobs, func(ref blob.Ref) bool { return ref.IsAnchored })
+	}
+	return references, err
 }
 
 // listPrefix returns the objects of the first entries, at least one, and the references for their Blobs.

@@ -80,8 +80,8 @@ func isListed(placement ring.Placement, device ring.DeviceID) bool {
 }
 
 func checkOwnerKind(owner catalog.Key) error {
-	if owner.Kind() != catalog.KindObject {
-		return rpc.Errorf(rpc.CodeInvalid, "owner=%v is not an object key", owner)
+	if !owner.OwnsBlobs() {
+		return rpc.Errorf(rpc.CodeInvalid, "owner=%v is not an object key or an anchor key", owner)
 	}
 	return nil
 }

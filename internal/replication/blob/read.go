@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"ringstore/internal/base/buffer"
@@ -45,7 +46,9 @@ func (c *Client) readSpans(writer io.Writer, owner catalog.Key, refs []Ref, offs
 	if length == 0 {
 		return nil
 	}
-	placement, err := c.locateOwner(owner)
+	// The blobs with bytes share one partition.
+	first := slices.IndexFunc(refs, func(ref Ref) bool { return ref.Size > 0 })
+	placement, err := c.locateOwner(refs[first].ResolveOwner(owner))
 	if err != nil {
 		return err
 	}
@@ -56,7 +59,8 @@ func (c *Client) readSpans(writer io.Writer, owner catalog.Key, refs []Ref, offs
 			refs, start, end = refs[1:], start-skipped, end-skipped
 			continue
 		}
-		reader := &rangeReader{extentReader: extentReader{client: c, partition: placement.Partition, owner: owner, ref: refs[0]}}
+		reader := &rangeReader{extentReader: extentReader{client: c, partition: placement.Partition, ref: refs[0]}}
+		reader.owner = refs[0].ResolveOwner(owner)
 		reader.isSequential = length > maxHotSpanSize && length >= min(size, minSequentialSize)
 		start += reader.selectSpan(start, end)
 		reader.addProbedFragments(copies)
@@ -85,7 +89,7 @@ func (c *Client) ReadAll(owner catalog.Key, ref Ref, copies []Copy) ([]byte, err
 	if err := c.ReadRange(contents, owner, []Ref{ref}, 0, ref.Size, copies); err != nil {
 		return nil, err
 	}
-	c.offerPlainCopy(owner, ref, contents.Bytes(), copies)
+	c.offerPlainCopy(ref.ResolveOwner(owner), ref, contents.Bytes(), copies)
 	return contents.Bytes(), nil
 }
 

@@ -22,11 +22,22 @@ type ReceiptSet struct {
 	Receipts []Receipts
 	// RequestedAt, on the BootNow clock, precedes the requests that returned Receipts.
 	RequestedAt time.Time
+	// anchored takes the anchored blobs from Refs at the first RefreshReceipts.
+	anchored *ReceiptSet
 }
 
 // RefreshReceipts does nothing if the receipts of set are recent and no holder is known to have failed. Otherwise it has the
 // holders confirm their copies, and replaces the missing ones. After an error the write rule may not hold.
 func (c *Client) RefreshReceipts(set *ReceiptSet, deadline time.Time) error {
+	set.separateAnchored()
+	if set.anchored != nil {
+		return c.refreshBothRings(set, deadline)
+	}
+	return c.refreshPartition(set, deadline)
+}
+
+// refreshPartition requires that all blobs of set lie in the partition of set.Owner.
+func (c *Client) refreshPartition(set *ReceiptSet, deadline time.Time) error {
 	if len(set.Refs) == 0 || set.Receipts != nil && c.isRecent(set) && !c.hasSuspectedHolder(set) {
 		return nil
 	}
@@ -114,7 +125,7 @@ func (s *ReceiptSet) listHolders() (holders ring.List) {
 func makeReferences(owner catalog.Key, refs []Ref) []Reference {
 	references := make([]Reference, len(refs))
 	for index, ref := range refs {
-		references[index] = Reference{owner, ref}
+		references[index] = Reference{ref.ResolveOwner(owner), ref}
 	}
 	return references
 }

@@ -31,8 +31,15 @@ type SurveyOptions struct {
 // Survey returns the Status of each of references, which belong to the partition of placement. It asks
 // the primaries of the target list, and only for incomplete blobs also the handoffs, the old list and
 // the devices of the upload. For unreadable blobs it then asks all other devices. One request to a
-// device covers MaxQueryLength blobs.
+// device covers MaxQueryLength blobs. An anchored blob is surveyed in its own partition.
 func (c *Client) Survey(placement ring.Placement, references []Reference, options SurveyOptions) []*Status {
+	if placement.Partition.Policy() == ring.Hot && slices.ContainsFunc(references, func(r Reference) bool { return r.Ref.IsAnchored }) {
+		return c.surveyBothRings(placement, references, options)
+	}
+	return c.surveyPartition(placement, references, options)
+}
+
+func (c *Client) surveyPartition(placement ring.Placement, references []Reference, options SurveyOptions) []*Status {
 	statuses, names, byName := makeStatuses(placement, references)
 	primaries := placement.Target()[:placement.Partition.Policy().CopyCount()]
 	for batch := range slices.Chunk(names, MaxQueryLength) {
@@ -79,6 +86,7 @@ func (s *Status) IsLost(m *catalog.Map) bool {
 func makeStatuses(placement ring.Placement, references []Reference) (statuses []*Status, names []Name, byName map[Name]*Status) {
 	statuses, byName = make([]*Status, len(references)), make(map[Name]*Status, len(references))
 	for index, reference := range references {
+		reference.Owner = reference.Ref.ResolveOwner(reference.Owner)
 		name := Name{Owner: reference.Owner, ID: reference.Ref.ID}
 		if byName[name] == nil {
 			extents := make([]ExtentStatus, reference.Ref.CountExtents(placement.Partition.Policy()))

@@ -557,8 +557,8 @@ func (z Receipts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ref) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendUint64(o, z.Digest)
@@ -571,6 +571,7 @@ func (z *Ref) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, uint8(z.Format))
+	o = msgp.AppendBool(o, z.IsAnchored)
 	return
 }
 
@@ -644,6 +645,14 @@ func (z *Ref) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsAnchored, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsAnchored")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -662,6 +671,6 @@ func (z *Ref) Msgsize() (s int) {
 	for za0002 := range z.Devices {
 		s += z.Devices[za0002].Msgsize()
 	}
-	s += msgp.Uint8Size
+	s += msgp.Uint8Size + msgp.BoolSize
 	return
 }

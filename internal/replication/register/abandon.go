@@ -110,7 +110,7 @@ func (s *Server) abandonWrite(caller rpc.Peer, request *abandonRequest, retire f
 		return err
 	}
 	kind, owner := request.Key.Kind(), request.Key
-	if kind != catalog.KindObject && kind != catalog.KindPart || request.Origin.Class >= blob.ClassCount {
+	if !request.Key.ReferencesBlobs() || request.Origin.Class >= blob.ClassCount {
 		return rpc.Errorf(rpc.CodeInvalid, "key=%v with blob class=%d cannot have a blob", request.Key, request.Origin.Class)
 	}
 	if err := s.environment.Maps.Current().CheckKey(request.Route, request.Key, catalog.Access{}); err != nil {

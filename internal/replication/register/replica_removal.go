@@ -211,11 +211,7 @@ func (p *RecordRemoval) selectRecords(first catalog.Key, isSelected func(catalog
 	return seekStore(p.replica.device.Store, lower, upper, func(storageKey, value []byte) ([]byte, bool, error) {
 		key := catalog.Key(storageKey[partitionPrefixSize:])
 		if !isSelected(key.Bucket()) {
-			_, end := catalog.MakeObjectRange(key.Bucket())
-			if key.Kind() == catalog.KindIndex {
-				_, end = catalog.MakeIndexRange(key.Bucket())
-			}
-			return makeRecordKey(partition, end), true, nil
+			return makeRecordKey(partition, key.BucketEnd()), true, nil
 		}
 		record, err := decodeRecord(value, false)
 		if err == nil && !p.Checkpoint.Less(record.Version) {

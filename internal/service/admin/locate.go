@@ -32,10 +32,14 @@ type ObjectLocation struct {
 	// NoncurrentCount includes the delete markers.
 	NoncurrentCount int64 `json:"noncurrent_versions"`
 	UploadCount     int64 `json:"open_uploads"`
+	// StorageClass is that of the current version, or empty if there is none.
+	StorageClass string `json:"storage_class,omitempty"`
+	// ColdPartition is set if a key of a hot bucket has fragments. It is their partition in the cold ring.
+	ColdPartition *int `json:"cold_partition,omitempty"`
 	// ExtentCount is 0 for an empty object, which has only a record.
 	ExtentCount int `json:"extents"`
 	// VerifiedCopyCount counts the distinct verified replicas or fragments of the worst extent, up to ExpectedCopyCount.
-	// Both are 0 if ExtentCount is.
+	// Both are 0 if ExtentCount is. For a key with replicas and fragments, they describe the kind that lacks more, or else the fragments.
 	VerifiedCopyCount int          `json:"verified_copies"`
 	ExpectedCopyCount int          `json:"expected_copies"`
 	Copies            []StoredCopy `json:"copies"`
@@ -56,12 +60,14 @@ type StoredCopy struct {
 	// IsVerified means that the node has just read every byte, and that they match the upload's digests.
 	IsVerified  bool `json:"verified"`
 	ExtentCount int  `json:"extents"`
+	// ExpectedExtentCount counts the extents of the key that have this kind of copy.
+	ExpectedExtentCount int `json:"expected_extents"`
 	// State is "verified", "partial" (it lacks extents) or "corrupt". In MissingCopies it is "missing" or "silent".
 	State string `json:"state"`
 }
 
 func newInspector(environment catalog.Environment) *repair.Inspector {
-	return client.NewStack(environment).Inspector
+	return client.NewStack(environment).Inspector.WithAnchoredBlobs()
 }
 
 // LocateObject reads every copy of an object from the disks. It omits copies in the trash.
@@ -99,7 +105,17 @@ func (c *Client) LocateObject(ctx context.Context, bucketName, name string) (*Ob
 		Health: inspected.ComputeHealth(m), RecordNodes: listNodeNames(m, placement.Primaries()),
 		SilentNodes: listNodeNames(m, listSilentDevices(m, &inspected)),
 	}
-	location.addCopies(m, placement, inspected.Blobs)
+	location.Copies, location.MissingCopies = []StoredCopy{}, []StoredCopy{}
+	byAnchoring := map[bool][]*blob.Status{}
+	for _, status := range inspected.Blobs {
+		byAnchoring[status.Ref.IsAnchored] = append(byAnchoring[status.Ref.IsAnchored], status)
+	}
+	location.addCopies(m, placement, byAnchoring[false])
+	if anchored := byAnchoring[true]; len(anchored) > 0 {
+		cold := anchored[0].Placement
+		location.ColdPartition, location.IsMoving = new(cold.Partition.Index()), location.IsMoving || cold.IsJoint()
+		location.addCopies(m, cold, anchored)
+	}
 	location.addGetAnswer(bucket, &inspected, inspector.ListVersions(&inspected))
 	return location, nil
 }
@@ -107,6 +123,9 @@ func (c *Client) LocateObject(ctx context.Context, bucketName, name string) (*Ob
 func (l *ObjectLocation) addGetAnswer(bucket *catalog.Bucket, inspected *repair.Object, versions []repair.ObjectVersion) {
 	summary, err := object.Summarize(inspected.Record.State)
 	l.NoncurrentCount, l.UploadCount = summary.Hidden.NoncurrentCount, summary.Hidden.UploadCount
+	if summary.Current != nil {
+		l.StorageClass = summary.Current.StorageClass.String()
+	}
 	isReadable := summary.Current != nil && slices.ContainsFunc(versions, func(version repair.ObjectVersion) bool {
 		return version.VersionID == summary.Current.VersionID && version.Health < repair.Unavailable
 	})
@@ -142,15 +161,17 @@ func countVerifiedCopies(policy ring.Policy, extent blob.ExtentStatus) int {
 	return len(devices)
 }
 
+// addCopies adds statuses, which belong to the partition of placement.
 func (l *ObjectLocation) addCopies(m *catalog.Map, placement ring.Placement, statuses []*blob.Status) {
 	policy, copies := placement.Partition.Policy(), map[blob.Receipt]*StoredCopy{}
-	if len(statuses) > 0 {
-		l.VerifiedCopyCount, l.ExpectedCopyCount = policy.CopyCount(), policy.CopyCount()
+	if len(statuses) == 0 {
+		return
 	}
+	extentCount, verifiedCount := 0, policy.CopyCount()
 	for _, status := range statuses {
-		l.ExtentCount += len(status.Extents)
+		extentCount += len(status.Extents)
 		for _, extent := range status.Extents {
-			l.VerifiedCopyCount = min(l.VerifiedCopyCount, countVerifiedCopies(policy, extent))
+			verifiedCount = min(verifiedCount, countVerifiedCopies(policy, extent))
 			for _, found := range extent.Locations {
 				if found.IsTrashed {
 					continue
@@ -164,26 +185,30 @@ func (l *ObjectLocation) addCopies(m *catalog.Map, placement ring.Placement, sta
 			}
 		}
 	}
-	l.Copies, l.MissingCopies = []StoredCopy{}, []StoredCopy{}
+	l.ExtentCount += extentCount
+	if policy.CopyCount()-verifiedCount >= l.ExpectedCopyCount-l.VerifiedCopyCount {
+		l.VerifiedCopyCount, l.ExpectedCopyCount = verifiedCount, policy.CopyCount()
+	}
 	compareIDs := func(a, b blob.Receipt) int {
 		return cmp.Or(cmp.Compare(a.Fragment, b.Fragment), cmp.Compare(a.Device, b.Device))
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(copies), compareIDs) {
 		stored := copies[id]
+		stored.ExpectedExtentCount = extentCount
 		if !stored.IsVerified {
 			stored.State = "corrupt"
-		} else if stored.ExtentCount < l.ExtentCount {
+		} else if stored.ExtentCount < extentCount {
 			stored.State = "partial"
 		}
 		l.Copies = append(l.Copies, *stored)
 	}
-	for position, device := range placement.Target()[:l.ExpectedCopyCount] {
+	for position, device := range placement.Target()[:policy.CopyCount()] {
 		id := blob.Receipt{Device: device, Fragment: blob.GetPositionFragment(policy, position)}
 		if copies[id] != nil {
 			continue
 		}
 		missing := newStoredCopy(m, placement, id)
-		missing.IsVerified, missing.State = false, "missing"
+		missing.IsVerified, missing.State, missing.ExpectedExtentCount = false, "missing", extentCount
 		if slices.ContainsFunc(statuses, func(status *blob.Status) bool { return slices.Contains(status.SilentDevices, device) }) {
 			missing.State = "silent"
 		}

@@ -18,6 +18,8 @@ type Usage struct {
 	NoncurrentByteCount int64 `json:"noncurrent_bytes"`
 	UploadCount         int64 `json:"uploads"`
 	PartByteCount       int64 `json:"upload_bytes"`
+	// ColdClassByteCount is the share of ByteCount and NoncurrentByteCount that is erasure-coded because of its storage class.
+	ColdClassByteCount int64 `json:"cold_class_bytes"`
 }
 
 func (u *Usage) add(other Usage) { (*listing.Usage)(u).Add(listing.Usage(other), 1) }
@@ -36,7 +38,7 @@ type BucketUsage struct {
 	Error string `json:"error,omitempty"`
 }
 
-// PolicyUsage is the usage of several buckets, by storage policy.
+// PolicyUsage is the usage of several buckets, by the storage policy of the bucket.
 type PolicyUsage struct {
 	Hot  Usage `json:"hot"`
 	Cold Usage `json:"cold"`

@@ -17,6 +17,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/repair"
+	"ringstore/internal/replication/blob"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -373,12 +374,24 @@ func (v *verifier) addObject(m *catalog.Map, partition ring.PartitionID, inspect
 	case repair.Lost:
 		v.Result.LostObjectCount++
 	}
+	v.requestSurvey(partition, health)
+	for _, status := range inspected.Blobs {
+		if status.Ref.IsAnchored {
+			anchored := repair.Object{Blobs: []*blob.Status{status}}
+			v.requestSurvey(status.Placement.Partition, anchored.ComputeHealth(m))
+		}
+	}
+	if health >= repair.Degraded {
+		v.addImpaired(ImpairedObject{Bucket: m.FindBucket(inspected.Key.Bucket()).Name, Key: inspected.Key.Name(), Health: health})
+	}
+}
+
+func (v *verifier) requestSurvey(partition ring.PartitionID, health repair.Health) {
 	if health == repair.Misplaced {
 		v.Requests[partition] = cmp.Or(v.Requests[partition], controlapi.SurveyRequested)
 	}
 	if health >= repair.Degraded {
 		v.Requests[partition] = controlapi.SurveyRefuted
-		v.addImpaired(ImpairedObject{Bucket: m.FindBucket(inspected.Key.Bucket()).Name, Key: inspected.Key.Name(), Health: health})
 	}
 }
 

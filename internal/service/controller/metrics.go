@@ -54,6 +54,8 @@ func collectStatusMetrics(samples telemetry.Samples, status *controlapi.Status) 
 		float64(status.Statistics.ScanningPartitionCount))
 	samples.AddGauge("cluster_degraded_objects", "Objects below full redundancy.", float64(status.Statistics.DegradedObjectCount))
 	samples.AddGauge("cluster_lost_objects", "Objects with too few copies to be read.", float64(status.Statistics.LostObjectCount))
+	samples.AddGauge("cluster_transition_backlog_bytes", "Size of the replicated versions whose transitions are due.",
+		float64(status.Statistics.Transitions.ByteCount))
 	samples.AddGauge("cluster_time_lag_seconds", "Median wall clock minus cluster time.",
 		float64(status.ReferenceTime-status.ClusterTime)/1000)
 	samples.AddFlag("cluster_removals_paused", "Whether removals are paused.", status.AreRemovalsPaused)

@@ -31,14 +31,16 @@ var nodeJobs = map[string][]jobs.Name{
 		candidates.JobRetirements, removal.JobGarbage, removal.JobSurplusReplicas, removal.JobSweep, removal.JobTrash,
 		removal.JobRecords, removal.JobParts, removal.JobCleanup, usage.Job, removal.JobLog,
 	},
-	config.RoleReconstructor: {removal.JobSurplusFragments},
+	config.RoleReconstructor: {removal.JobSurplusFragments, removal.JobAnchors, removal.JobAnchorSweep},
 	config.RoleAuditor:       {scrub.Job},
-	config.RoleExpirer:       {removal.JobExpiry},
+	config.RoleExpirer:       {removal.JobExpiry, removal.JobTransition},
 	config.RolePurger:        {removal.JobPurge, removal.JobFinishedBuckets},
 }
 
 // bulkJobs look up the records of whole partitions, and nothing urgent waits for them.
-var bulkJobs = []jobs.Name{removal.JobSweep, removal.JobCleanup, removal.JobSurplusReplicas, removal.JobSurplusFragments}
+var bulkJobs = []jobs.Name{
+	removal.JobSweep, removal.JobAnchorSweep, removal.JobCleanup, removal.JobSurplusReplicas, removal.JobSurplusFragments,
+}
 
 // jobRunner drives the nodeJobs. The node holds their progress, so a kill loses none.
 type jobRunner struct {
@@ -108,14 +110,14 @@ func (r *jobRunner) runUntilIdle(j *nodeJob) {
 		if err != nil {
 			return
 		}
-		if j.name == scrub.Job && r.options.BytesPerSecond == 0 {
-			// The node paces the audit by its period, and yields to the clients of each disk.
+		if (j.name == scrub.Job || j.name == removal.JobTransition) && r.options.BytesPerSecond == 0 {
+			// The node paces the audit by its period, and both jobs by its clients.
 			continue
 		}
 		if slices.Contains(bulkJobs, j.name) {
 			r.pacer.PauseAfterBulkStep(r.environment.Runtime.Now().Sub(startedAt))
 		}
-		if j.name == removal.JobSweep || j.name == removal.JobCleanup {
+		if j.name == removal.JobSweep || j.name == removal.JobAnchorSweep || j.name == removal.JobCleanup {
 			r.slowThrottle.WaitForBudget(step.Cost)
 		}
 		r.throttle.WaitForBudget(step.Cost)

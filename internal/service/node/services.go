@@ -179,6 +179,7 @@ func (s *Services) MakeHeartbeat(disks *DiskSet) controlapi.Heartbeat {
 	// The counts are read last, so that they include those of every checkpoint that Repair reports.
 	heartbeat.Repair = s.Repairs.DescribeRepair()
 	heartbeat.Statistics = s.Repairs.Statistics()
+	heartbeat.Statistics.Transitions = s.jobs.candidates.SummarizeTransitions()
 	heartbeat.Statistics.PartialReplicaCount = int64(s.Records.CountPartialReplicas())
 	heartbeat.Statistics.UndecidedKeyCount = int64(len(s.Records.ListUndecidedKeys()))
 	heartbeat.Statistics.RecoveringPartitionCount = int64(s.Records.Statistics().RecoveringCount)

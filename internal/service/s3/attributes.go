@@ -12,14 +12,10 @@ import (
 	"ringstore/internal/service/s3/sigv4"
 )
 
-const (
-	storageClassHeader = "x-amz-storage-class"
-	// storageClass is what every object reports. Its bucket selects the storage policy.
-	storageClass = "STANDARD"
-)
+const storageClassHeader = "x-amz-storage-class"
 
 // acceptedStorageClasses are those of S3 whose objects can be read without a restore.
-var acceptedStorageClasses = []string{storageClass, "REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER_IR"}
+var acceptedStorageClasses = []string{"STANDARD", "REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER_IR"}
 
 // standardHeaders lists the headers besides user metadata that are stored with an object.
 var standardHeaders = [...]struct{ name, wireName, overrideParameter, defaultValue string }{

@@ -10,7 +10,7 @@ import (
 	"ringstore/internal/service/s3/s3xml"
 )
 
-// No rule has a transition, so this header has no effect. It is stored because Terraform waits until a read returns it.
+// This header only concerns S3's archive classes, and so has no effect. It is stored because Terraform reads it back.
 const (
 	transitionSizeHeader  = "x-amz-transition-default-minimum-object-size"
 	defaultTransitionSize = "all_storage_classes_128K"
@@ -45,9 +45,6 @@ func parseLifecycleRule(entry *s3xml.Element) (rule lifecycle.Rule, err error) {
 	status := entry.GetToken("Status")
 	if status != "Enabled" && status != "Disabled" {
 		return rule, s3xml.NewMalformedError("Status is %.32q, expected Enabled or Disabled.", status)
-	}
-	if cmp.Or(entry.FindChild("Transition"), entry.FindChild("NoncurrentVersionTransition")) != nil {
-		return rule, newError("InvalidStorageClass", "A rule cannot have a transition: %s is the only storage class.", storageClass)
 	}
 	if (entry.FindChild("Filter") == nil) == (entry.FindChild("Prefix") == nil) {
 		return rule, s3xml.NewMalformedError("A rule requires either Filter or Prefix. An empty Filter selects every object.")
@@ -87,7 +84,8 @@ func parseLifecycleRule(entry *s3xml.Element) (rule lifecycle.Rule, err error) {
 			return rule, newArgumentError(field.name, field.parent.GetToken(field.name), "a positive integer")
 		}
 	}
-	return rule, nil
+	err = parseTransitions(entry, &rule)
+	return rule, err
 }
 
 // parseLifecycleFilter takes an And, a Filter, or a Rule with the deprecated Prefix element. All conditions in it must hold.
@@ -108,6 +106,9 @@ func (h configurationHandler) putBucketLifecycle() error {
 		return newArgumentError(transitionSizeHeader, transitionSize, defaultTransitionSize+" or "+variedTransitionSize)
 	}
 	configuration.HasVariedTransitionSize = transitionSize == variedTransitionSize
+	if err := h.objects.CheckTransitionGate(configuration); err != nil {
+		return err
+	}
 	document, err := object.EncodeLifecycle(configuration)
 	if err != nil {
 		return err
@@ -157,6 +158,7 @@ func addLifecycleRule(w *s3xml.Writer, rule *lifecycle.Rule) {
 		}
 		w.CloseElement()
 	}
+	addTransitions(w, rule)
 	if rule.NoncurrentDays > 0 {
 		w.OpenElement("NoncurrentVersionExpiration")
 		w.AddInteger("NoncurrentDays", int64(rule.NoncurrentDays))

@@ -111,7 +111,7 @@ func (w *listWriter) addVersionContents(version *object.CurrentVersion) {
 	w.AddOptionalText("ChecksumAlgorithm", version.ChecksumAlgorithm.String())
 	w.AddOptionalText("ChecksumType", version.ChecksumType.String())
 	w.AddInteger("Size", version.Size)
-	w.AddText("StorageClass", storageClass)
+	w.AddText("StorageClass", version.StorageClass.String())
 }
 
 // sendObjects completes both versions of ListObjects.

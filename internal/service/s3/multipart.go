@@ -186,7 +186,7 @@ func addUpload(w *s3xml.Writer, upload *object.UploadInfo, owner *catalog.Tenant
 	w.AddText("UploadId", upload.UploadID)
 	addTenant(w, "Initiator", owner)
 	addTenant(w, "Owner", owner)
-	w.AddText("StorageClass", storageClass)
+	w.AddText("StorageClass", upload.StorageClass.String())
 	w.AddOptionalText("ChecksumAlgorithm", upload.ChecksumAlgorithm.String())
 	w.AddOptionalText("ChecksumType", upload.ChecksumType.String())
 }

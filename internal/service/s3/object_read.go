@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"ringstore/internal/base/checksum"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/access"
 	"ringstore/internal/service/s3/s3xml"
@@ -31,8 +32,8 @@ func bindRead(method func(readHandler) error) func(*call) error {
 }
 
 // ReserveMemory admits a download of size bytes.
-func (c *call) ReserveMemory(size int64) error {
-	return reserveMemory(&c.permit, object.EstimateGetMemory(c.target.bucket.Policy, size))
+func (c *call) ReserveMemory(policy ring.Policy, size int64) error {
+	return reserveMemory(&c.permit, object.EstimateGetMemory(policy, size))
 }
 
 func (h readHandler) parseGetInput() (input object.GetInput, err error) {
@@ -124,6 +125,9 @@ func (h readHandler) setObjectHeaders(output *object.GetOutput, partNumber int) 
 		&output.Attributes) {
 		h.response.setHeader("x-amz-tagging-count", strconv.Itoa(len(output.Tags)))
 	}
+	if output.StorageClass.IsCold() {
+		h.response.setHeader(storageClassHeader, output.StorageClass.String())
+	}
 	h.setLockHeaders(&output.Attributes)
 	h.response.setEncryptionHeaders(output.Envelope.Mode())
 	h.response.setExpirationHeader(output.Expiration)
@@ -186,7 +190,7 @@ func (h readHandler) getObjectAttributes() error {
 		writer.CloseElement()
 	}
 	if names["StorageClass"] {
-		writer.AddText("StorageClass", storageClass)
+		writer.AddText("StorageClass", output.StorageClass.String())
 	}
 	if names["ObjectSize"] {
 		writer.AddInteger("ObjectSize", output.Size)

@@ -7,7 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/domain/object/lifecycle"
 	"ringstore/internal/service/s3/access"
 	"ringstore/internal/service/s3/admission"
 )
@@ -35,9 +37,9 @@ func makeUploader(c *call) uploader {
 // parseAttributes returns what the headers state about a new object, if the requester may set it.
 func (u uploader) parseAttributes() (attributes object.Attributes, err error) {
 	if class := u.request.header(storageClassHeader); class != "" && !slices.Contains(acceptedStorageClasses, class) {
-		return attributes, newError("InvalidStorageClass", "%s is %.64q, expected one of %v. The bucket selects the storage policy.",
-			storageClassHeader, class, acceptedStorageClasses)
+		return attributes, newError("InvalidStorageClass", "%s is %.64q, expected one of %v.", storageClassHeader, class, acceptedStorageClasses)
 	}
+	attributes.StorageClass = u.resolveStorageClass()
 	attributes.Headers, attributes.Tags, attributes.Lock = collectStoredHeaders(u.request.Headers), u.request.tags, u.request.lock
 	for _, action := range listAttributeActions(&attributes) {
 		if err := u.target.authorizer.requireAction(action); err != nil {
@@ -46,6 +48,14 @@ func (u uploader) parseAttributes() (attributes object.Attributes, err error) {
 	}
 	attributes.ACL, err = u.parseUploadACL()
 	return attributes, err
+}
+
+func (u uploader) resolveStorageClass() lifecycle.StorageClass {
+	return u.objects.ResolveStorageClass(u.request.header(storageClassHeader))
+}
+
+func (u uploader) getContentPolicy() ring.Policy {
+	return object.GetContentPolicy(u.target.bucket, u.resolveStorageClass())
 }
 
 // admitPayload returns the body of PutObject or UploadPart once there are quota and memory for it.
@@ -65,7 +75,7 @@ func (u uploader) admitPayload() (object.Payload, error) {
 	if payload.Size == object.UnknownSize {
 		payload.Reader = &quotaReader{quotas: u.quotas, source: payload.Reader}
 	}
-	return payload, reserveMemory(u.permit, object.EstimatePutMemory(u.target.bucket.Policy, payload.Size))
+	return payload, reserveMemory(u.permit, object.EstimatePutMemory(u.getContentPolicy(), payload.Size))
 }
 
 // parseCopySource decodes "[/]BUCKET/KEY[?versionId=ID]", in which the key is percent-encoded.
@@ -111,9 +121,9 @@ func (u uploader) admitCopySource(byteRange *object.Range) (source object.CopySo
 		}
 	}
 	// This read only sizes the reservation. The copy reads the source again and reports its errors.
-	size := int64(object.UnknownSize)
+	size, sourcePolicy := int64(object.UnknownSize), bucket.Policy
 	if current, err := u.objects.Head(object.GetInput{Target: source.Target, VersionID: versionID}); err == nil {
-		size = current.Size
+		size, sourcePolicy = current.Size, object.GetContentPolicy(bucket, current.StorageClass)
 	}
 	if byteRange != nil {
 		size = min(size, byteRange.Last-byteRange.First+1)
@@ -121,7 +131,7 @@ func (u uploader) admitCopySource(byteRange *object.Range) (source object.CopySo
 	if err := u.quotas.checkQuotas(size); err != nil {
 		return source, err
 	}
-	memoryBytes := object.EstimateCopyMemory(bucket.Policy, u.target.bucket.Policy, size)
+	memoryBytes := object.EstimateCopyMemory(sourcePolicy, u.getContentPolicy(), size)
 	// Other clients outlast this wait, and must get its refusal with status 503.
 	if !u.request.isFromCppSDK() {
 		return source, reserveMemory(u.permit, memoryBytes)

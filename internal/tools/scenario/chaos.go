@@ -111,7 +111,7 @@ func (c *chaos) revertDisk(ctx context.Context, p *devcluster.Process) error {
 	return restoreDiskImage(h, image)
 }
 
-// startRemovals shortens every retention, and gives the expirer and the purger work.
+// startRemovals shortens every retention, and gives the expirer and the purger work. The clients' larger objects transition at once.
 func (c *chaos) startRemovals() error {
 	const purgedBucket = "purged"
 	settings := append([]string{
@@ -125,7 +125,8 @@ func (c *chaos) startRemovals() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.addExpiryRules(),
+	clientObjects := &fixture{run: c.run, gateways: c.gateways, buckets: history.ListHotBuckets()}
+	return errors.Join(f.addExpiryRules(), clientObjects.putLifecycleRules(makeTransitionRule(fixtureObjectSize)),
 		c.applyChange(controlapi.AdminChange{OrderPurge: &controlapi.PurgeSelector{Bucket: f.objects[0].key.Bucket()}}))
 }
 

@@ -105,6 +105,7 @@ func (r *run) checkStoppedDisks() error {
 	if err == nil {
 		summary := diskcheck.CheckDisks(m, disks, r.addViolation)
 		r.addCount("records_on_disk", summary.RecordCount)
+		r.addCount("anchored_blobs_on_disk", summary.AnchoredBlobCount)
 		r.addCount("verified_copies_on_disk", summary.CopyCount)
 		r.logEvent("read %d disks: %d object records reference %d verified copies", len(disks), summary.RecordCount, summary.CopyCount)
 	}

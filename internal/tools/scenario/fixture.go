@@ -27,10 +27,12 @@ var defaultBuckets = []string{devcluster.HotBucket, devcluster.ColdBucket}
 type fixtureObject struct {
 	bucket, name string
 	key          catalog.Key
+	// generation counts the overwrites.
+	generation byte
 }
 
 func (o fixtureObject) makeBody() []byte {
-	digest := sha256.Sum256([]byte(o.key))
+	digest := sha256.Sum256(append([]byte(o.key), o.generation))
 	return bytes.Repeat(digest[:], fixtureObjectSize/len(digest))
 }
 
@@ -86,7 +88,7 @@ func (r *run) planFixture(
 		name := prefix + strconv.Itoa(number)
 		key := catalog.MakeObjectKey(bucket.ID, name)
 		if placement, _ := m.Locate(key); isSelected(placement) {
-			f.objects = append(f.objects, fixtureObject{bucket.Name, name, key})
+			f.objects = append(f.objects, fixtureObject{bucket: bucket.Name, name: name, key: key})
 		}
 	}
 	return f, nil
@@ -126,6 +128,11 @@ func (f *fixture) deleteObjects() error {
 func (f *fixture) verifyBytes() error {
 	return f.sendRequests(func(ctx context.Context, client *s3.Client, o fixtureObject) error {
 		body, err := o.readBody(ctx, client)
+		if history.GetErrorCode(err) == "InternalError" {
+			// The stored bytes are not those that the key of the version has encrypted.
+			f.run.addViolation("lost-object", fmt.Sprintf("GET of bucket=%s key=%s: %v", o.bucket, o.name, err))
+			return nil
+		}
 		if err == nil && !bytes.Equal(body, o.makeBody()) {
 			detail := fmt.Sprintf("GET of bucket=%s key=%s has found=%v, and not the bytes of its PUT", o.bucket, o.name, body != nil)
 			f.run.addViolation("lost-object", detail)
@@ -171,12 +178,15 @@ func (f *fixture) waitForListing(expectedCount int) error {
 
 // addExpiryRules makes the objects expire after one lifecycle day.
 func (f *fixture) addExpiryRules() error {
-	rule := types.LifecycleRule{
+	return f.putLifecycleRules(types.LifecycleRule{
 		ID: new("expire"), Status: types.ExpirationStatusEnabled,
 		Filter: &types.LifecycleRuleFilter{Prefix: &f.prefix}, Expiration: &types.LifecycleExpiration{Days: new(int32(1))},
-	}
+	})
+}
+
+func (f *fixture) putLifecycleRules(rules ...types.LifecycleRule) error {
 	return f.changeBuckets(func(ctx context.Context, client *s3.Client, bucket *string) error {
-		configuration := &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{rule}}
+		configuration := &types.BucketLifecycleConfiguration{Rules: rules}
 		_, err := client.PutBucketLifecycleConfiguration(ctx, &s3.PutBucketLifecycleConfigurationInput{
 			Bucket: bucket, LifecycleConfiguration: configuration,
 		})

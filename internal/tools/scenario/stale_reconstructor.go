@@ -111,16 +111,16 @@ func (s *staleReconstructor) createHandoffCopies() (err error) {
 	return s.runSteps(primary.node.Start, s.waitUntilReady)
 }
 
-// waitForPlan waits until the daemon of h has, or has no, plan to remove surplus copies.
-func (s *staleReconstructor) waitForPlan(h host, isExpected bool) (candidateCount int, err error) {
-	err = s.waitUntil(fmt.Sprintf("%s has planned=%v", h.daemon.Name, isExpected), func() error {
-		status, err := s.makeJobsClient(h).GetStatus()
+// waitForPlan waits until the daemon of h has, or has no, plan of a job that isSelected.
+func (r *run) waitForPlan(h host, isSelected func(job string) bool, isExpected bool) (candidateCount int, err error) {
+	err = r.waitUntil(fmt.Sprintf("%s has planned=%v", h.daemon.Name, isExpected), func() error {
+		status, err := r.makeJobsClient(h).GetStatus()
 		candidateCount = 0
 		if err != nil {
 			return err
 		}
 		for _, job := range status.Daemon.Jobs {
-			if isSurplusJob(job.Job) {
+			if isSelected(job.Job) {
 				candidateCount += job.PlannedCount
 			}
 		}
@@ -134,12 +134,12 @@ func (s *staleReconstructor) waitForPlan(h host, isExpected bool) (candidateCoun
 
 // holdPlans resumes removals, and pauses the daemons of hosts between their next plan and its request.
 func (s *staleReconstructor) holdPlans(hosts ...host) error {
-	_, err := sumOverHosts(hosts, func(h host) (int, error) { return s.waitForPlan(h, false) })
+	_, err := sumOverHosts(hosts, func(h host) (int, error) { return s.waitForPlan(h, isSurplusJob, false) })
 	if err := errors.Join(err, s.applyChange(controlapi.AdminChange{ResumeRemovals: true})); err != nil {
 		return err
 	}
 	candidateCount, err := sumOverHosts(hosts, func(h host) (int, error) {
-		count, err := s.waitForPlan(h, true)
+		count, err := s.waitForPlan(h, isSurplusJob, true)
 		return count, errors.Join(err, h.daemon.Pause())
 	})
 	if err != nil {

@@ -59,6 +59,9 @@ const (
 	// GateEvents adds targets, their queues, and the outbox of a record.
 	GateEvents = Gate(ClusterVersion4)
 
+	// GateStorageClasses adds the cold storage classes, anchor keys and transitions.
+	GateStorageClasses = Gate(ClusterVersion4)
+
 	// GateDeviceFormat5 upgrades each device to format 5 of package storage.
 	GateDeviceFormat5 = Gate(ClusterVersion4)
 )

@@ -16,6 +16,8 @@ export const REASON_DESCRIPTIONS = {
   "purge-upload": "An open upload in a bucket under a purge order",
   "empty-trash": "Versions whose trash retention has passed",
   "clear-part": "The record of a part of a closed upload",
+  "release-anchor": "The record of fragments that an object in a hot bucket no longer uses",
+  "transition-version": "The replicas of a version that a lifecycle rule moves to a cold class",
   "finished-bucket": "Remaining data of a deleted or purged bucket",
 
   garbage: "A request to remove bytes that keys no longer use",
@@ -28,5 +30,8 @@ export const REASON_DESCRIPTIONS = {
   parts: "A request to remove the part records of closed uploads",
   cleanup: "A request to remove old part records and trashed versions",
   expiry: "A request to apply lifecycle rules",
+  anchors: "A request to release fragments that keys no longer use",
+  "anchor-sweep": "A request to release unused fragments that a full scan has found",
+  transition: "A request to replace replicas with verified fragments",
   purge: "A request to execute a purge order",
 };

@@ -15,7 +15,7 @@ import {
   openDialog,
   updateContent,
 } from "./dom.js";
-import { formatCount, formatTime } from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
 import { REASON_DESCRIPTIONS } from "./reasons.js";
 
 /** An error stays at least this long, unless the change takes effect. */
@@ -45,6 +45,13 @@ function discardSupersededChange(status) {
   if (isStatusNewerThan(endedAtMs + delayMs)) latestChange = undefined;
 }
 
+/** @param {TransitionBacklog} backlog */
+function describeTransitions({ versions, bytes, remaining_seconds: remainingSeconds }) {
+  if (versions === 0) return "none";
+  const estimate = remainingSeconds > 0 ? `, about ${formatDuration(remainingSeconds)} remaining` : "";
+  return `${formatCount(versions)} versions with ${formatBytes(bytes)}${estimate}`;
+}
+
 export function renderRemovalControls() {
   const status = getStatus();
   if (!status) return;
@@ -67,6 +74,7 @@ export function renderRemovalControls() {
       "Cluster breaker": status.cluster_breaker_tripped ? createBadge("critical", "tripped") : "not tripped",
       "Tenant breakers": trippedCount > 0 ? createBadge("critical", `${trippedCount} tripped`) : "none tripped",
       "Refused requests": formatCount(status.refused_removals),
+      "Due transitions": describeTransitions(status.statistics.transitions),
     }),
   );
 }

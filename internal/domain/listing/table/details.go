@@ -17,4 +17,5 @@ type storedUpload struct {
 	ID                              string
 	InitiatedAt                     int64
 	ChecksumAlgorithm, ChecksumType uint8
+	StorageClass                    uint8
 }

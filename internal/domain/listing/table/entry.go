@@ -8,6 +8,7 @@ import (
 
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/domain/object/lifecycle"
 	"ringstore/internal/replication/version"
 )
 
@@ -36,11 +37,14 @@ const (
 	// hiddenUsageFlag, in the byte of the views, means that the entry ends with hidden_usage.
 	hiddenUsageFlag = 1 << 7
 	hiddenUsageSize = 4 * 8
+	// coldClassFlag means that the entry has storage_class and cold_class_bytes. It needs rpc.GateStorageClasses.
+	coldClassFlag = 1 << 6
+	coldClassSize = 1 + 8
 )
 
 // Entry is what the index holds for one name:
 //
-//	format(1) views(1) source_version(20) size(8) details [hidden_usage(32)]
+//	format(1) views(1) source_version(20) size(8) details [storage_class(1) cold_class_bytes(8)] [hidden_usage(32)]
 //
 // views has one bit for each view that shows the name. An entry that no view shows is a tombstone,
 // and ends after source_version.
@@ -53,11 +57,13 @@ func MakeTombstone(source version.Version) Entry {
 func MakeEntry(source version.Version, summary object.Summary) Entry {
 	var views byte
 	var size int64
+	var class lifecycle.StorageClass
 	stored := details{HasOtherVersions: summary.HasOtherVersions}
 	if current := summary.Current; current != nil {
 		views, size = 1<<ObjectView|1<<VersionView, current.Size
 		stored.VersionID, stored.ETag, stored.LastModified = string(current.VersionID), current.ETag, current.LastModified.UnixMilli()
 		stored.ChecksumAlgorithm, stored.ChecksumType = uint8(current.ChecksumAlgorithm), uint8(current.ChecksumType)
+		class = current.StorageClass
 	}
 	if summary.HasOtherVersions {
 		views |= 1 << VersionView
@@ -68,6 +74,7 @@ func MakeEntry(source version.Version, summary object.Summary) Entry {
 	for _, upload := range summary.Uploads {
 		stored.Uploads = append(stored.Uploads, storedUpload{
 			upload.UploadID, upload.InitiatedAt.UnixMilli(), uint8(upload.ChecksumAlgorithm), uint8(upload.ChecksumType),
+			uint8(upload.StorageClass),
 		})
 	}
 	if views == 0 {
@@ -76,6 +83,10 @@ func MakeEntry(source version.Version, summary object.Summary) Entry {
 	encoded := source.AppendOrdered(append(make([]byte, 0, detailsOffset+stored.Msgsize()), FormatVersion, views))
 	// The generated encoder of a struct of plain fields cannot fail.
 	encoded, _ = stored.MarshalMsg(binary.BigEndian.AppendUint64(encoded, uint64(size)))
+	if summary.ColdClassByteCount != 0 || class.IsCold() {
+		encoded[viewsOffset] |= coldClassFlag
+		encoded = binary.BigEndian.AppendUint64(append(encoded, byte(class)), uint64(summary.ColdClassByteCount))
+	}
 	if hidden := summary.Hidden; hidden != (object.HiddenUsage{}) {
 		encoded[viewsOffset] |= hiddenUsageFlag
 		for _, count := range [...]int64{hidden.NoncurrentCount, hidden.NoncurrentByteCount, hidden.UploadCount, hidden.PartByteCount} {
@@ -87,8 +98,7 @@ func MakeEntry(source version.Version, summary object.Summary) Entry {
 
 // ParseEntry checks all of value that the accessors of Entry read.
 func ParseEntry(value []byte) (Entry, error) {
-	if len(value) < sizeOffset || value[0] != FormatVersion || (value[viewsOffset] != 0 && len(value) <= detailsOffset) ||
-		(value[viewsOffset]&hiddenUsageFlag != 0 && len(value) <= detailsOffset+hiddenUsageSize) {
+	if len(value) < sizeOffset || value[0] != FormatVersion || value[viewsOffset] != 0 && Entry(value).findDetailsEnd() <= detailsOffset {
 		return nil, fmt.Errorf("index entry %.32x is malformed or not of format_version=%d", value, FormatVersion)
 	}
 	return value, nil
@@ -111,7 +121,7 @@ func (e Entry) Views() byte {
 	if e == nil {
 		return 0
 	}
-	return e[viewsOffset] &^ hiddenUsageFlag
+	return e[viewsOffset] &^ (hiddenUsageFlag | coldClassFlag)
 }
 
 func (e Entry) IsTombstone() bool { return e.Views() == 0 }
@@ -119,6 +129,32 @@ func (e Entry) IsTombstone() bool { return e.Views() == 0 }
 func (e Entry) IsShownIn(v View) bool { return e.Views()&(1<<v) != 0 }
 
 func (e Entry) Size() int64 { return int64(binary.BigEndian.Uint64(e[sizeOffset:])) }
+
+func (e Entry) findDetailsEnd() int {
+	end := len(e)
+	if e[viewsOffset]&hiddenUsageFlag != 0 {
+		end -= hiddenUsageSize
+	}
+	if e[viewsOffset]&coldClassFlag != 0 {
+		end -= coldClassSize
+	}
+	return end
+}
+
+// ColdClassByteCount returns that of the object.Summary.
+func (e Entry) ColdClassByteCount() int64 {
+	if e[viewsOffset]&coldClassFlag == 0 {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint64(e[e.findDetailsEnd()+1:]))
+}
+
+func (e Entry) decodeStorageClass() lifecycle.StorageClass {
+	if e[viewsOffset]&coldClassFlag == 0 {
+		return lifecycle.Standard
+	}
+	return lifecycle.StorageClass(e[e.findDetailsEnd()])
+}
 
 func (e Entry) DecodeHiddenUsage() object.HiddenUsage {
 	if e[viewsOffset]&hiddenUsageFlag == 0 {
@@ -150,17 +186,20 @@ func DecodeSummary(value []byte) (object.Summary, error) {
 		return object.Summary{}, fmt.Errorf("decode index entry: %w", err)
 	}
 	summary := object.Summary{HasOtherVersions: stored.HasOtherVersions, Hidden: e.DecodeHiddenUsage()}
+	summary.ColdClassByteCount = e.ColdClassByteCount()
 	if e.IsShownIn(ObjectView) {
 		summary.Current = &object.CurrentVersion{
 			VersionID: object.VersionID(stored.VersionID), Size: e.Size(), ETag: stored.ETag,
 			LastModified:      time.UnixMilli(stored.LastModified).UTC(),
 			ChecksumAlgorithm: checksum.Algorithm(stored.ChecksumAlgorithm), ChecksumType: checksum.Type(stored.ChecksumType),
+			StorageClass: e.decodeStorageClass(),
 		}
 	}
 	for _, upload := range stored.Uploads {
 		summary.Uploads = append(summary.Uploads, object.UploadInfo{
 			UploadID: upload.ID, InitiatedAt: time.UnixMilli(upload.InitiatedAt).UTC(),
 			ChecksumAlgorithm: checksum.Algorithm(upload.ChecksumAlgorithm), ChecksumType: checksum.Type(upload.ChecksumType),
+			StorageClass: lifecycle.StorageClass(upload.StorageClass),
 		})
 	}
 	return summary, nil

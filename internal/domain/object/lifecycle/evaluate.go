@@ -98,9 +98,14 @@ func (f *Filter) matchesVersion(version *ObjectVersion) bool {
 // It returns false for an absent action, and for a time too distant to represent.
 func addDays(start time.Time, dayCount int32, day time.Duration) (time.Time, bool) {
 	dayLength := max(day.Milliseconds(), 1)
-	dayIndex := (start.UnixMilli()+dayLength-1)/dayLength + int64(dayCount)
+	dayIndex := findDayIndex(start, dayCount, dayLength)
 	if dayCount <= 0 || dayIndex > math.MaxInt64/dayLength {
 		return time.Time{}, false
 	}
 	return time.UnixMilli(dayIndex * dayLength), true
+}
+
+// findDayIndex returns the index of the first day that begins at least dayCount days after start. dayLength is in milliseconds.
+func findDayIndex(start time.Time, dayCount int32, dayLength int64) int64 {
+	return (start.UnixMilli()+dayLength-1)/dayLength + int64(dayCount)
 }

@@ -46,12 +46,26 @@ type Rule struct {
 	NewerNoncurrentVersions int32
 	// AbortUploadDays aborts a multipart upload at that age.
 	AbortUploadDays int32
+	// Transitions applies to the current version, and NoncurrentTransitions to the others. They need rpc.GateStorageClasses.
+	Transitions           []Transition `msg:",omitempty"`
+	NoncurrentTransitions []Transition `msg:",omitempty"`
 	// HasBarePrefix means that the client stated Filter.Prefix in S3's older syntax, without a filter.
 	HasBarePrefix bool
 	// These record elements that have no effect. Terraform waits until a read returns exactly the elements that it sent.
 	HasAnd             bool `msg:",omitempty"`
 	HasEmptyPrefix     bool `msg:",omitempty"`
 	HasFalseMarkerFlag bool `msg:",omitempty"`
+}
+
+// Transition moves a version to Class.
+type Transition struct {
+	Class StorageClass
+	// Days, which may be 0, is the age of the version or the time for which it has been noncurrent. It applies unless Date is set.
+	Days int32
+	// Date is a midnight UTC in Unix milliseconds, or 0.
+	Date int64
+	// NewerNoncurrentVersions exempts that many of the newest noncurrent versions.
+	NewerNoncurrentVersions int32
 }
 
 // Filter matches a version that meets all of its conditions.
@@ -83,7 +97,7 @@ func (c *Configuration) Validate() error {
 			return fmt.Errorf("rule_id=%q is not unique", rule.ID)
 		}
 		seenIDs[rule.ID] = true
-		if err := errors.Join(rule.validateActions(), rule.Filter.validate()); err != nil {
+		if err := errors.Join(rule.validateActions(), rule.validateTransitions(), rule.Filter.validate()); err != nil {
 			return fmt.Errorf("rule_index=%d rule_id=%.64q: %w", index, rule.ID, err)
 		}
 	}
@@ -104,7 +118,7 @@ func (r *Rule) validateActions() error {
 		return errors.New("a number of days is negative")
 	case expirationCount > 1:
 		return errors.New("only one of Days, Date and ExpiredObjectDeleteMarker is allowed in Expiration")
-	case expirationCount == 0 && r.NoncurrentDays == 0 && r.AbortUploadDays == 0:
+	case expirationCount == 0 && r.NoncurrentDays == 0 && r.AbortUploadDays == 0 && !r.hasTransitions():
 		return errors.New("the rule has no action")
 	case r.ExpirationDate < 0 || r.ExpirationDate%millisecondsPerDay != 0:
 		return fmt.Errorf("expiration date=%v is not a midnight UTC after 1970", time.UnixMilli(r.ExpirationDate).UTC())

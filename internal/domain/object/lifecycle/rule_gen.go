@@ -275,20 +275,28 @@ func (z *Filter) Msgsize() (s int) {
 func (z *Rule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
-	if z.HasAnd == false {
+	if z.Transitions == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
+	if z.NoncurrentTransitions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
+	if z.HasAnd == false {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
 	if z.HasEmptyPrefix == false {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask |= 0x2000
 	}
 	if z.HasFalseMarkerFlag == false {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -326,20 +334,44 @@ func (z *Rule) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "AbortUploadDays"
 		o = append(o, 0xaf, 0x41, 0x62, 0x6f, 0x72, 0x74, 0x55, 0x70, 0x6c, 0x6f, 0x61, 0x64, 0x44, 0x61, 0x79, 0x73)
 		o = msgp.AppendInt32(o, z.AbortUploadDays)
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Transitions"
+			o = append(o, 0xab, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Transitions)))
+			for za0001 := range z.Transitions {
+				o, err = z.Transitions[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Transitions", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "NoncurrentTransitions"
+			o = append(o, 0xb5, 0x4e, 0x6f, 0x6e, 0x63, 0x75, 0x72, 0x72, 0x65, 0x6e, 0x74, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.NoncurrentTransitions)))
+			for za0002 := range z.NoncurrentTransitions {
+				o, err = z.NoncurrentTransitions[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "NoncurrentTransitions", za0002)
+					return
+				}
+			}
+		}
 		// string "HasBarePrefix"
 		o = append(o, 0xad, 0x48, 0x61, 0x73, 0x42, 0x61, 0x72, 0x65, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
 		o = msgp.AppendBool(o, z.HasBarePrefix)
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "HasAnd"
 			o = append(o, 0xa6, 0x48, 0x61, 0x73, 0x41, 0x6e, 0x64)
 			o = msgp.AppendBool(o, z.HasAnd)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "HasEmptyPrefix"
 			o = append(o, 0xae, 0x48, 0x61, 0x73, 0x45, 0x6d, 0x70, 0x74, 0x79, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
 			o = msgp.AppendBool(o, z.HasEmptyPrefix)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "HasFalseMarkerFlag"
 			o = append(o, 0xb2, 0x48, 0x61, 0x73, 0x46, 0x61, 0x6c, 0x73, 0x65, 0x4d, 0x61, 0x72, 0x6b, 0x65, 0x72, 0x46, 0x6c, 0x61, 0x67)
 			o = msgp.AppendBool(o, z.HasFalseMarkerFlag)
@@ -424,6 +456,52 @@ func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AbortUploadDays")
 				return
 			}
+		case "Transitions":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Transitions")
+				return
+			}
+			if zb0002 > z70d0fc9flimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Transitions) >= int(zb0002) {
+				z.Transitions = (z.Transitions)[:zb0002]
+			} else {
+				z.Transitions = make([]Transition, zb0002)
+			}
+			for za0001 := range z.Transitions {
+				bts, err = z.Transitions[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Transitions", za0001)
+					return
+				}
+			}
+		case "NoncurrentTransitions":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NoncurrentTransitions")
+				return
+			}
+			if zb0003 > z70d0fc9flimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.NoncurrentTransitions) >= int(zb0003) {
+				z.NoncurrentTransitions = (z.NoncurrentTransitions)[:zb0003]
+			} else {
+				z.NoncurrentTransitions = make([]Transition, zb0003)
+			}
+			for za0002 := range z.NoncurrentTransitions {
+				bts, err = z.NoncurrentTransitions[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "NoncurrentTransitions", za0002)
+					return
+				}
+			}
 		case "HasBarePrefix":
 			z.HasBarePrefix, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -462,7 +540,15 @@ func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Rule) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + msgp.BoolSize + 7 + z.Filter.Msgsize() + 15 + msgp.Int32Size + 15 + msgp.Int64Size + 26 + msgp.BoolSize + 15 + msgp.Int32Size + 24 + msgp.Int32Size + 16 + msgp.Int32Size + 14 + msgp.BoolSize + 7 + msgp.BoolSize + 15 + msgp.BoolSize + 19 + msgp.BoolSize
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + msgp.BoolSize + 7 + z.Filter.Msgsize() + 15 + msgp.Int32Size + 15 + msgp.Int64Size + 26 + msgp.BoolSize + 15 + msgp.Int32Size + 24 + msgp.Int32Size + 16 + msgp.Int32Size + 12 + msgp.ArrayHeaderSize
+	for za0001 := range z.Transitions {
+		s += z.Transitions[za0001].Msgsize()
+	}
+	s += 22 + msgp.ArrayHeaderSize
+	for za0002 := range z.NoncurrentTransitions {
+		s += z.NoncurrentTransitions[za0002].Msgsize()
+	}
+	s += 14 + msgp.BoolSize + 7 + msgp.BoolSize + 15 + msgp.BoolSize + 19 + msgp.BoolSize
 	return
 }
 
@@ -505,5 +591,92 @@ func (z *Tag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Tag) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.StringPrefixSize + len(z.Value)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Transition) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Class"
+	o = append(o, 0x84, 0xa5, 0x43, 0x6c, 0x61, 0x73, 0x73)
+	o, err = z.Class.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Class")
+		return
+	}
+	// string "Days"
+	o = append(o, 0xa4, 0x44, 0x61, 0x79, 0x73)
+	o = msgp.AppendInt32(o, z.Days)
+	// string "Date"
+	o = append(o, 0xa4, 0x44, 0x61, 0x74, 0x65)
+	o = msgp.AppendInt64(o, z.Date)
+	// string "NewerNoncurrentVersions"
+	o = append(o, 0xb7, 0x4e, 0x65, 0x77, 0x65, 0x72, 0x4e, 0x6f, 0x6e, 0x63, 0x75, 0x72, 0x72, 0x65, 0x6e, 0x74, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x73)
+	o = msgp.AppendInt32(o, z.NewerNoncurrentVersions)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Transition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > z70d0fc9flimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Class":
+			bts, err = z.Class.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Class")
+				return
+			}
+		case "Days":
+			z.Days, bts, err = msgp.ReadInt32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Days")
+				return
+			}
+		case "Date":
+			z.Date, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Date")
+				return
+			}
+		case "NewerNoncurrentVersions":
+			z.NewerNoncurrentVersions, bts, err = msgp.ReadInt32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NewerNoncurrentVersions")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Transition) Msgsize() (s int) {
+	s = 1 + 6 + z.Class.Msgsize() + 5 + msgp.Int32Size + 5 + msgp.Int64Size + 24 + msgp.Int32Size
 	return
 }

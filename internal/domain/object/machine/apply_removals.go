@@ -42,6 +42,8 @@ func (u *update) executeRemoval() error {
 		return u.expireUpload()
 	case PurgeVersion, PurgeUpload:
 		return u.executePurge()
+	case TransitionVersion:
+		return u.transitionVersion()
 	case EmptyTrash:
 		return u.emptyTrash()
 	default:
@@ -81,15 +83,20 @@ func (u *update) checkDue(check dueCheck) error {
 	return nil
 }
 
+func (u *update) countNewerVersions(target location) int {
+	newerCount := u.value.CountNewerVersions(target.version.Timestamp)
+	if target.isPaged {
+		newerCount += u.value.Pages[target.index].countRemainingBefore(u.command.Page.Index)
+	}
+	return newerCount
+}
+
 func (u *update) expireVersion() error {
 	target, err := u.locateExactVersion(u.command.Remove.Selector)
 	if err != nil {
 		return err
 	}
-	newerCount := u.value.CountNewerVersions(target.version.Timestamp)
-	if target.isPaged {
-		newerCount += u.value.Pages[target.index].countRemainingBefore(u.command.Page.Index)
-	}
+	newerCount := u.countNewerVersions(target)
 	check := u.getClock().CheckExpiry(u.configuration.Lifecycle, u.input.Key.Name(), &u.value, target.version, newerCount)
 	if err := u.checkDue(check); err != nil {
 		return err

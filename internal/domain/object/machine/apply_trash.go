@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -98,7 +99,15 @@ func (u *update) emptyTrash() error {
 	for index := range u.value.Trash {
 		if version := &u.value.Trash[index]; version.TrashedAt <= cutoff {
 			u.retireUpload(version.Upload)
+			u.retireAnchors(&version.Attributes)
+			if version.Blob.IsAnchored {
+				u.retireBlob(version.Blob)
+			}
 		}
+	}
+	hasAnchors := func(ref PageRef) bool { return ref.Newest <= cutoff && ref.ColdClassByteCount > 0 }
+	if u.bucket.Policy == ring.Hot && slices.ContainsFunc(u.value.TrashPages, hasAnchors) {
+		u.retired = append(u.retired, RetiredAnchorsID)
 	}
 	if !u.value.DropExpiredTrash(cutoff) {
 		return NewError(CodePreconditionFailed, "key=%v has no trash older than trash_retention=%v, or a circuit breaker is tripped",

@@ -76,6 +76,7 @@ func (u *update) closeUpload(id catalog.UploadID) (OpenUpload, error) {
 	}
 	if index := u.value.FindUploadIndex(id); index >= 0 {
 		upload := u.value.Uploads[index]
+		u.retireAnchors(&upload.Attributes)
 		u.value.Uploads = slices.Delete(u.value.Uploads, index, index+1)
 		return upload, u.checkRemovedUploadSize(upload.PartByteCount)
 	}
@@ -84,6 +85,7 @@ func (u *update) closeUpload(id catalog.UploadID) (OpenUpload, error) {
 		return OpenUpload{}, err
 	}
 	ref, paged := &u.value.UploadPages[pageIndex], u.command.PagedUpload
+	u.retireAnchors(&paged.Upload.Attributes)
 	byteCount := paged.Upload.PartByteCount
 	if index := ref.findCounterIndex(paged.Index); index >= 0 {
 		byteCount += ref.Counters[index].ByteCount

@@ -55,6 +55,7 @@ func (u *update) locateVersion(s Selector) (location, error) {
 func (u *update) removeFromPage(pageIndex int, paged *PagedVersion) {
 	ref := &u.value.Pages[pageIndex]
 	ref.markRemoved(paged.Index, paged.Version.Size)
+	ref.ColdClassByteCount -= paged.Version.ColdClassSize()
 	if ref.VersionCount == 0 {
 		u.retireBlob(ref.Blob)
 		u.value.Pages = slices.Delete(u.value.Pages, pageIndex, pageIndex+1)
@@ -96,6 +97,7 @@ func (u *update) removeVersion(target location, bypassGovernance bool) error {
 	if u.command.Remove == nil {
 		u.retireBlob(target.version.Blob)
 		u.retireUpload(target.version.Upload)
+		u.retireAnchors(&target.version.Attributes)
 		u.retiresUnlisted = u.retiresUnlisted || target.version.PartCount > 0
 	} else {
 		u.addToTrash(*target.version)

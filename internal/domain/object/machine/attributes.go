@@ -41,6 +41,8 @@ type Attributes struct {
 	ACL []byte
 	// Envelope holds the data key, or is empty for plaintext. Package object sets it.
 	Envelope encryption.Envelope
+	// StorageClass is a result of object.Service.ResolveStorageClass.
+	StorageClass lifecycle.StorageClass
 }
 
 // Header is a stored HTTP header.

@@ -18,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Attributes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Headers)))
 	for za0001 := range z.Headers {
 		// array header, size 2
@@ -42,6 +42,11 @@ func (z *Attributes) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, z.ACL)
 	o = msgp.AppendBytes(o, []byte(z.Envelope))
+	o, err = z.StorageClass.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "StorageClass")
+		return
+	}
 	return
 }
 
@@ -191,6 +196,14 @@ func (z *Attributes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.StorageClass.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StorageClass")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -213,7 +226,7 @@ func (z *Attributes) Msgsize() (s int) {
 	for za0002 := range z.Tags {
 		s += z.Tags[za0002].Msgsize()
 	}
-	s += z.Lock.Msgsize() + msgp.BytesPrefixSize + len(z.ACL) + msgp.BytesPrefixSize + len([]byte(z.Envelope))
+	s += z.Lock.Msgsize() + msgp.BytesPrefixSize + len(z.ACL) + msgp.BytesPrefixSize + len([]byte(z.Envelope)) + z.StorageClass.Msgsize()
 	return
 }
 

@@ -73,12 +73,17 @@ func (c Clock) finishCheck(check dueCheck, start time.Time) dueCheck {
 }
 
 func (c Clock) CheckVersionAge(rules *lifecycle.Configuration, version lifecycle.ObjectVersion) (check dueCheck) {
+	check.Expiration, check.applies = rules.FindExpiration(version, c.Map.Settings.LifecycleDay)
+	return c.finishCheck(check, findAgeStart(version))
+}
+
+// findAgeStart returns the time from which the gaps of cluster time do not count towards the age of version.
+func findAgeStart(version lifecycle.ObjectVersion) time.Time {
 	start := version.NoncurrentSince
 	if start.IsZero() {
 		start = version.ModifiedAt
 	}
-	check.Expiration, check.applies = rules.FindExpiration(version, c.Map.Settings.LifecycleDay)
-	return c.finishCheck(check, start.Add(-version.ClusterTimeAge))
+	return start.Add(-version.ClusterTimeAge)
 }
 
 func (c Clock) CheckUploadAge(rules *lifecycle.Configuration, name string, upload *OpenUpload) (check dueCheck) {

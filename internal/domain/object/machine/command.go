@@ -50,6 +50,8 @@ type Command struct {
 	KeepsPart bool
 	// Request is nil unless the issuer knows that the bucket has notification rules.
 	Request *event.Request
+	// PutAnchor needs rpc.GateStorageClasses.
+	PutAnchor *Anchor
 }
 
 // Selector names a version. The zero selector names the current one, and IsNull the null one.
@@ -154,6 +156,8 @@ type RemoveCommand struct {
 	Size  int64
 	DueAt int64
 	Stage ExpiryStage
+	// Transition is set for TransitionVersion.
+	Transition *TransitionCommand
 }
 
 type UploadCommand struct {

@@ -18,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendInt64(o, z.LocalTime)
 	o = msgp.AppendUint32(o, z.Nonce)
 	if z.Page == nil {
@@ -205,6 +205,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Request.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Request")
+			return
+		}
+	}
+	if z.PutAnchor == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.PutAnchor.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PutAnchor")
 			return
 		}
 	}
@@ -748,6 +757,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.PutAnchor = nil
+		} else {
+			if z.PutAnchor == nil {
+				z.PutAnchor = new(Anchor)
+			}
+			bts, err = z.PutAnchor.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PutAnchor")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -859,6 +887,11 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Request.Msgsize()
+	}
+	if z.PutAnchor == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.PutAnchor.Msgsize()
 	}
 	return
 }
@@ -1829,8 +1862,8 @@ func (z *PutCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RemoveCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Kind.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Kind")
@@ -1857,6 +1890,15 @@ func (z *RemoveCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Stage")
 		return
+	}
+	if z.Transition == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Transition.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Transition")
+			return
+		}
 	}
 	return
 }
@@ -1960,6 +2002,25 @@ func (z *RemoveCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Transition = nil
+		} else {
+			if z.Transition == nil {
+				z.Transition = new(TransitionCommand)
+			}
+			bts, err = z.Transition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Transition")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1975,6 +2036,11 @@ func (z *RemoveCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RemoveCommand) Msgsize() (s int) {
 	s = 1 + z.Kind.Msgsize() + 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size + z.Upload.Msgsize() + z.Permit.Msgsize() + msgp.Int64Size + msgp.Int64Size + z.Stage.Msgsize()
+	if z.Transition == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Transition.Msgsize()
+	}
 	return
 }
 

@@ -40,7 +40,7 @@ func (d *Descriptor) MakeSelector() Selector { return Selector{Timestamp: d.Time
 
 // IsSmall reports whether the bytes are one blob that a probe may return and the cache may hold.
 func (d *Descriptor) IsSmall() bool {
-	return d.PartCount == 0 && 0 < d.Size && d.Size <= MaxSmallBlobSize
+	return d.PartCount == 0 && 0 < d.Size && d.Size <= MaxSmallBlobSize && !d.Blob.IsAnchored
 }
 
 // CheckReadable returns S3's error if version, which s selected, is nil or a delete marker.
@@ -109,7 +109,7 @@ func (d *Descriptor) MakeInfo() Info {
 }
 
 func (u *OpenUpload) MakeInfo() UploadInfo {
-	return UploadInfo{FormatUploadID(u.ID), ConvertTimestamp(u.Timestamp), u.ChecksumAlgorithm, u.ChecksumType}
+	return UploadInfo{FormatUploadID(u.ID), ConvertTimestamp(u.Timestamp), u.ChecksumAlgorithm, u.ChecksumType, u.Attributes.StorageClass}
 }
 
 func (p *Part) MakeInfo() PartInfo {

@@ -14,6 +14,8 @@ type Effect struct {
 	IsPaging bool
 	// IsUsageUpdate means that the command only added a committed part to the usage.
 	IsUsageUpdate bool
+	// IsTransition means that the command only changed the storage class of a version.
+	IsTransition bool
 	// Added is the new current version, and Trashed the version that entered the trash. Either may be nil.
 	Added, Trashed *Info
 	TrashedBy      RemovalKind
@@ -32,6 +34,7 @@ func DescribeEffect(input register.Input, next *register.State, readBlob func(bl
 	err = cmp.Or(Decode(input.Command, &applied), before.DecodeState(&input.Current), after.DecodeState(next))
 	effect.IsUsageUpdate, effect.IsRestore = applied.CountPart != nil, applied.Restore != nil
 	effect.IsPaging = applied.Repage != nil || applied.RepageTrash != nil || applied.RepageUploads != nil
+	effect.IsTransition = applied.isTransition()
 	if err != nil || effect.IsPaging {
 		return effect, err
 	}

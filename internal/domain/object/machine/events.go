@@ -14,7 +14,7 @@ func (u *update) noteAffectedVersion(version *Descriptor) {
 
 func (u *update) describeVersion(version *Descriptor) event.Version {
 	described := event.Version{ID: string(u.configuration.FormatVisibleID(version))}
-	if u.command.Put != nil || u.command.Edit != nil {
+	if u.command.Put != nil || u.command.Edit != nil || u.command.isTransition() {
 		described.ETag, described.Size = version.FormatETag(), version.Size
 	}
 	return described
@@ -35,6 +35,8 @@ func (u *update) classifyEffect() (event.Type, []event.Version) {
 		return event.TagsPut, u.affected
 	case c.Edit != nil && c.Edit.ReplacesTags:
 		return event.TagsDeleted, u.affected
+	case c.isTransition():
+		return event.Transitioned, u.affected
 	case c.Remove != nil && c.Remove.Kind == ExpireVersion:
 		removalType, markerType = event.Expired, event.ExpiryMarkerCreated
 	case c.Delete == nil:

@@ -107,6 +107,8 @@ type PageRef struct {
 	// Removed has a bit for each index of the page, lowest first, up to the last element that no longer counts.
 	// So a removal writes no blob, and works on a full device.
 	Removed []byte
+	// ColdClassByteCount is the share of ByteCount that has a cold storage class.
+	ColdClassByteCount int64
 }
 
 // Page is an immutable blob with consecutive noncurrent versions, newest first, or with trashed versions.

@@ -525,8 +525,8 @@ func (z *Page) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PageRef) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Blob.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Blob")
@@ -537,6 +537,7 @@ func (z *PageRef) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.VersionCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
 	o = msgp.AppendBytes(o, z.Removed)
+	o = msgp.AppendInt64(o, z.ColdClassByteCount)
 	return
 }
 
@@ -613,6 +614,14 @@ func (z *PageRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ColdClassByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ColdClassByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -627,7 +636,7 @@ func (z *PageRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PageRef) Msgsize() (s int) {
-	s = 1 + z.Blob.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Removed)
+	s = 1 + z.Blob.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Removed) + msgp.Int64Size
 	return
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/base/encryption"
+	"ringstore/internal/domain/object/lifecycle"
 )
 
 // S3's limits.
@@ -48,6 +49,7 @@ type UploadInfo struct {
 	InitiatedAt       time.Time
 	ChecksumAlgorithm checksum.Algorithm
 	ChecksumType      checksum.Type
+	StorageClass      lifecycle.StorageClass
 }
 
 // PartInfo describes one part.

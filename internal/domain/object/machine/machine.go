@@ -139,8 +139,10 @@ func (c *Command) selectOperation() (selected operation, keyKind catalog.KeyKind
 	consider(c.Repage != nil, applyRepage, catalog.KindObject, permitPaging)
 	consider(c.RepageUploads != nil, applyRepageUploads, catalog.KindObject, permitPaging)
 	consider(c.RepageTrash != nil, applyRepageTrash, catalog.KindObject, permitNode)
-	consider(c.Remove != nil && c.Remove.Kind != ClearPart, applyRemove, catalog.KindObject, permitNode)
+	consider(c.Remove != nil && c.Remove.Kind != ClearPart && c.Remove.Kind != ReleaseAnchor, applyRemove, catalog.KindObject, permitNode)
 	consider(c.Remove != nil && c.Remove.Kind == ClearPart, (*update).clearPart, catalog.KindPart, permitNode)
+	consider(c.PutAnchor != nil, (*update).putAnchor, catalog.KindAnchor, permitClient)
+	consider(c.Remove != nil && c.Remove.Kind == ReleaseAnchor, (*update).releaseAnchor, catalog.KindAnchor, permitNode)
 	if count != 1 ||
 		c.Put != nil && !c.Put.Version.Checksum.Algorithm.IsValid() ||
 		c.PutPart != nil && !c.PutPart.Checksum.Algorithm.IsValid() ||

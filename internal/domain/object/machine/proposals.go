@@ -17,6 +17,11 @@ func (*Machine) ListBlobs(key catalog.Key, state register.State) (refs []blob.Re
 	if state.IsTombstone {
 		return nil, nil
 	}
+	if key.Kind() == catalog.KindAnchor {
+		var anchor Anchor
+		err = Decode(state.Value, &anchor)
+		return []blob.Ref{anchor.Blob}, err
+	}
 	if key.Kind() == catalog.KindPart {
 		var value Part
 		err = Decode(state.Value, &value)

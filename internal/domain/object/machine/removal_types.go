@@ -28,11 +28,16 @@ const (
 	ClearPart
 	// EmptyTrash drops the trashed versions of a key whose retention has passed.
 	EmptyTrash
+	// ReleaseAnchor replaces the anchor of a blob that its object excludes with a tombstone.
+	ReleaseAnchor
+	// TransitionVersion gives a version a colder storage class, and replaces its replicas with anchored blobs.
+	TransitionVersion
 )
 
 var RemovalKindNames = [...]string{
 	ExpireVersion: "expire-version", PurgeVersion: "purge-version", ExpireUpload: "expire-upload",
-	PurgeUpload: "purge-upload", ClearPart: "clear-part", EmptyTrash: "empty-trash",
+	PurgeUpload: "purge-upload", ClearPart: "clear-part", EmptyTrash: "empty-trash", ReleaseAnchor: "release-anchor",
+	TransitionVersion: "transition-version",
 }
 
 func (k RemovalKind) String() string {
@@ -46,9 +51,9 @@ func (k RemovalKind) String() string {
 // checks every condition again.
 type Removal struct {
 	Kind RemovalKind
-	// Key is a part key for ClearPart, and otherwise an object key.
+	// Key is a part key for ClearPart, an anchor key for ReleaseAnchor, and otherwise an object key.
 	Key catalog.Key
-	// VersionID is set for ExpireVersion and PurgeVersion. It is never NullVersion, which could also
+	// VersionID is set for ExpireVersion, PurgeVersion and TransitionVersion. It is never NullVersion, which could also
 	// name a later write.
 	VersionID VersionID
 	// Upload is set for ExpireUpload and PurgeUpload.

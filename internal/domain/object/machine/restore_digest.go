@@ -40,12 +40,8 @@ func trimElements[T any](encoded []byte, elements []T, trim func(*T, []msgp.Raw)
 }
 
 func trimDescriptor(version *Descriptor, tuple []msgp.Raw) []msgp.Raw {
-	if version.Blob.Format == blob.FormatPlain {
-		removeLastField(&tuple[versionBlobFieldIndex])
-	}
-	if len(version.Attributes.Envelope) == 0 {
-		removeLastField(&tuple[attributesFieldIndex])
-	}
+	trimBlobRef(&version.Blob, &tuple[versionBlobFieldIndex])
+	removeZeroFields(&tuple[attributesFieldIndex], !version.Attributes.StorageClass.IsCold(), len(version.Attributes.Envelope) == 0)
 	if version.ClusterTimeAge == 0 && version.MarkerOrigin == MarkerOriginUnknown {
 		return tuple[:len(tuple)-2]
 	}
@@ -53,15 +49,24 @@ func trimDescriptor(version *Descriptor, tuple []msgp.Raw) []msgp.Raw {
 }
 
 func trimPageRef(ref *PageRef, tuple []msgp.Raw) []msgp.Raw {
-	if ref.Blob.Format == blob.FormatPlain {
-		removeLastField(&tuple[pageBlobFieldIndex])
+	trimBlobRef(&ref.Blob, &tuple[pageBlobFieldIndex])
+	if ref.ColdClassByteCount == 0 {
+		return tuple[:len(tuple)-1]
 	}
 	return tuple
 }
 
-func removeLastField(encoded *msgp.Raw) {
+func trimBlobRef(ref *blob.Ref, encoded *msgp.Raw) {
+	removeZeroFields(encoded, !ref.IsAnchored, ref.Format == blob.FormatPlain)
+}
+
+// removeZeroFields shortens the tuple encoded while its last field is zero. isZero describes its fields from the last one on.
+func removeZeroFields(encoded *msgp.Raw, isZero ...bool) {
 	tuple := splitArray(*encoded)
-	*encoded = appendArray(nil, tuple[:len(tuple)-1])
+	for ; len(isZero) > 0 && isZero[0]; isZero = isZero[1:] {
+		tuple = tuple[:len(tuple)-1]
+	}
+	*encoded = appendArray(nil, tuple)
 }
 
 // splitArray returns the elements of a MessagePack array that this process has encoded.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/checksum"
+	"ringstore/internal/domain/object/lifecycle"
 	"ringstore/internal/replication/register"
 )
 
@@ -18,6 +19,8 @@ type Summary struct {
 	// of uploads needs Service.ListUploads.
 	Uploads []UploadInfo
 	Hidden  HiddenUsage
+	// ColdClassByteCount is the size of the current and noncurrent versions that have a cold storage class.
+	ColdClassByteCount int64
 }
 
 // HiddenUsage is what a key stores besides Summary.Current and its trash.
@@ -61,6 +64,7 @@ type CurrentVersion struct {
 	LastModified      time.Time
 	ChecksumAlgorithm checksum.Algorithm
 	ChecksumType      checksum.Type
+	StorageClass      lifecycle.StorageClass
 }
 
 // Summarize decodes the state of the record of an object key.
@@ -71,11 +75,12 @@ func Summarize(state register.State) (Summary, error) {
 		return summary, err
 	}
 	summary.HasOtherVersions, summary.Hidden = len(value.Versions) > 0, value.SumHiddenUsage()
+	summary.ColdClassByteCount = value.sumColdClassSizes()
 	if current := value.FindCurrent(); current != nil && !current.IsDeleteMarker {
 		summary.HasOtherVersions = len(value.Versions) > 1 || len(value.Pages) > 0
 		summary.Current = &CurrentVersion{
 			current.FormatID(), current.Size, current.FormatETag(), ConvertTimestamp(current.Timestamp),
-			current.Checksum.Algorithm, current.Checksum.Type(),
+			current.Checksum.Algorithm, current.Checksum.Type(), current.Attributes.StorageClass,
 		}
 	}
 	for index := range value.Uploads {

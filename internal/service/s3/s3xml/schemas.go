@@ -119,10 +119,12 @@ var (
 	lifecycleFilterShape = makeStructure(
 		append(listFilterMembers(1), makeOptional("And", makeNonEmptyStructure(listFilterMembers(maxFilterTags)...)))...,
 	)
-	// A rule with a transition is well formed, and parseLifecycleRule refuses it.
 	transitionShape = makeStructure(
-		makeOptional("Date", timeShape), makeOptional("Days", integer32Shape), makeOptional("StorageClass", tokenShape),
-		makeOptional("NoncurrentDays", integer32Shape), makeOptional("NewerNoncurrentVersions", integer32Shape),
+		makeOptional("Date", timeShape), makeOptional("Days", integer32Shape), makeRequired("StorageClass", tokenShape),
+	)
+	noncurrentTransitionShape = makeStructure(
+		makeRequired("NoncurrentDays", integer32Shape), makeOptional("NewerNoncurrentVersions", integer32Shape),
+		makeRequired("StorageClass", tokenShape),
 	)
 	LifecycleShape = makeStructure(makeList("Rule", makeStructure(
 		makeOptional("ID", textShape), makeRequired("Status", tokenShape),
@@ -134,7 +136,8 @@ var (
 			makeOptional("NoncurrentDays", integer32Shape), makeOptional("NewerNoncurrentVersions", integer32Shape),
 		)),
 		makeOptional("AbortIncompleteMultipartUpload", makeStructure(makeRequired("DaysAfterInitiation", integer32Shape))),
-		makeList("Transition", transitionShape, 0, maxTransitions), makeList("NoncurrentVersionTransition", transitionShape, 0, maxTransitions),
+		makeList("Transition", transitionShape, 0, maxTransitions),
+		makeList("NoncurrentVersionTransition", noncurrentTransitionShape, 0, maxTransitions),
 	), 1, lifecycle.MaxRuleCount))
 )
 

@@ -12,8 +12,8 @@ import (
 	"ringstore/internal/replication/version"
 )
 
-// Summary counts the live object records, and the verified copies that they reference.
-type Summary struct{ RecordCount, CopyCount int }
+// Summary counts the live object records, and the verified copies and the anchored blobs that they reference.
+type Summary struct{ RecordCount, CopyCount, AnchoredBlobCount int }
 
 // Reporter receives a violation.
 type Reporter func(kind, detail string)
@@ -44,10 +44,16 @@ func CheckDisks(m *catalog.Map, disks []*Disk, report Reporter) (summary Summary
 		if err != nil {
 			report("lost-object", fmt.Sprintf("key=%v: %v", entry.Key, err))
 		}
-		policy := m.FindBucket(entry.Key.Bucket()).Policy
 		for _, ref := range references.Blobs {
+			policy, owner := m.FindBucket(entry.Key.Bucket()).Policy, ref.ResolveOwner(entry.Key)
+			if ref.IsAnchored {
+				policy, summary.AnchoredBlobCount = ring.Cold, summary.AnchoredBlobCount+1
+				if !hasLiveRecord(entries, owner) {
+					report("lost-anchor", fmt.Sprintf("key=%v has no live record", owner))
+				}
+			}
 			for index := range ref.CountExtents(policy) {
-				count := CountRedundancy(copies[extentID{blob.Name{Owner: entry.Key, ID: ref.ID}, index}])
+				count := CountRedundancy(copies[extentID{blob.Name{Owner: owner, ID: ref.ID}, index}])
 				summary.CopyCount += count
 				if count < policy.CopyCount() {
 					report("lost-copy",
@@ -57,6 +63,12 @@ func CheckDisks(m *catalog.Map, disks []*Disk, report Reporter) (summary Summary
 		}
 	}
 	return summary
+}
+
+// hasLiveRecord requires entries in key order.
+func hasLiveRecord(entries []register.Entry, key catalog.Key) bool {
+	index, found := slices.BinarySearchFunc(entries, key, func(entry register.Entry, key catalog.Key) int { return cmp.Compare(entry.Key, key) })
+	return found && entries[index].Record.IsLive()
 }
 
 type heldRecord struct {

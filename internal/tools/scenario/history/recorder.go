@@ -37,6 +37,16 @@ var buckets = []bucket{
 	{"history-cold", "cold", false}, {"history-cold-versioned", "cold", true},
 }
 
+// ListHotBuckets returns the names of the replicated buckets that a Recorder writes.
+func ListHotBuckets() (names []string) {
+	for _, b := range buckets {
+		if b.policy == "hot" {
+			names = append(names, b.name)
+		}
+	}
+	return names
+}
+
 // workload holds each kind in proportion to its frequency.
 var workload = []operationKind{
 	kindGet, kindGet, kindGet, kindGet, kindGet, kindGetVersion, kindGetTag,

@@ -1,0 +1,79 @@
+package blob
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+)
+
+// An anchored blob is referenced by a record in the hot ring, and stored as fragments under its anchor key in the cold ring.
+
+// ResolveOwner returns the key under which the copies of r are stored. The record of referrer holds r.
+func (r *Ref) ResolveOwner(referrer catalog.Key) catalog.Key {
+	if r.IsAnchored {
+		return catalog.MakeAnchorKey(referrer, r.ID)
+	}
+	return referrer
+}
+
+func isAnchored(ref Ref) bool { return ref.IsAnchored }
+
+// surveyBothRings is Survey for a hot placement whose references include anchored ones.
+func (c *Client) surveyBothRings(hot ring.Placement, references []Reference, options SurveyOptions) []*Status {
+	m, statuses := c.environment.Maps.Current(), make([]*Status, len(references))
+	placements, indexes := map[ring.PartitionID]ring.Placement{}, map[ring.PartitionID][]int{}
+	for index, reference := range references {
+		placement, err := hot, error(nil)
+		if reference.Ref.IsAnchored {
+			placement, err = m.Locate(reference.Ref.ResolveOwner(reference.Owner))
+		}
+		if err != nil {
+			// m predates the cold ring, so nothing is known about the copies.
+			statuses[index] = &Status{Reference: reference, Placement: hot, Extents: make([]ExtentStatus, 1), SilentDevices: hot.Devices()}
+			continue
+		}
+		placements[placement.Partition], indexes[placement.Partition] = placement, append(indexes[placement.Partition], index)
+	}
+	for _, partition := range slices.Sorted(maps.Keys(placements)) {
+		var selected []Reference
+		for _, index := range indexes[partition] {
+			selected = append(selected, references[index])
+		}
+		for selectedIndex, status := range c.surveyPartition(placements[partition], selected, options) {
+			statuses[indexes[partition][selectedIndex]] = status
+		}
+	}
+	return statuses
+}
+
+// separateAnchored moves the anchored blobs to s.anchored, because the coordinator of s.Owner checks only the receipts of its own partition.
+func (s *ReceiptSet) separateAnchored() {
+	first := slices.IndexFunc(s.Refs, isAnchored)
+	if first < 0 {
+		return
+	}
+	own := slices.DeleteFunc(slices.Clone(s.Refs), isAnchored)
+	anchored := &ReceiptSet{Owner: s.Refs[first].ResolveOwner(s.Owner)}
+	anchored.Refs = slices.DeleteFunc(slices.Clone(s.Refs), func(ref Ref) bool { return !ref.IsAnchored })
+	if len(own) == 0 {
+		anchored.Receipts, anchored.RequestedAt = s.Receipts, s.RequestedAt
+	}
+	*s = ReceiptSet{Owner: s.Owner, Refs: own, anchored: anchored}
+}
+
+// refreshBothRings ends only if the receipts in neither ring have aged during the confirmation in the other.
+func (c *Client) refreshBothRings(set *ReceiptSet, deadline time.Time) error {
+	runtime := c.environment.Runtime
+	for {
+		if err := c.refreshPartition(set.anchored, deadline); err != nil {
+			return err
+		}
+		startedAt := runtime.BootNow()
+		if err := c.refreshPartition(set, deadline); err != nil || runtime.BootNow().Sub(startedAt) <= MaxReceiptAge/8 {
+			return err
+		}
+	}
+}

@@ -1,0 +1,18 @@
+package mutation_test
+
+// storageClassGroups holds the rules that keep an anchor as long as its references, and replicas until their fragments are verified.
+var storageClassGroups = []mutationGroup{
+	{[]string{"internal/domain/removal"}, []mutation{
+		{"anchor-release-needs-garbage", "domain/removal", "releaseAnchors", "i.selectCandidates(findingRemove)", "i.candidates"},
+		{"lost-anchor-keeps-fragments", "domain/removal", "classifyCandidates", "ListRetainedBlobs", "ListReferences"},
+		{"transition-needs-all-fragments", "domain/removal", "checkAllFragmentsExist", "!status.IsFullyRedundant()", "false"},
+		{"transition-repeats-inventory", "domain/removal", "commitTransitions", "if errs[index] != nil {", "if false {"},
+		{"transition-inventory-lapses", "domain/removal", "checkInventoryIsRecent", "now.After(deadline)", "false"},
+		{"transition-reads-fragments", "domain/removal", "PrepareTransition", "Verify: true", "Verify: false"},
+		{"transition-waits-for-moves", "domain/removal", "commitTransitions", "r.checkPartitionsAreStable(keys...) != nil", "keys == nil"},
+		{"transition-obeys-fence", "domain/object", "CommitTransition", "write.Origin = t.origin", ""},
+		{"transition-needs-rule", "domain/object/machine", "locateTransitionSource", "dueClass < request.Class", "dueClass > request.Class"},
+		{"read-follows-transition", "domain/object", "writeStoredBytes", "s.followTransition()", "false"},
+		{"anchored-blobs-are-repaired", "domain/repair", "selectLiveObjects", "i.followsAnchors && ", ""},
+	}},
+}
