@@ -22,7 +22,7 @@ type mutationGroup struct {
 var groups = slices.Concat(confirmationGroups,
 	proposalGroups, barrierGroups, registerGroups, startGroups, removalGroups, requestGroups, accessGroups,
 	controllerGroups, controlPlaneGroups, breakerGroups, verdictGroups, storageGroups, gatewayGroups, healthGroups, hangGroups,
-	writeGroups, restoreGroups, witnessGroups, continuityGroups, keyringGroups, eventGroups,
+	overloadGroups, writeGroups, restoreGroups, witnessGroups, continuityGroups, keyringGroups, eventGroups,
 	storageClassGroups, encryptionGroups)
 
 func runForMutations(t *testing.T, test func(t *testing.T, m mutation, packages []string)) {
