@@ -18,6 +18,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [GetObjectAcl reported grants that were not in effect](access/disabled-acls-were-reported.md)
 - [An interrupted join used up its token](access/interrupted-join-used-token.md)
 - [Joining hosts, and the life of their certificates](access/join-tokens.md)
+- [SSE-KMS: one cached wrapping key per gateway and named key](access/key-service.md)
 - [Credentials issued without tokens ignored `certificate_lifetime`](access/offline-certificate-lifetime.md)
 - [QuotaExceeded disclosed the owner's usage](access/quota-error-disclosed-usage.md)
 - [A repeated catalog change succeeded before it was in force](access/repeated-change-was-not-in-force.md)

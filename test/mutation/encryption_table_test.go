@@ -23,6 +23,6 @@ var encryptionGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/s3"}, []mutation{
 		{"customer-key-needs-tls", "service/s3", "parseCustomerKey", "!r.exchange.IsSecure", "false"},
-		{"bucket-default-requires-encryption", "service/s3", "selectEncryption", " || t.bucket.Configurations[encryptionDocument] != nil", ""},
+		{"bucket-default-requires-encryption", "service/s3", "selectEncryption", " || document != nil", ""},
 	}},
 }

@@ -17,6 +17,8 @@ const (
 	ModeCluster
 	// ModeCustomer is SSE-C. Its key reference is empty.
 	ModeCustomer
+	// ModeService is SSE-KMS. Its key reference is tenant(8, big-endian) name_size(1) name service_ciphertext.
+	ModeService
 )
 
 // Envelope is a wrapped DataKey in its stored form, or empty for plaintext:

@@ -41,6 +41,10 @@ type S3 struct {
 	ShutdownTimeout    string   `toml:"shutdown_timeout,omitempty" help:"further time for the requests in progress (default 1m)"`
 	Domains            []string `toml:"domains,omitempty" help:"domains under which BUCKET.DOMAIN addresses a bucket"`
 	TrustedProxies     []string `toml:"trusted_proxies,omitempty" help:"CIDR ranges of the proxies whose X-Forwarded-For and X-Forwarded-Proto describe the client (default none)"`
+	VaultURL           string   `toml:"vault_url,omitempty" help:"https://HOST:PORT of the Vault or OpenBao server for SSE-KMS (default none)"`
+	VaultMount         string   `toml:"vault_mount,omitempty" help:"path of the transit engine at vault_url (default transit)"`
+	VaultTokenPath     string   `toml:"vault_token_file,omitempty" path:"" help:"file with the token for vault_url; it is read for each request"`
+	VaultAuthorityPath string   `toml:"vault_ca_file,omitempty" path:"" help:"PEM root certificates for vault_url (default the system's)"`
 	AccessLogPath      string   `toml:"access_log,omitempty" path:"" help:"file that gets one JSON line for each S3 request (default none)"`
 	MaxBufferedBytes   int      `toml:"max_buffered_bytes,omitempty" help:"memory for the object bytes of the S3 requests in progress (default 2147483648)"`
 	ReadCacheBytes     int      `toml:"read_cache_bytes,omitempty" help:"memory for popular large objects; a node uses half as much again for small cold ones; negative for none (default 268435456)"`

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"net/url"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -132,6 +133,15 @@ func (s *S3) validate(v *validator) {
 	}
 	_, err := s.ParseTrustedProxies()
 	v.checkValue(err == nil, "trusted_proxies", "%v", err)
+	v.checkValue(s.VaultURL == "" || isConfidentialURL(s.VaultURL), "vault_url",
+		"%q is not https://HOST[:PORT], or http:// with a loopback IP address", s.VaultURL)
+	v.checkValue(s.VaultURL == "" || s.VaultTokenPath != "", "vault_url", "vault_token_file is required with it")
+}
+
+func isConfidentialURL(text string) bool {
+	parsed, err := url.Parse(text)
+	return err == nil && parsed.Host != "" &&
+		(parsed.Scheme == "https" || parsed.Scheme == "http" && net.ParseIP(parsed.Hostname()).IsLoopback())
 }
 
 // ParseTrustedProxies returns the ranges of the key trusted_proxies.

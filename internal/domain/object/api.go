@@ -76,8 +76,8 @@ type PutOutput struct {
 	LastModified time.Time
 	Checksum     checksum.Value
 	// Expiration is nil unless a lifecycle rule applies.
-	Expiration     *lifecycle.Expiration
-	EncryptionMode encryption.Mode
+	Expiration *lifecycle.Expiration
+	Encryption encryption.Description
 }
 
 // GetInput is the input of Get and Head.
@@ -172,7 +172,7 @@ type CreateUploadInput struct {
 // CreateUploadOutput is the output of CreateUpload.
 type CreateUploadOutput struct {
 	UploadInfo
-	EncryptionMode encryption.Mode
+	Encryption encryption.Description
 }
 
 // UploadPartInput is the input of UploadPart.

@@ -18,6 +18,8 @@ import (
 type Encryption struct {
 	// CustomerKey is the key of SSE-C, or nil.
 	CustomerKey *encryption.Key
+	// KeyName, unless it is empty, selects SSE-KMS with this key of the bucket's tenant. It matches encryption.KeyNamePattern.
+	KeyName string
 	// IsRequired refuses a write that would store plaintext.
 	IsRequired bool
 }
@@ -29,9 +31,12 @@ func (s *Service) checkEncryptionGate() error {
 	return nil
 }
 
-// CheckClusterKeys returns the error of a write by tenant that requires the cluster's keys.
-func (s *Service) CheckClusterKeys(tenant catalog.TenantID) error {
-	_, _, err := s.generateDataKey(tenant, Encryption{IsRequired: true})
+// SetKeyService enables SSE-KMS. It must precede all requests.
+func (s *Service) SetKeyService(service encryption.KeyService) { s.keyService = service }
+
+// CheckEncryption returns the error that request causes in a write by tenant.
+func (s *Service) CheckEncryption(tenant catalog.TenantID, request Encryption) error {
+	_, _, err := s.generateDataKey(tenant, request)
 	return err
 }
 
@@ -42,6 +47,10 @@ func (s *Service) generateDataKey(
 	switch {
 	case request.CustomerKey != nil:
 		key, envelope = encryption.GenerateWithCustomerKey(request.CustomerKey)
+	case request.KeyName != "" && s.keyService == nil:
+		return nil, nil, machine.NewError(CodeNotImplemented, "SSE-KMS is not enabled: this gateway has no vault_url")
+	case request.KeyName != "":
+		key, envelope, err = encryption.GenerateWithService(s.keyService, encryption.ServiceKey{Tenant: uint64(tenant), Name: request.KeyName})
 	case s.keyring == nil:
 		err = encryption.ErrNoKeys
 	default:
@@ -50,6 +59,8 @@ func (s *Service) generateDataKey(
 	switch {
 	case err == nil:
 		return key, envelope, s.checkEncryptionGate()
+	case errors.Is(err, encryption.ErrNoSuchKey):
+		return nil, nil, machine.NewError("KMS.NotFoundException", "%v", err)
 	case !errors.Is(err, encryption.ErrNoKeys):
 		return nil, nil, machine.NewError(CodeSlowDown, "get the encryption key for new writes: %v", err)
 	case request.IsRequired:
@@ -59,14 +70,20 @@ func (s *Service) generateDataKey(
 }
 
 // openDataKey returns the key in envelope, or nil for plaintext.
-func (h *objectRequest) openDataKey(envelope encryption.Envelope) (*encryption.DataKey, error) {
+func (h *objectRequest) openDataKey(envelope encryption.Envelope) (key *encryption.DataKey, err error) {
 	if mode := envelope.Mode(); h.encryption.CustomerKey != nil || mode == encryption.ModeNone || mode == encryption.ModeCustomer {
 		return h.encryption.openCustomerEnvelope(envelope)
 	}
-	if h.keyring == nil {
-		return nil, machine.NewError(CodeServiceUnavailable, "the object is encrypted, and this process has no encryption keys")
+	switch {
+	case envelope.Mode() == encryption.ModeService && h.keyService == nil:
+		err = errors.New("this gateway has no vault_url")
+	case envelope.Mode() == encryption.ModeService:
+		key, err = envelope.OpenWithService(h.keyService)
+	case h.keyring == nil:
+		err = errors.New("this process has no encryption keys")
+	default:
+		key, err = envelope.OpenWithKeyring(h.keyring)
 	}
-	key, err := envelope.OpenWithKeyring(h.keyring)
 	if err != nil {
 		return nil, machine.NewError(CodeServiceUnavailable, "unwrap the encryption key of the object: %v", err)
 	}

@@ -39,7 +39,7 @@ func (h *objectRequest) putVersion(put *machine.PutCommand, payload *Payload) (P
 func (h *objectRequest) makePutOutput(version *machine.Descriptor, id VersionID) PutOutput {
 	return PutOutput{
 		VersionID: id, Size: version.Size, ETag: version.FormatETag(), LastModified: machine.ConvertTimestamp(version.Timestamp),
-		Checksum: version.Checksum, Expiration: h.findExpiration(version), EncryptionMode: version.Attributes.Envelope.Mode(),
+		Checksum: version.Checksum, Expiration: h.findExpiration(version), Encryption: version.Attributes.Envelope.Describe(),
 	}
 }
 

@@ -50,6 +50,8 @@ type Service struct {
 	blobs   *blob.Client
 	// keyring is nil in a process that neither reads nor writes contents.
 	keyring encryption.Keyring
+	// keyService is nil without SSE-KMS.
+	keyService encryption.KeyService
 
 	configurations machine.ConfigurationCache
 	smallBlobs     blobCache

@@ -34,7 +34,7 @@ func (s *Service) CreateUpload(input CreateUploadInput) (CreateUploadOutput, err
 	if err := h.createUpload(upload); err != nil {
 		return CreateUploadOutput{}, err
 	}
-	return CreateUploadOutput{upload.MakeInfo(), upload.Attributes.Envelope.Mode()}, nil
+	return CreateUploadOutput{upload.MakeInfo(), upload.Attributes.Envelope.Describe()}, nil
 }
 
 func checkChecksumType(algorithm checksum.Algorithm, checksumType checksum.Type) error {
@@ -135,7 +135,7 @@ func (s *Service) UploadPartCopy(input UploadPartCopyInput) (UploadPartCopyOutpu
 
 func makeStoredPartInfo(upload *machine.OpenUpload, stored *machine.Part) PartInfo {
 	info := stored.MakeInfo()
-	info.EncryptionMode = upload.Attributes.Envelope.Mode()
+	info.Encryption = upload.Attributes.Envelope.Describe()
 	return info
 }
 

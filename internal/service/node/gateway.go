@@ -16,6 +16,7 @@ import (
 	"ringstore/internal/cluster/keyring"
 	"ringstore/internal/cluster/member"
 	"ringstore/internal/cluster/ratelimit"
+	"ringstore/internal/cluster/vault"
 	"ringstore/internal/domain/client"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/service/s3"
@@ -73,6 +74,13 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 		defer accessLog.Close()
 	}
 	c.Objects.SetKeyring(c.keys)
+	if settings.VaultURL != "" {
+		transit, err := vault.NewTransit(settings)
+		if err != nil {
+			return err
+		}
+		c.Objects.SetKeyService(transit)
+	}
 	// The checks fetch each key while the controllers are likely to be up. Requests and the readiness report a missing one.
 	c.connection.Follower.Subscribe(func(_, _ *catalog.Map) { _ = c.keys.CheckCurrentKey() })
 	if err := c.keys.WaitForCurrentKey(); err != nil {

@@ -85,7 +85,8 @@ var conditionReaders = func() map[string]conditionReader {
 		readers["s3:"+name] = readParameter(name)
 	}
 	for _, name := range append([]string{
-		"if-match", "if-none-match", "x-amz-metadata-directive", "x-amz-storage-class", encryptionHeader, targetKeyHeaders.algorithm,
+		"if-match", "if-none-match", "x-amz-metadata-directive", "x-amz-storage-class",
+		encryptionHeader, kmsKeyHeader, targetKeyHeaders.algorithm,
 	}, aclHeaders...) {
 		readers["s3:"+name] = readHeader(name)
 	}

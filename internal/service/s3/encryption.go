@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/md5"
 	"encoding/base64"
@@ -17,6 +18,13 @@ const (
 	encryptionHeader   = "x-amz-server-side-encryption"
 	encryptionDocument = "encryption"
 	aesAlgorithm       = "AES256"
+	kmsAlgorithm       = "aws:kms"
+	dualLayerAlgorithm = "aws:kms:dsse"
+	kmsKeyHeader       = encryptionHeader + "-aws-kms-key-id"
+	kmsContextHeader   = encryptionHeader + "-context"
+	kmsKeyElement      = "KMSMasterKeyID"
+	// defaultKeyName applies if neither a request nor its bucket names a key for SSE-KMS.
+	defaultKeyName = "default"
 
 	codeNoEncryption object.Code = "ServerSideEncryptionConfigurationNotFoundError"
 )
@@ -34,9 +42,8 @@ var (
 	targetKeyHeaders = makeCustomerKeyHeaders(encryptionHeader)
 	sourceKeyHeaders = makeCustomerKeyHeaders("x-amz-copy-source-server-side-encryption")
 
-	kmsAlgorithms = []string{"aws:kms", "aws:kms:dsse"}
-	kmsHeaders    = []string{encryptionHeader + "-aws-kms-key-id", encryptionHeader + "-context"}
-	// encryptionHeaders describe a new object. As in S3, a bucket key has no effect without SSE-KMS.
+	kmsHeaders = []string{kmsKeyHeader, kmsContextHeader}
+	// encryptionHeaders describe a new object. The one for a bucket key has no effect, because wrapping keys are always cached.
 	encryptionHeaders = slices.Concat(targetKeyHeaders.listNames(), kmsHeaders,
 		[]string{encryptionHeader, encryptionHeader + "-bucket-key-enabled"})
 )
@@ -76,35 +83,63 @@ func (r *request) parseEncryption() error {
 		return cmp.Or(targetErr, sourceErr)
 	case hasAlgorithm && r.encryption.CustomerKey != nil:
 		return newError(object.CodeInvalidArgument, "A request cannot have both %s and a customer-provided key.", encryptionHeader)
-	case slices.Contains(kmsAlgorithms, algorithm):
-		return newKMSError(algorithm)
+	case algorithm == dualLayerAlgorithm:
+		return newDualLayerError()
+	case algorithm == kmsAlgorithm && r.Headers.Has(kmsContextHeader):
+		return newError(codeNotImplemented, "The header %s is not implemented.", kmsContextHeader)
+	case algorithm == kmsAlgorithm:
+		return checkKeyName(kmsKeyHeader, r.header(kmsKeyHeader))
 	case hasAlgorithm && algorithm != aesAlgorithm:
-		return newArgumentError(encryptionHeader, algorithm, aesAlgorithm)
+		return newArgumentError(encryptionHeader, algorithm, aesAlgorithm+" or "+kmsAlgorithm)
 	case slices.ContainsFunc(kmsHeaders, r.Headers.Has):
 		return newError(object.CodeInvalidArgument, "The headers %v apply only to SSE-KMS.", kmsHeaders)
 	}
 	return nil
 }
 
-func newKMSError(algorithm string) error {
-	return newError(codeNotImplemented, "The encryption algorithm %s is not implemented. Use %s.", algorithm, aesAlgorithm)
+func newDualLayerError() error {
+	return newError(codeNotImplemented, "The encryption algorithm %s is not implemented. Use %s.", dualLayerAlgorithm, kmsAlgorithm)
+}
+
+// checkKeyName accepts an empty keyName.
+func checkKeyName(parameter, keyName string) error {
+	if keyName != "" && !encryption.KeyNamePattern.MatchString(keyName) {
+		return newArgumentError(parameter, keyName, "a key name of up to 128 letters, digits and underscores, with dots and hyphens inside")
+	}
+	return nil
 }
 
 // selectEncryption adds the bucket's default to what the request states.
 func (t *target) selectEncryption() object.Encryption {
-	selected := t.request.encryption
-	selected.IsRequired = selected.IsRequired || t.bucket.Configurations[encryptionDocument] != nil
+	selected, document := t.request.encryption, t.bucket.Configurations[encryptionDocument]
+	switch {
+	case selected == object.Encryption{} && document != nil:
+		selected.KeyName = readKeyName(document)
+	case selected.IsRequired && t.request.header(encryptionHeader) == kmsAlgorithm:
+		selected.KeyName = strings.Clone(cmp.Or(t.request.header(kmsKeyHeader), readKeyName(document), defaultKeyName))
+	}
+	selected.IsRequired = selected.IsRequired || document != nil
 	return selected
 }
 
-// setEncryptionHeaders describes an object or upload of mode. A customer key of the request has been checked.
-func (r *response) setEncryptionHeaders(mode encryption.Mode) {
-	if mode == encryption.ModeCluster {
+// readKeyName returns the key for SSE-KMS in a document that putBucketEncryption has written, or "". A key name needs no escaping.
+func readKeyName(document []byte) string {
+	_, rest, _ := bytes.Cut(document, []byte("<"+kmsKeyElement+">"))
+	name, _, _ := bytes.Cut(rest, []byte("<"))
+	return string(name)
+}
+
+// setEncryptionHeaders describes an object or upload. A customer key of the request has been checked.
+func (r *response) setEncryptionHeaders(description encryption.Description) {
+	switch description.Mode {
+	case encryption.ModeCluster:
 		r.setHeader(encryptionHeader, aesAlgorithm)
-	}
-	if mode == encryption.ModeCustomer {
+	case encryption.ModeCustomer:
 		r.setHeader(targetKeyHeaders.algorithm, aesAlgorithm)
 		r.setHeader(targetKeyHeaders.digest, r.request.header(targetKeyHeaders.digest))
+	case encryption.ModeService:
+		r.setHeader(encryptionHeader, kmsAlgorithm)
+		r.setHeader(kmsKeyHeader, description.KeyName)
 	}
 }
 
@@ -123,13 +158,20 @@ func (h configurationHandler) putBucketEncryption() error {
 	if err := checkEncryptionRule(rule, rule.FindChild(defaultName)); err != nil {
 		return err
 	}
-	if err := h.objects.CheckClusterKeys(h.target.bucket.Tenant); err != nil {
+	algorithm, selected := rule.FindChild(defaultName).GetToken("SSEAlgorithm"), object.Encryption{IsRequired: true}
+	if algorithm == kmsAlgorithm {
+		selected.KeyName = cmp.Or(rule.FindChild(defaultName).GetToken(kmsKeyElement), defaultKeyName)
+	}
+	if err := h.objects.CheckEncryption(h.target.bucket.Tenant, selected); err != nil {
 		return err
 	}
 	writer := s3xml.NewResultWriter(rootName)
 	writer.OpenElement("Rule")
 	writer.OpenElement(defaultName)
-	writer.AddText("SSEAlgorithm", aesAlgorithm)
+	writer.AddText("SSEAlgorithm", algorithm)
+	if selected.KeyName != "" {
+		writer.AddText(kmsKeyElement, selected.KeyName)
+	}
 	writer.CloseElement()
 	writer.AddBoolean("BucketKeyEnabled", rule.GetBoolean("BucketKeyEnabled"))
 	return h.storeDocument(200, encryptionDocument, writer.Finish())
@@ -142,11 +184,13 @@ func checkEncryptionRule(rule, defaults *s3xml.Element) error {
 			targetKeyHeaders.algorithm)
 	}
 	switch algorithm := defaults.GetToken("SSEAlgorithm"); {
-	case slices.Contains(kmsAlgorithms, algorithm):
-		return newKMSError(algorithm)
+	case algorithm == dualLayerAlgorithm:
+		return newDualLayerError()
+	case algorithm == kmsAlgorithm:
+		return checkKeyName(kmsKeyElement, defaults.GetToken(kmsKeyElement))
 	case algorithm != aesAlgorithm:
-		return s3xml.NewMalformedError("SSEAlgorithm is %.64q, expected %s", algorithm, aesAlgorithm)
-	case defaults.GetToken("KMSMasterKeyID") != "":
+		return s3xml.NewMalformedError("SSEAlgorithm is %.64q, expected %s or %s", algorithm, aesAlgorithm, kmsAlgorithm)
+	case defaults.GetToken(kmsKeyElement) != "":
 		return newError(object.CodeInvalidArgument, "KMSMasterKeyID applies only to SSE-KMS.")
 	}
 	return nil

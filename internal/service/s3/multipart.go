@@ -46,7 +46,7 @@ func (h multipartHandler) createUpload() error {
 		return err
 	}
 	h.quotas.recordUsage(0)
-	h.response.setEncryptionHeaders(upload.EncryptionMode)
+	h.response.setEncryptionHeaders(upload.Encryption)
 	h.response.setHeader("x-amz-checksum-algorithm", upload.ChecksumAlgorithm.String())
 	h.response.setHeader("x-amz-checksum-type", upload.ChecksumType.String())
 	writer := h.request.newUploadWriter("InitiateMultipartUploadResult")
@@ -67,7 +67,7 @@ func (h multipartHandler) uploadPart() (err error) {
 		return err
 	}
 	h.quotas.recordUsage(part.Size)
-	h.response.setEncryptionHeaders(part.EncryptionMode)
+	h.response.setEncryptionHeaders(part.Encryption)
 	h.response.setETagHeader(part.ETag)
 	h.response.setChecksumHeader(part.Checksum)
 	return h.response.sendEmpty(200)
@@ -93,7 +93,7 @@ func (h multipartHandler) uploadPartCopy() (err error) {
 		return err
 	}
 	h.quotas.recordUsage(output.Size)
-	h.response.setEncryptionHeaders(output.EncryptionMode)
+	h.response.setEncryptionHeaders(output.Encryption)
 	h.response.setHeader("x-amz-copy-source-version-id", string(output.SourceVersionID))
 	writer := s3xml.NewResultWriter("CopyPartResult")
 	addPartContents(writer, &output.PartInfo)

@@ -103,7 +103,7 @@ func (a *authorizer) checkUploadRules(rules *access.Rules) error {
 }
 
 // uploadConditionHeaders lists the headers of CreateMultipartUpload that are condition keys, and whose text no other attribute holds.
-var uploadConditionHeaders = append([]string{storageClassHeader, encryptionHeader, targetKeyHeaders.algorithm}, aclHeaders...)
+var uploadConditionHeaders = append([]string{storageClassHeader, encryptionHeader, kmsKeyHeader, targetKeyHeaders.algorithm}, aclHeaders...)
 
 // pendingUploadHeaders is access.Request.CandidateValues for a part or a completion whose upload has not been read yet.
 var pendingUploadHeaders = func() map[string]access.Candidates {

@@ -145,5 +145,5 @@ func (u uploader) reportVersion(output *object.PutOutput) {
 	u.quotas.recordUsage(output.Size)
 	u.response.setHeader(versionIDHeader, string(output.VersionID))
 	u.response.setExpirationHeader(output.Expiration)
-	u.response.setEncryptionHeaders(output.EncryptionMode)
+	u.response.setEncryptionHeaders(output.Encryption)
 }

@@ -60,7 +60,9 @@ type Process struct {
 func listChildEnvironment() []string {
 	return slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		key, isOverride := strings.CutPrefix(variable, "RINGSTORE_")
-		return isOverride && !strings.HasPrefix(key, "LOG_") && !strings.HasPrefix(key, "MAX_THREADS=") && !strings.HasPrefix(key, "TRUSTED_PROXIES=")
+		return isOverride && !slices.ContainsFunc([]string{"LOG_", "MAX_THREADS=", "TRUSTED_PROXIES=", "VAULT_"}, func(prefix string) bool {
+			return strings.HasPrefix(key, prefix)
+		})
 	})
 }
 

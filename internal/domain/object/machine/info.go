@@ -59,6 +59,6 @@ type PartInfo struct {
 	ETag         string
 	LastModified time.Time
 	Checksum     checksum.Value
-	// EncryptionMode is set only in the result of storing a part.
-	EncryptionMode encryption.Mode
+	// Encryption is set only in the result of storing a part.
+	Encryption encryption.Description
 }
