@@ -278,6 +278,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 - [Background work waits until it can share its calls](performance/background-calls.md)
 - [The cost of a catch-up](performance/catch-up-cost.md)
+- [The Accept confirms a write](performance/confirmation-in-the-accept.md)
 - [Latency with one faulty node](performance/faulty-node-latency.md)
 - [A budget for hedges](performance/hedge-budget.md)
 - [One hedging engine](performance/hedging-engine.md)
