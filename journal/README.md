@@ -280,6 +280,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The cost of a catch-up](performance/catch-up-cost.md)
 - [The Accept confirms a write](performance/confirmation-in-the-accept.md)
 - [Latency with one faulty node](performance/faulty-node-latency.md)
+- [The fixed cost is that of starting on cold caches](performance/fixed-cost.md)
 - [A budget for hedges](performance/hedge-budget.md)
 - [One hedging engine](performance/hedging-engine.md)
 - [Large objects](performance/large-object-transfers.md)

@@ -1,8 +1,8 @@
 // Package cpuload fits the Go scheduler to the load of a server process.
 //
 // Under many small requests, a quarter or more of the CPU time goes to waking threads and to moving data between their
-// caches. While one processor suffices, the governor therefore runs all requests on it, and lets it poll the network once
-// per tick instead of waking for every message. Under any other load the scheduler runs unchanged
+// caches. While one processor suffices, the governor therefore runs all requests on it, and lets it poll the network
+// periodically instead of waking for every message. Under any other load the scheduler runs unchanged
 // (journal/performance/processor-governor.md, journal/performance/single-poller.md).
 package cpuload
 
@@ -38,7 +38,7 @@ func RunGovernor(ctx context.Context) {
 	// current is nil while the scheduler runs unchanged.
 	var current *poller
 	setTiming := func(chosen *timing) {
-		meanPollDelay.Store(int64(cmp.Or(chosen, new(timing)).tickInterval / 2))
+		currentSleepTime.Store(int64(cmp.Or(chosen, new(timing)).sleepTime))
 		switch {
 		case chosen != nil && current != nil:
 			current.timing.Store(chosen)

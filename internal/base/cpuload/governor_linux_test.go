@@ -36,7 +36,7 @@ func TestGovernorLowersAndRestoresGOMAXPROCS(t *testing.T) {
 		return !isBatching()
 	})
 	waitUntil(t, "small requests lower it again", isBatching)
-	for _, thinkTime := range []time.Duration{0, maxThinkTime} {
+	for _, thinkTime := range []time.Duration{0, maxThinkTime + economicalTiming.sleepTime} {
 		waitUntil(t, "the think time decides on the closed-loop flag", func() bool {
 			RecordClientRequest(thinkTime, time.Millisecond)
 			return HasClosedLoopClients() == (thinkTime == 0)
@@ -62,7 +62,7 @@ func TestPollerServesDescriptorsAndYieldsToLongTasks(t *testing.T) {
 	defer writer.Close()
 	// The caller continues on the processor that has polled.
 	waitForPoll := func() {
-		time.AfterFunc(lightTiming.tickInterval, func() { _, _ = writer.Write([]byte{1}) })
+		time.AfterFunc(lightTiming.sleepTime, func() { _, _ = writer.Write([]byte{1}) })
 		if _, err := reader.Read(make([]byte, 1)); err != nil {
 			t.Fatal(err)
 		}
@@ -80,7 +80,7 @@ func TestPollerServesDescriptorsAndYieldsToLongTasks(t *testing.T) {
 		"a stalled task suspends the poller": {maxBusyTime: time.Hour},
 		"a long round suspends the poller":   {maxBusyTime: time.Millisecond, makesProgress: true},
 	} {
-		p.timing.Store(&timing{tickInterval: lightTiming.tickInterval, maxBusyTime: current.maxBusyTime})
+		p.timing.Store(&timing{sleepTime: lightTiming.sleepTime, maxBusyTime: current.maxBusyTime})
 		p.takeSuspendedTime()
 		waitUntil(t, description, func() bool {
 			waitForPoll()

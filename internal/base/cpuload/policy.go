@@ -3,7 +3,7 @@ package cpuload
 import "time"
 
 const (
-	// Below these rates a tick collects too few requests to save wake-ups.
+	// Below these rates a sleep collects too few requests to save wake-ups.
 	startRequestRate = 1500
 	stopRequestRate  = 1100
 	// Large transfers use several processors each, and every tick would stall their pipelines.
@@ -25,18 +25,22 @@ const (
 	busyCoreCount    = 0.6
 	// Above saturatedCoreCount one processor no longer suffices.
 	saturatedCoreCount = 1.0
+	// maxEconomicalLatency is the mean duration of client requests up to which economicalTiming applies. The p99 of a cold PUT is
+	// about 3.5 times that mean, so the long sleep ends before that p99 nears 50 ms, and on a slow network or disk.
+	maxEconomicalLatency = 12 * time.Millisecond
 
 	// startSampleCount is the number of consecutive samples that must suit batching. It covers the delay of the closed-loop flag.
 	startSampleCount = 3
 )
 
+// A longer sleep saves CPU time, and delays each message (journal/performance/fixed-cost.md).
 var (
-	// A longer tick saves more CPU time, and delays each message (journal/performance/fixed-cost.md).
-	lightTiming = &timing{tickInterval: time.Millisecond, standbyInterval: 2 * time.Millisecond, maxBusyTime: 3 * time.Millisecond}
+	economicalTiming = &timing{sleepTime: 1500 * time.Microsecond, standbyInterval: 3 * time.Millisecond, maxBusyTime: 3 * time.Millisecond}
+	lightTiming      = &timing{sleepTime: 400 * time.Microsecond, standbyInterval: time.Millisecond, maxBusyTime: time.Millisecond}
 	// The rounds of a busy processor are long enough to form batches, and a longer sleep would only lower its capacity,
 	// or the throughput of closed-loop clients.
-	busyTiming      = &timing{tickInterval: 200 * time.Microsecond, standbyInterval: time.Millisecond, maxBusyTime: 3 * time.Millisecond}
-	saturatedTiming = &timing{tickInterval: 200 * time.Microsecond, standbyInterval: time.Millisecond, maxBusyTime: time.Millisecond}
+	busyTiming      = &timing{sleepTime: 100 * time.Microsecond, standbyInterval: time.Millisecond, maxBusyTime: 3 * time.Millisecond}
+	saturatedTiming = &timing{sleepTime: 100 * time.Microsecond, standbyInterval: time.Millisecond, maxBusyTime: time.Millisecond}
 )
 
 // sample describes one sampleInterval.
@@ -60,7 +64,7 @@ const (
 	stateStalled        state = "stalled"
 )
 
-// policy decides whether one processor polls once per tick. It does no I/O.
+// policy decides whether one processor polls periodically. It does no I/O.
 type policy struct {
 	// suitableCount counts consecutive samples. It is negative while samples are skipped.
 	suitableCount int
@@ -112,6 +116,8 @@ func (s sample) chooseTiming(current state) *timing {
 		return saturatedTiming
 	case s.coreCount > busyCoreCount, s.isClosedLoop():
 		return busyTiming
+	case s.activeClientCount < s.clientRate*maxEconomicalLatency.Seconds():
+		return economicalTiming
 	default:
 		return lightTiming
 	}

@@ -17,6 +17,8 @@ const (
 	// maxSkippedYieldCount bounds the delay of the timers of the standby's processor, in units of timing.standbyInterval.
 	maxSkippedYieldCount = 4
 
+	// A round that takes maxEmptyRoundTime or longer is followed by the next one at once, while the caches are warm.
+	maxEmptyRoundTime = 100 * time.Microsecond
 	// maxEmptyYieldTime is the longest time of a runtime.Gosched during which no other goroutine has run.
 	maxEmptyYieldTime = 2 * time.Microsecond
 	maxYieldCount     = 16
@@ -24,13 +26,15 @@ const (
 
 // timing is immutable.
 type timing struct {
-	tickInterval, standbyInterval time.Duration
+	// sleepTime follows an empty round. standbyInterval separates the checks of the standby.
+	sleepTime, standbyInterval time.Duration
 	// maxBusyTime is the time for which a processor may run other goroutines before the poller is suspended.
 	maxBusyTime time.Duration
 }
 
 // poller has one goroutine for each of two processors. Once a processor has no other work, that goroutine sleeps without
-// releasing it. The scheduler then has no idle processor to wake, and arrivals collect in the kernel until the next tick.
+// releasing it. The scheduler then has no idle processor to wake, and arrivals collect in the kernel until the next round:
+// one poll of the network, and the work that it causes.
 //
 // While it is suspended both goroutines release their processors, which then poll and steal work as usual.
 type poller struct {
@@ -83,7 +87,9 @@ func (p *poller) runPolls() error {
 		}
 		yieldUntilIdle()
 		p.pollingSince.Store(0)
-		p.sleepUntil(now.Truncate(current.tickInterval) + current.tickInterval)
+		if end := time.Since(p.start); end-now < maxEmptyRoundTime {
+			p.sleepUntil(end + current.sleepTime)
+		}
 	}
 	return nil
 }

@@ -40,8 +40,8 @@ func (t *Traffic) ReadIncrease() Traffic {
 	return Traffic{RequestCount: t.RequestCount - previous.RequestCount, BulkBytes: t.BulkBytes - previous.BulkBytes}
 }
 
-// meanPollDelay is the time in nanoseconds that the poller adds to a think time.
-var meanPollDelay atomic.Int64
+// currentSleepTime is the timing.sleepTime in nanoseconds, or 0. The poller may add that much to a think time.
+var currentSleepTime atomic.Int64
 
 // hasTransferred shows the standby, which clears it, that the poller makes progress.
 var hasTransferred atomic.Bool
@@ -49,7 +49,7 @@ var hasTransferred atomic.Bool
 // RecordClientRequest counts one request of a client, whose connection was idle for thinkTime before it.
 func RecordClientRequest(thinkTime, duration time.Duration) {
 	clientRequestCount.Add(1)
-	if thinkTime < maxThinkTime+time.Duration(meanPollDelay.Load()) {
+	if thinkTime < max(maxThinkTime, time.Duration(currentSleepTime.Load())+maxThinkTime/2) {
 		immediateCount.Add(1)
 		duration += thinkTime
 	}
