@@ -121,6 +121,9 @@ func (w *containerWriter) writeRecords(lanes laneSet, operations []*Operation) e
 	}
 	for _, operation := range operations {
 		selected := lanes.selectLane(operation)
+		if err := w.closeDamagedLane(selected); err != nil {
+			return err
+		}
 		if selected.file == nil {
 			if err := w.createContainer(selected); err != nil {
 				return err
@@ -139,6 +142,22 @@ func (w *containerWriter) writeRecords(lanes laneSet, operations []*Operation) e
 			}
 		}
 	}
+	return nil
+}
+
+// closeDamagedLane closes l before its first record of a group if its container is missing or shorter than l.syncedEnd.
+// An append to a removed file would be lost, and one to a truncated file would restore the size by which Open finds the loss.
+func (w *containerWriter) closeDamagedLane(l *lane) error {
+	if l.file == nil || len(l.pieces) > 0 {
+		return nil
+	}
+	path := w.paths.getFilePath(makeContainerName(l.containerID))
+	info, err := w.fs.Stat(path)
+	if ignoreMissing(err) != nil || err == nil && info.Size() >= l.syncedEnd {
+		return err
+	}
+	w.options.Logger.Error("an open container is missing or truncated", "path", path, "expected_size", l.syncedEnd)
+	w.closeLane(l)
 	return nil
 }
 
