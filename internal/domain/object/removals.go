@@ -136,15 +136,16 @@ func (s *Service) ExecuteRemoval(removal Removal, permit Permit) error {
 	request.Stage = removal.Stage
 	var h objectRequest
 	var err error
-	if removal.Kind == ClearPart {
+	switch {
+	case removal.Kind == ClearPart:
 		var isClosed bool
 		if h, isClosed, err = s.openPartKey(removal.Key); err == nil && !isClosed {
 			err = machine.NewError(CodePreconditionFailed, "the upload of key=%v is open", removal.Key)
 		}
-	} else if removal.Kind == ReleaseAnchor && removal.Key.Kind() == catalog.KindAnchor {
+	case removal.Kind == ReleaseAnchor && removal.Key.Kind() == catalog.KindAnchor:
 		h, err = s.openKey(removal.Key.ObjectKey())
 		h.key = removal.Key
-	} else {
+	default:
 		h, err = s.openKey(removal.Key)
 	}
 	if err != nil {
