@@ -132,6 +132,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Behind nginx, pyarrow could not copy a large object](gateway/proxy-buffered-keep-alive.md)
 - [A PUT that waited for admission committed after its client had left](gateway/put-committed-after-client-left.md)
 - [Request and bandwidth limits for the whole cluster](gateway/rate-limits.md)
+- [An absent key inherits the time of its partition's latest reclaimed tombstone](gateway/reclaimed-tombstone-keeps-arrival.md)
 - [A refused empty PUT made the AWS CLI hang](gateway/refused-empty-put-kept-connection.md)
 - [The memory that a request touches](gateway/request-memory.md)
 - [A tenant exceeded three quarters of a gateway's memory](gateway/share-exceeded-by-one-reservation.md)

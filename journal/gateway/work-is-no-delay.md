@@ -27,5 +27,6 @@ caused 0 errors in 20,000 operations through the other gateways.
   In that Zipf load, a pause of 0.8 s failed 5 of 5,000 operations. Five nodes on one core, with a p99 of 1.2 s, failed 0 of 15,308.
 - A copy with a [reserved version ID](../s3/long-copy-reserves-version-id.md) is refused after any newer version. A fix needs an order of versions that is separate from their IDs.
 - With `tombstone-retention=1s` and a pause of about 17 s, 9 of 15 abandoned PUTs and copies revived their keys behind HAProxy. With the default, 0 of 108 writes undid anything.
+  [An absent key now inherits that time](reclaimed-tombstone-keeps-arrival.md).
 
 **Tests.** `TestOnlyDelayBeyondWorkRefusesWrite` and `TestWorkDoesNotAgeRequest`.

@@ -105,6 +105,8 @@ var gatewayGroups = []mutationGroup{
 		{"arrival-uses-monotonic-clock", "replication/register", "convertArrival", "arrival.Ballot == c.ballot", "false"},
 		{"arrival-is-not-in-future", "replication/register", "convertArrival", "ReferenceTime, 0)", "ReferenceTime, -1<<40)"},
 		{"arrival-never-decreases", "replication/register", "recordArrival", "history.LatestArrival != nil", "false"},
+		{"arrival-outlasts-tombstone", "replication/register", "getContents", "v.markers.ReclaimedWrittenAt != 0", "false"},
+		{"arrival-outlasts-install", "replication/register", "switchPartLocked", "request.ReclaimedWrittenAt", "0"},
 		{"arrival-needs-gate", "replication/register", "makeTiming", "!m.ClusterVersion.Permits(rpc.GateDelayedWriteCheck)",
 			"!m.ClusterVersion.Permits(rpc.GateDelayedWriteCheck - 1)"},
 	}},

@@ -60,7 +60,7 @@ var registerGroups = []mutationGroup{
 		{"clear-complete", "replication/register", "ExecuteRecordRemoval", "if plan.Reason == ReasonSurplus {", "if false {"},
 		{"drop-after-floor", "replication/register", "PlanRecordRemoval", "case held.CompleteThrough.Less(held.Floor):", "default:"},
 		{"install-resolves", "replication/register", "readInstallPage", "changes = append(changes, change{Key: key})", ""},
-		{"install-resolved-absent", "replication/register", "readInstallPage", "used.ReclaimedThrough", "page.Markers.ReclaimedThrough"},
+		{"install-resolved-absent", "replication/register", "readInstallPage", "MergeReclaimed(used)", "MergeReclaimed(page.Markers)"},
 		{"install-reclaimed", "replication/register", "switchPartLocked", "request.ReclaimedThrough", "version.Version{}"},
 		{"install-latest-checkpoint", "replication/register", "readInstallPage", " || used.CompleteThrough != surveyed.checkpoint", ""},
 		{"install-promise", "replication/register", "switchPartLocked", "case request.Header.Ballot.Less(r.state.Promise):", "case false:"},

@@ -12,6 +12,7 @@ import (
 // A client that has timed out repeats its write elsewhere and continues, and a proxy can hide that it has left. Its first request
 // must not undo the later ones. So a record stores the latest arrival among its writes, and the coordinator refuses a write whose
 // request was complete over MaxReordering before that. Writes that wait in the order of their arrival never refuse each other.
+// An absent key inherits the time of the latest tombstone that its partition has reclaimed, because that may have been its own.
 //
 // All times are converted to the coordinator's monotonic clock. Only an Arrival of an earlier ballot needs reference time.
 

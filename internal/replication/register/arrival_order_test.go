@@ -79,6 +79,33 @@ func TestDelayedWriteUndoesNoLaterWrite(t *testing.T) {
 	}
 }
 
+func TestAbsentKeyInheritsTimeOfReclaimedTombstone(t *testing.T) {
+	for name, injectFault := range map[string]func(*scriptedCluster){
+		"none":     func(*scriptedCluster) {},
+		"takeover": func(c *scriptedCluster) { c.Nodes[0].Process.Kill() },
+		"restart":  func(c *scriptedCluster) { c.restartProcesses(1, 2, 3) },
+		"install":  func(c *scriptedCluster) { c.electEmptyCoordinator(2, 3, 4, 5) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newScriptedCluster(t, swapMachine{})
+			abandoned := c.receiveRequest()
+			c.World.RunFor(time.Second)
+			c.requireCommitCode(c.receiveRequest(), 0, 0)
+			// This request follows the deletion, so its equally long delay is harmless.
+			delayed := c.receiveRequest()
+			c.requireNoError(c.takeCheckpoint())
+			for _, id := range []ring.NodeID{1, 2, 3} {
+				c.removeRecords(id)
+			}
+			injectFault(c)
+			c.World.RunFor(10 * time.Second)
+			c.requireCommitCode(abandoned, 1, rpc.CodeOverloaded)
+			c.requireValue(firstKey, 0)
+			c.requireCommitCode(delayed, 2, 0)
+		})
+	}
+}
+
 func TestWritesThatWaitInOrderAreAccepted(t *testing.T) {
 	c := newScriptedCluster(t, swapMachine{})
 	requests := make([]timedRequest, 10)

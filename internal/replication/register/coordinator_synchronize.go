@@ -36,9 +36,9 @@ func (c *coordinator) installPrimaries(surveyed survey, candidates quorum.Votes[
 		return nil
 	}
 	installID := c.server.environment.Runtime.Uint64()
-	var reclaimedThrough version.Version
+	var reclaimed record.Markers
 	for lower := catalog.Key(""); ; {
-		entries, upper, err := c.readInstallPage(surveyed, lower, &reclaimedThrough)
+		entries, upper, err := c.readInstallPage(surveyed, lower, &reclaimed)
 		if err != nil {
 			return err
 		}
@@ -55,18 +55,18 @@ func (c *coordinator) installPrimaries(surveyed survey, candidates quorum.Votes[
 	}
 	c.server.counters.installs.Add(1)
 	_, err := callDevices(c, switchMethod, targets, func(h header) *switchRequest {
-		return &switchRequest{h, installID, reclaimedThrough, makeSkippedKeys(surveyed.skippedKeys, true)}
+		return &switchRequest{h, installID, reclaimed.ReclaimedThrough, makeSkippedKeys(surveyed.skippedKeys, true), reclaimed.ReclaimedWrittenAt}
 	})
 	return err
 }
 
 // readInstallPage returns the records to stage for the keys in [lower, upper), and raises
-// reclaimedThrough to the bound that covers every absent key among them.
+// reclaimed to the bounds that cover every absent key among them.
 //
 // The pages need not come from one snapshot. While the checkpoint of the source stays the same, a
 // record at or below it can only be reclaimed, or replaced by one above it, which is resolved here.
 func (c *coordinator) readInstallPage(
-	surveyed survey, lower catalog.Key, reclaimedThrough *version.Version,
+	surveyed survey, lower catalog.Key, reclaimed *record.Markers,
 ) (entries []Entry, upper catalog.Key, err error) {
 	replies, err := callDevices(c, scanMethod, ring.List{surveyed.source}, func(h header) *scanRequest {
 		return &scanRequest{Header: h, Lower: lower, Limit: recordBatchSize, WithHistory: true}
@@ -107,7 +107,7 @@ func (c *coordinator) readInstallPage(
 		return nil, "", rpc.Errorf(rpc.CodeConflict, "checkpoint=%v of partition=%v is no longer the latest", surveyed.checkpoint,
 			c.placement.Partition)
 	}
-	*reclaimedThrough = version.Max(*reclaimedThrough, used.ReclaimedThrough)
+	reclaimed.MergeReclaimed(used)
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
 	return entries, upper, nil
 }

@@ -285,7 +285,8 @@ type switchRequest struct {
 	InstallID        uint64
 	ReclaimedThrough version.Version
 	// SkippedKeys holds the keys that the pages have omitted.
-	SkippedKeys []record.SkippedKey
+	SkippedKeys        []record.SkippedKey
+	ReclaimedWrittenAt int64
 }
 
 // observeRequest asks a primary for the coordinator, and to take over if there is none.

@@ -4407,8 +4407,8 @@ func (z *statusReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *switchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Header.Route.MarshalMsg(o)
@@ -4440,6 +4440,7 @@ func (z *switchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.ReclaimedWrittenAt)
 	return
 }
 
@@ -4535,6 +4536,14 @@ func (z *switchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReclaimedWrittenAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReclaimedWrittenAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4553,6 +4562,7 @@ func (z *switchRequest) Msgsize() (s int) {
 	for za0001 := range z.SkippedKeys {
 		s += z.SkippedKeys[za0001].Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 

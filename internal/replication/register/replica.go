@@ -277,9 +277,9 @@ func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 	retainedVersions := r.prunePredecessorsLocked(batch)
 	// A probe must know of a removal before the store can show it.
 	previous := *r.visible.Load()
-	if batch.state != nil && (batch.isSwitch || batch.state.Markers.ReclaimedThrough != r.state.Markers.ReclaimedThrough) {
+	if batch.state != nil && (batch.isSwitch || batch.state.Markers != r.state.Markers) {
 		next := previous
-		next.markers.ReclaimedThrough = version.Max(next.markers.ReclaimedThrough, batch.state.Markers.ReclaimedThrough)
+		next.markers.MergeReclaimed(batch.state.Markers)
 		next.isSwitching = next.isSwitching || batch.isSwitch
 		r.visible.Store(&next)
 	}
@@ -340,7 +340,7 @@ func (r *replica) finishCommit(batch *replicaBatch) {
 		previous := r.visible.Load()
 		next := makeVisibleState(batch.state)
 		next.isSwitching = previous.isSwitching && !batch.isSwitch
-		next.markers.ReclaimedThrough = version.Max(next.markers.ReclaimedThrough, previous.markers.ReclaimedThrough)
+		next.markers.MergeReclaimed(previous.markers)
 		r.visible.Store(&next)
 	}
 }

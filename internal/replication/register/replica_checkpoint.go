@@ -276,7 +276,8 @@ func (r *replica) switchPartLocked(batch *replicaBatch, request *switchRequest) 
 	r.sweptThrough, r.oldestTombstoneTime = version.Version{}, 0
 	r.editStateLocked(batch).Markers = record.Markers{
 		Floor: install.through, CompleteThrough: install.through,
-		ReclaimedThrough: version.Max(r.state.Markers.ReclaimedThrough, request.ReclaimedThrough),
+		ReclaimedThrough:   version.Max(r.state.Markers.ReclaimedThrough, request.ReclaimedThrough),
+		ReclaimedWrittenAt: max(r.state.Markers.ReclaimedWrittenAt, request.ReclaimedWrittenAt),
 	}
 	r.addSkippedKeysLocked(batch, request.SkippedKeys)
 	byteCount := 0

@@ -37,6 +37,8 @@ type RecordRemoval struct {
 
 	replica *replica
 	records []change
+	// latestTombstoneTime is the highest Record.WrittenAt among the tombstones of the plan.
+	latestTombstoneTime int64
 }
 
 // Incarnation returns that of the device on which the plan executes.
@@ -145,7 +147,7 @@ func (s *Server) PlanRecordRemoval(device ring.DeviceID, partition ring.Partitio
 			if tombstoneTime > cutoff {
 				youngTombstoneTime = tombstoneTime
 			} else if tombstoneTime != 0 {
-				plan.records = append(plan.records, entry)
+				plan.records, plan.latestTombstoneTime = append(plan.records, entry), max(plan.latestTombstoneTime, tombstoneTime)
 			}
 			return youngTombstoneTime == 0 && len(plan.records) < MaxBatchSize
 		})
@@ -228,10 +230,14 @@ func (s *Server) ExecuteRecordRemoval(plan *RecordRemoval, checkPermit func() er
 	r := plan.replica
 	var removed []change
 	err = r.update(func(batch *replicaBatch) error {
-		if err := quorum.CheckPlacement(s.environment.Maps.Current(), plan.Placement); err != nil {
+		m := s.environment.Maps.Current()
+		if err := quorum.CheckPlacement(m, plan.Placement); err != nil {
 			return err
 		}
 		next := &r.editStateLocked(batch).Markers
+		if m.ClusterVersion.Permits(rpc.GateDelayedWriteCheck) {
+			next.ReclaimedWrittenAt = max(next.ReclaimedWrittenAt, plan.latestTombstoneTime)
+		}
 		if plan.Reason == ReasonSurplus {
 			next.CompleteThrough, batch.isSwitch = version.Version{}, !next.CompleteThrough.IsZero()
 		}

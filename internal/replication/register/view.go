@@ -91,6 +91,9 @@ func (v view) getContents() Record {
 	for class := range history.BlobFences {
 		history.BlobFences[class] = v.markers.ReclaimedThrough
 	}
+	if v.markers.ReclaimedWrittenAt != 0 {
+		history.LatestArrival = &Arrival{ReferenceTime: v.markers.ReclaimedWrittenAt}
+	}
 	return Record{State: State{IsTombstone: true}, History: history}
 }
 

@@ -65,6 +65,9 @@ const (
 	// GateStorageClasses adds the cold storage classes, anchor keys and transitions.
 	GateStorageClasses = Gate(ClusterVersion4)
 
+	// GateRateLimits adds request and bandwidth limits to quotas.
+	GateRateLimits = Gate(ClusterVersion4)
+
 	// GateDeviceFormat5 upgrades each device to format 5 of package storage.
 	GateDeviceFormat5 = Gate(ClusterVersion4)
 )

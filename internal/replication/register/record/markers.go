@@ -21,6 +21,8 @@ type Markers struct {
 	CompleteThrough version.Version
 	// ReclaimedThrough is the highest version of a tombstone that the replica no longer holds.
 	ReclaimedThrough version.Version
+	// ReclaimedWrittenAt is at or above the Record.WrittenAt of those tombstones. It is zero before rpc.GateDelayedWriteCheck.
+	ReclaimedWrittenAt int64
 }
 
 // VersionRange excludes both ends.
@@ -48,7 +50,14 @@ func MergeMarkers(a, b Markers) Markers {
 		Floor:            version.Max(a.Floor, b.Floor),
 		CompleteThrough:  version.Max(a.CompleteThrough, b.CompleteThrough),
 		ReclaimedThrough: version.Max(a.ReclaimedThrough, b.ReclaimedThrough),
+
+		ReclaimedWrittenAt: max(a.ReclaimedWrittenAt, b.ReclaimedWrittenAt),
 	}
+}
+
+// MergeReclaimed raises the markers that cover reclaimed tombstones to those of other.
+func (m *Markers) MergeReclaimed(other Markers) {
+	*m = MergeMarkers(*m, Markers{ReclaimedThrough: other.ReclaimedThrough, ReclaimedWrittenAt: other.ReclaimedWrittenAt})
 }
 
 // ContainsVersion reports whether After < v < Before.

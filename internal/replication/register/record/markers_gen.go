@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Markers) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Floor.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Floor")
@@ -32,6 +32,7 @@ func (z *Markers) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ReclaimedThrough")
 		return
 	}
+	o = msgp.AppendInt64(o, z.ReclaimedWrittenAt)
 	return
 }
 
@@ -68,6 +69,14 @@ func (z *Markers) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReclaimedWrittenAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReclaimedWrittenAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -82,7 +91,7 @@ func (z *Markers) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Markers) Msgsize() (s int) {
-	s = 1 + z.Floor.Msgsize() + z.CompleteThrough.Msgsize() + z.ReclaimedThrough.Msgsize()
+	s = 1 + z.Floor.Msgsize() + z.CompleteThrough.Msgsize() + z.ReclaimedThrough.Msgsize() + msgp.Int64Size
 	return
 }
 
