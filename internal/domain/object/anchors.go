@@ -46,6 +46,15 @@ func (h *objectRequest) needsAnchor(c *machine.Command) bool {
 // uploadFunc stores a blob under the key, the ID and the origin of write.
 type uploadFunc func(write register.Write) (*blob.Upload, error)
 
+// anchorError is the failed commit of an anchor.
+type anchorError struct {
+	error
+	// commitErr is the error of register.Records.Commit.
+	commitErr error
+}
+
+func (e anchorError) Unwrap() error { return e.error }
+
 // uploadAnchored stores the blob id in the cold ring, and commits anchor for it. A write to the object with anchor.Origin
 // may introduce the result.
 func (h *objectRequest) uploadAnchored(id blob.ID, anchor Anchor, uploadBlob uploadFunc) (*blob.Upload, error) {
@@ -64,14 +73,14 @@ func (h *objectRequest) uploadAnchored(id blob.ID, anchor Anchor, uploadBlob upl
 	}
 	anchor.Blob = upload.Ref
 	command := machine.Encode(&machine.Command{PutAnchor: &anchor})
-	encoded, err := h.records.Commit(write, register.Change{Command: command, Authorizer: h.authorizer, Upload: upload})
-	if _, err = decodeResult(encoded, err); err != nil {
+	encoded, commitErr := h.records.Commit(write, register.Change{Command: command, Authorizer: h.authorizer, Upload: upload})
+	if _, err = decodeResult(encoded, commitErr); err != nil {
 		// The abandonment has no effect if the anchor was applied. That of the object's write then releases it.
 		h.records.Abandon(write)
 		if GetCode(err) == CodeServiceUnavailable {
 			err = machine.NewError(CodeSlowDown, "commit the anchor of blob=%x: %v", id, err)
 		}
-		return nil, err
+		return nil, anchorError{error: err, commitErr: commitErr}
 	}
 	anchored := *upload
 	anchored.Ref.IsAnchored, anchored.Origin = true, anchor.Origin
@@ -106,19 +115,31 @@ func (s *Service) ReadReferences(key catalog.Key) (References, error) {
 	return s.ListReferences(key, read.Record)
 }
 
+// ReferenceCache lets consecutive anchor keys of one object share a read of its record. It must be younger than their records.
+type ReferenceCache struct {
+	objectKey  catalog.Key
+	references References
+	err        error
+}
+
 // ListRetainedBlobs is ListReferences, but also retains the blob of a missing anchor while its object references it.
 // Only a rebuild of one of the two partitions leads to that state.
-func (s *Service) ListRetainedBlobs(key catalog.Key, record *register.Record) (References, error) {
+func (s *Service) ListRetainedBlobs(key catalog.Key, record *register.Record, cache *ReferenceCache) (References, error) {
 	references, err := s.ListReferences(key, record)
 	if err != nil || record.IsLive() || key.Kind() != catalog.KindAnchor {
 		return references, err
 	}
-	objectReferences, err := s.ReadReferences(key.ObjectKey())
-	if err != nil {
-		return References{}, err
+	if cache.objectKey != key.ObjectKey() {
+		cache.objectKey = key.ObjectKey()
+		cache.references, cache.err = s.ReadReferences(cache.objectKey)
 	}
-	if ref, isReferenced := objectReferences.FindBlob(key.AnchoredBlobID()); isReferenced {
+	ref, isReferenced := cache.references.FindBlob(key.AnchoredBlobID())
+	switch {
+	case isReferenced:
+		ref.IsAnchored = false
 		references.Blobs = []blob.Ref{ref}
+	case cache.err != nil:
+		return References{}, cache.err
 	}
 	return references, nil
 }

@@ -241,16 +241,23 @@ func (h *objectRequest) commitBuffered(m *mutation) (machine.Result, error) {
 			upload, err = h.uploadBlob(write, m, bytes.NewReader(m.data), int64(len(m.data)), nil)
 			if err != nil {
 				h.abandonUpload(write, err)
+				if failure, isAnchor := errors.AsType[anchorError](err); isAnchor && m.needsNewUpload(failure.commitErr, attempt) {
+					continue
+				}
 				return machine.Result{}, convertError(err, CodeSlowDown)
 			}
 		}
 		encoded, err := h.sendCommand(write, m, upload)
-		needsUpload := errors.Is(err, register.ErrBlobFenced) ||
-			errors.Is(err, register.ErrMissingCopies) && attempt == 1 && len(m.referenced) == 0
-		if !needsUpload || attempt == maxAttemptCount {
+		if !m.needsNewUpload(err, attempt) {
 			return decodeResult(encoded, err)
 		}
 	}
+}
+
+// needsNewUpload reports whether another attempt, with a new blob, follows the commit of the record or of its anchor.
+func (m *mutation) needsNewUpload(commitErr error, attempt int) bool {
+	return attempt < maxAttemptCount && (errors.Is(commitErr, register.ErrBlobFenced) ||
+		errors.Is(commitErr, register.ErrMissingCopies) && attempt == 1 && len(m.referenced) == 0)
 }
 
 // abandonUpload abandons write unless uploadErr shows that there is nothing to free. Its record would need the reserve of full devices.

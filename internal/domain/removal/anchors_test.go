@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/object/lifecycle"
 	"ringstore/internal/domain/removal"
+	"ringstore/internal/domain/repair"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -160,5 +161,71 @@ func TestMoveOfColdPartitionCopiesAnchoredBlobs(t *testing.T) {
 	c.inColdRing(func() {
 		c.movePartition(swapPositions(c.getPlacement().Current, 11, 12))
 		requireEqual(c, "copy_count", len(c.listCopies(c.getNodeID(11))), 1)
+	})
+}
+
+// loseAnchors leaves every reference without a live anchor, as a rebuild of the partition rebuilt may.
+func (c *testCluster) loseAnchors(rebuilt ring.PartitionID) {
+	node := c.Node(1)
+	permit := object.Permit{Epoch: c.Map().Epoch, Revision: c.Map().Revision, ExpiresAt: math.MaxInt64}
+	c.inColdRing(func() {
+		for _, info := range c.listCopies(c.getNodeID(0)) {
+			c.requireNoError(c.runTask(node.Process, func() error {
+				released := object.Removal{Kind: object.ReleaseAnchor, Key: info.Owner}
+				return object.NewService(node.Environment, node.Records, node.Blobs).ExecuteRemoval(released, permit)
+			}))
+		}
+	})
+	partition := c.partition
+	c.partition = rebuilt
+	c.rebuildPartition()
+	c.partition = partition
+}
+
+// keyCount exceeds one page of a scan.
+func TestFragmentsOfLostAnchorsMoveWithTheirPartition(t *testing.T) {
+	t.Parallel()
+	for policy := range ring.Policy(ring.PolicyCount) {
+		t.Run("rebuilt="+policy.String(), func(t *testing.T) {
+			const keyCount = repair.PageLength + 10
+			c := newTestCluster(t, 1, ring.Hot)
+			c.changeSettings("tombstone-retention=1s")
+			for index := range keyCount - 2 {
+				c.putVersion(makeName(index+1), 100, infrequentAccess)
+			}
+			c.putMultipartVersion(makeName(keyCount-1), infrequentAccess, 100, 200)
+			c.loseAnchors(ring.MakePartitionID(policy, 0))
+			c.putVersion(makeName(0), 100, infrequentAccess)
+			c.startDaemons()
+			c.World.RunFor(2 * time.Minute)
+			c.inColdRing(func() {
+				c.movePartition(swapPositions(c.getPlacement().Current, 11, 12))
+				requireEqual(c, "copy_count", len(c.listCopies(c.getNodeID(11))), keyCount+1)
+			})
+			c.checkContents(keyCount)
+		})
+	}
+}
+
+func TestCorruptFragmentOfLostAnchorIsRebuilt(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, ring.Hot)
+	c.putVersion(makeName(0), 100, infrequentAccess)
+	key := c.findAnchorKey()
+	c.loseAnchors(coldPartition)
+	c.inColdRing(func() {
+		c.corruptCopy(c.getNodeID(3))
+		node := c.Node(1)
+		inspector := repair.NewInspector(node.Environment, node.Records, node.Blobs, object.NewService(node.Environment, node.Records, node.Blobs))
+		var health repair.Health
+		inspectKey := func() error {
+			return inspector.InspectKeys(c.getPlacement(), []catalog.Key{key}, repair.ReadContents, func(objects []repair.Object) {
+				health = objects[0].ComputeHealth(c.Map())
+			})
+		}
+		c.requireNoError(c.runTask(node.Process, inspectKey))
+		requireEqual(c, "health", health, repair.Degraded)
+		c.startDaemons()
+		c.waitUntil("the fragment is rebuilt", func() bool { return c.runTask(node.Process, inspectKey) == nil && health == repair.Complete })
 	})
 }

@@ -197,10 +197,11 @@ func (i *inspection) classifyCandidates(candidates []*candidate) {
 			return
 		}
 		var references object.References
+		var cache object.ReferenceCache
 		var absent []*candidate
 		for index, c := range batch {
 			if index == 0 || keys[index-1] != c.Owner {
-				references, err = i.Objects.ListRetainedBlobs(c.Owner, entries[index].Record)
+				references, err = i.Objects.ListRetainedBlobs(c.Owner, entries[index].Record, &cache)
 			}
 			if _, isReferenced := references.FindBlob(c.ID); isReferenced || err == nil {
 				i.classifyCandidate(c, entries[index].Record, &references)

@@ -135,13 +135,16 @@ func (i *Inspector) InspectPage(
 	return i.InspectRange(placement, cursor, "", depth, visit)
 }
 
-// InspectRange is InspectPage for the keys below upper, or for all keys if upper is empty.
+// InspectRange is InspectPage for the keys below upper, which must not exceed the object keys, or for all keys if upper is empty.
 func (i *Inspector) InspectRange(
 	placement ring.Placement, cursor, upper catalog.Key, depth Depth, visit func([]Object),
 ) (next catalog.Key, err error) {
 	entries, next, err := i.records.Scan(placement.Partition, cursor, upper, PageLength, i.readOptions)
 	if err == nil {
-		err = i.inspectEntries(placement, i.selectLiveObjects(entries), depth, visit)
+		entries, next, err = i.addLostAnchors(placement, i.selectLiveObjects(entries), cursor, next)
+	}
+	if err == nil {
+		err = i.inspectEntries(placement, entries, depth, visit)
 	}
 	if err != nil {
 		return cursor, err
@@ -198,12 +201,15 @@ func (i *Inspector) inspectPrefix(placement ring.Placement, entries []register.E
 }
 
 // listReferences returns none for a deleted or purged bucket, whose blobs may be removed before its records.
-func (i *Inspector) listReferences(entry register.Entry) (object.References, error) {
+func (i *Inspector) listReferences(entry register.Entry, cache *object.ReferenceCache) (object.References, error) {
 	if bucket := i.environment.Maps.Current().FindBucket(entry.Key.Bucket()); bucket != nil && bucket.IsFinished() {
 		return object.References{}, nil
 	}
 	if entry.IsUndecided {
 		return object.References{}, rpc.Errorf(rpc.CodeUnavailable, "the record of key=%v waits for a silent voter", entry.Key)
+	}
+	if entry.Key.Kind() == catalog.KindAnchor && mayLackAnchors(i.environment.Maps.Current()) {
+		return i.objects.ListRetainedBlobs(entry.Key, entry.Record, cache)
 	}
 	references, err := i.objects.ListReferences(entry.Key, entry.Record)
 	if !i.followsAnchors {
@@ -215,9 +221,10 @@ func (i *Inspector) listReferences(entry register.Entry) (object.References, err
 // listPrefix returns the objects of the first entries, at least one, and the references for their Blobs.
 func (i *Inspector) listPrefix(entries []register.Entry) (objects []Object, references []blob.Reference) {
 	var size uint64
+	var cache object.ReferenceCache
 	for index := 0; index < len(entries) && len(references) < maxBatchBlobCount && (i.throttle == nil || size < maxPacedBatchSize); index++ {
 		entry := entries[index]
-		listed, err := i.listReferences(entry)
+		listed, err := i.listReferences(entry, &cache)
 		objects = append(objects, Object{
 			Key: entry.Key, Record: entry.Record, Blobs: make([]*blob.Status, len(listed.Blobs)), Err: err, unreadable: listed.Unreadable,
 		})
@@ -273,9 +280,10 @@ func (i *Inspector) dropRetiredBlobs(partition ring.PartitionID, objects []Objec
 		return nil, err
 	}
 	latest := make(map[catalog.Key]register.Entry, len(entries))
+	var cache object.ReferenceCache
 	for index, entry := range entries {
 		latest[entry.Key] = entry
-		listed, err := i.listReferences(entry)
+		listed, err := i.listReferences(entry, &cache)
 		if err != nil {
 			continue
 		}
