@@ -94,3 +94,15 @@ func TestLongCopyOntoKeyThatReceivesVersions(t *testing.T) {
 		}
 	})
 }
+
+func TestLongCopyOntoKeyThatChangesAfterReservation(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		f.updateBucket(setVersioning(VersioningEnabled))
+		input := f.makeReservedCopy()
+		f.gateway.ReserveVersionID(&input)
+		f.runtime.Sleep(time.Second)
+		f.putObject(f.makeData(100))
+		_, err := f.gateway.Copy(input)
+		testutil.ExpectFailure(t, "a long copy is refused if its key receives a version after the headers", GetCode(err) == CodeSlowDown)
+	})
+}

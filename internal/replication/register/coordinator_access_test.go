@@ -231,6 +231,17 @@ func TestWriteUnderCatalogLeaseOfStoppedClock(t *testing.T) {
 	})
 }
 
+// No checkpoint precedes the barrier here. The coordinator has sent its Accept, so the outcome is unknown to it.
+func TestWriteUnderCatalogLeaseOfStoppedClockAfterBarrier(t *testing.T) {
+	checkRevokedWrite(t, func(c *scriptedCluster, failedNodes []ring.NodeID) {
+		commit := c.revokeWithStoppedClock()
+		for _, id := range failedNodes {
+			c.Kill(id)
+		}
+		c.requireCode(commit(), rpc.CodeUnavailable)
+	})
+}
+
 func TestRestrictingChangeStopsWriteInProgress(t *testing.T) {
 	checkRevokedWrite(t, func(c *scriptedCluster, failedNodes []ring.NodeID) {
 		write := c.beginWrite(firstKey)

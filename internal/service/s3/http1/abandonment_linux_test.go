@@ -70,6 +70,8 @@ func (d pipelinedDownload) runDownload(t *testing.T, maxRequestAge time.Duration
 				injectedDuration -= server.measurePauses()
 				injectFault(server, runtime)
 				injectedDuration += server.measurePauses()
+				// Late reads must not catch up across the fault. The server cannot order a fault and a write within one sample interval.
+				nextReadAt = time.Now()
 			}
 			nextReadAt = nextReadAt.Add(readInterval)
 			time.Sleep(time.Until(nextReadAt))
