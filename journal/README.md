@@ -326,6 +326,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A proposal that no primary had synced took effect late](protocol/proposal-that-no-primary-had-synced.md)
 - [A rebuild revived a deleted key that recoveries had skipped](protocol/rebuild-revived-a-skipped-key.md)
 - [A recent disk image voided the writes of two intact replicas](protocol/recent-disk-image.md)
+- [A proposal on an outdated record was completed](protocol/refutation-from-stored-records.md)
 - [Changes to the register protocol as first designed](protocol/register-protocol.md)
 - [A reinstated write replaced a redundant object with a single copy](protocol/reinstated-blob-without-redundancy.md)
 - [Reinstatement gave wrong answers after crashes alone](protocol/reinstatement-after-crashes.md)

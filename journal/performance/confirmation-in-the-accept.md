@@ -12,7 +12,8 @@ a cold one five. The bound is two, and one more while the fragments precede the 
 | A voter refuses an Accept, which has an unknown outcome | Always propose at once | A revoked key gets 503 in place of 403 from a coordinator that is cut off |
 | | Confirm first without a catalog lease | Chosen. The lease selects the answer, and safety does not depend on it |
 | A voter has a later checkpointed record | The next ballot polls for every unchosen proposal | Not built: it would add up to 1 s to ordinary takeovers |
-| | The voter reports the refuted version in its promises | Chosen. The report is in memory, so a restart of every such voter before the next ballot lets that complete the proposal |
+| | The voter reports the refuted version in its promises | **Wrong** (`9f58aa2d`): [it lost the later record](../protocol/refutation-from-stored-records.md) |
+| | The proposal stores the version that it replaces | Chosen |
 
 Commands without effect and updates by nodes still need a separate round, so the two earlier rounds became one, which cluster version 3 uses too.
 

@@ -38,8 +38,7 @@ type coordinator struct {
 	startedAt  time.Time
 	// obsoleteRanges holds those of the promises.
 	obsoleteRanges rules.ObsoleteRanges
-	// refutedVersions holds those of the promises, and promisedRevision is their highest Revision.
-	refutedVersions  []version.Version
+	// promisedRevision is the highest Revision of the promises.
 	promisedRevision catalog.Revision
 
 	// isClosed means that the ballot starts no further proposal. isEnded implies it.

@@ -15,9 +15,6 @@ import (
 // client's write normally does that. A separate round does it if there is no proposal, for an internal update, and
 // if rules.NeedsConfirmation holds.
 
-// maxRefutedVersionCount bounds replica.refutedVersions.
-const maxRefutedVersionCount = 256
-
 // needsConfirmation reports whether confirmOnQuorum must follow the evaluation of d.
 func (c *coordinator) needsConfirmation(d *draft) bool {
 	maps := c.server.environment.Maps
@@ -95,7 +92,7 @@ func (v view) toHeldVersion() rules.HeldVersion {
 }
 
 // checkPredecessorLocked refuses p if held shows that its predecessor is outdated. rpc.CodeNotLeader ends the round before it
-// reaches the handoffs, and the next promise reports p, so that the next ballot does not complete it.
+// reaches the handoffs. The next ballot finds the same evidence with isRefutedBy.
 func (r *replica) checkPredecessorLocked(p proposal, held heldRecord) error {
 	if p.Checkpoint == nil || p.Predecessor == nil || !rules.IsOutdated(
 		rules.HeldVersion{Version: *p.Predecessor, CompleteThrough: *p.Checkpoint},
@@ -103,8 +100,20 @@ func (r *replica) checkPredecessorLocked(p proposal, held heldRecord) error {
 	) {
 		return nil
 	}
-	kept := r.refutedVersions[max(len(r.refutedVersions)+1-maxRefutedVersionCount, 0):]
-	r.refutedVersions = slices.Concat(kept, []version.Version{p.Record.Version})
 	return rpc.Errorf(rpc.CodeNotLeader, "proposal for key=%v replaces version=%v, but checkpoint=%v covers version=%v",
 		p.Key, *p.Predecessor, *p.Checkpoint, held.Version)
+}
+
+// isRefutedBy applies rules.IsRefuted to the record at keyIndex of each reply.
+func isRefutedBy(replies quorum.Votes[*readReply], keyIndex int, proposed *Record) bool {
+	var checkpoint version.Version
+	for _, vote := range replies {
+		checkpoint = version.Max(checkpoint, vote.Reply.Markers.CompleteThrough)
+	}
+	return slices.ContainsFunc(replies, func(vote quorum.Vote[*readReply]) bool {
+		held := vote.Reply.Records[keyIndex]
+		return rules.IsRefuted(proposed, checkpoint, rules.HeldVersion{
+			Version: held.Version, IsTombstone: held.IsTombstone, CompleteThrough: vote.Reply.Markers.CompleteThrough,
+		})
+	})
 }

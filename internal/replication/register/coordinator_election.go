@@ -280,7 +280,6 @@ func (s *Server) prepareBallot(
 	}
 	for _, promise := range promises {
 		c.obsoleteRanges = rules.MergeObsoleteRanges(version.Version{}, c.obsoleteRanges, promise.Reply.ObsoleteRanges)
-		c.refutedVersions = append(c.refutedVersions, promise.Reply.RefutedVersions...)
 		c.promisedRevision = max(c.promisedRevision, promise.Reply.Revision)
 	}
 	s.recordStatuses(d, promises)

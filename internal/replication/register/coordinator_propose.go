@@ -143,7 +143,10 @@ func (c *coordinator) beginRound(proposals []proposal) (*round, error) {
 	r := &round{first: last + 1 - uint64(len(proposals)), last: last, revision: c.server.environment.Maps.Current().Revision}
 	for index, p := range proposals {
 		p.Record.Version = version.Version{Ballot: c.ballot, Sequence: r.first + uint64(index)}
-		p.Record.ReplacesAbsentKey = p.Predecessor != nil && p.Predecessor.IsZero()
+		p.Record.ReplacesAbsentKey, p.Record.ReplacedVersion = p.Predecessor != nil && p.Predecessor.IsZero(), nil
+		if p.Checkpoint != nil && !p.Record.ReplacesAbsentKey {
+			p.Record.ReplacedVersion = p.Predecessor
+		}
 	}
 	r.firstSpan[0] = versionSpan{version.Version{Ballot: c.ballot, Sequence: c.lastSequence}, version.Version{Ballot: c.ballot, Sequence: last}}
 	r.spans, c.unsentSpans, c.lastSequence = append(r.firstSpan[:], c.unsentSpans...), nil, last

@@ -49,7 +49,9 @@ func (c *coordinator) loadChosen(changes []change) ([]view, error) {
 		if err != nil {
 			return nil, err
 		}
-		if !isMerged || record.GetVersion().Less(uncertain) {
+		// Only another voter can show that the coordinator of an uncertain proposal has replaced an outdated record.
+		_, isRefutable := record.GetReplacedVersion()
+		if !isMerged || record.GetVersion().Less(uncertain) || isRefutable && !uncertain.IsZero() {
 			remoteIndexes = append(remoteIndexes, index)
 		}
 		views[index] = view{record: record, isChosen: uncertain.IsZero(), markers: latest}

@@ -59,7 +59,7 @@ func (c *coordinator) dropProposal(key catalog.Key, v view, policy rules.DropPol
 		evidence.Lower = append(evidence.Lower, vote.Device)
 	}
 	own, isDisproved := c.findOwnWrites(key, v.record, below, policy)
-	evidence.IsDisproved = isDisproved
+	evidence.IsDisproved, evidence.IsRefuted = isDisproved, v.isRefuted || isRefutedBy(polled.votes, 0, v.record)
 	outcome := rules.DecideProposal(c.placement, evidence)
 	if outcome == rules.ProposalDropped {
 		return lower, true, err
@@ -106,7 +106,7 @@ func (c *coordinator) selectDropPolicy(key catalog.Key, v view) (rules.DropPolic
 	if rules.IsProvenObsolete(c.getObsoleteRanges(), key, v.record.Version, v.record.Version) {
 		return rules.DropObsolete, nil
 	}
-	if rules.IsObsolete(c.getObsoleteRanges(), v.record.Version) || slices.Contains(c.refutedVersions, v.record.Version) {
+	if rules.IsObsolete(c.getObsoleteRanges(), v.record.Version) || v.isRefuted {
 		policy, err := c.surveyIntroducedBlobs(key, v.record)
 		return max(policy, rules.DropAwaitsIntact), err
 	}

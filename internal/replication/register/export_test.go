@@ -131,3 +131,5 @@ func (s *Server) TakeOver(device ring.DeviceID, partition ring.PartitionID) erro
 	_, _, err := s.takeOver(destination{replica: s.devices.FindValue(device).getReplica(partition), m: m, placement: placement}, nil)
 	return err
 }
+
+var MakeRecordKey = makeRecordKey

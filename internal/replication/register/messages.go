@@ -127,8 +127,6 @@ type statusReply struct {
 	Accepted []versionSpan
 	// Revision is set in a promise. The node has read it after storing that.
 	Revision catalog.Revision
-	// RefutedVersions is replica.refutedVersions.
-	RefutedVersions []version.Version
 }
 
 // settlementRequest stores ObsoleteRanges and SkippedKeys or, once a quorum has done that, states that the partition is

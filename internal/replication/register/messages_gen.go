@@ -3883,8 +3883,8 @@ func (z *stageRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Markers.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Markers")
@@ -3992,14 +3992,6 @@ func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
 		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.RefutedVersions)))
-	for za0006 := range z.RefutedVersions {
-		o, err = z.RefutedVersions[za0006].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "RefutedVersions", za0006)
-			return
-		}
 	}
 	return
 }
@@ -4338,31 +4330,6 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RefutedVersions")
-			return
-		}
-		if zb0011 > z2c18a699limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.RefutedVersions) >= int(zb0011) {
-			z.RefutedVersions = (z.RefutedVersions)[:zb0011]
-		} else {
-			z.RefutedVersions = make([]version.Version, zb0011)
-		}
-		for za0006 := range z.RefutedVersions {
-			bts, err = z.RefutedVersions[za0006].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RefutedVersions", za0006)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4397,10 +4364,7 @@ func (z *statusReply) Msgsize() (s int) {
 	for za0005 := range z.Accepted {
 		s += 1 + z.Accepted[za0005].After.Msgsize() + z.Accepted[za0005].Through.Msgsize()
 	}
-	s += z.Revision.Msgsize() + msgp.ArrayHeaderSize
-	for za0006 := range z.RefutedVersions {
-		s += z.RefutedVersions[za0006].Msgsize()
-	}
+	s += z.Revision.Msgsize()
 	return
 }
 

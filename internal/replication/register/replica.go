@@ -70,8 +70,6 @@ type replica struct {
 	pending map[catalog.Key]*Entry
 	// retainedVersions holds the proposals whose predecessors the replica has stored or queued.
 	retainedVersions []version.Version
-	// refutedVersions holds the latest proposals that checkPredecessorLocked has refused. Its elements never change.
-	refutedVersions []version.Version
 	// highest is at or above every entry of the change index.
 	highest           version.Version
 	mayHoldTombstones bool
@@ -519,7 +517,7 @@ func (r *replica) getStatus(m *catalog.Map) (*statusReply, error) {
 		IsRecovering: isRecovering, IsFull: status.IsFull,
 		IsIntact: r.isIntactLocked(m), ObsoleteRanges: r.state.ObsoleteRanges, ActiveIncarnation: activeIncarnation,
 		Progress: r.progress.clone(), RepairedThrough: r.state.RepairedThrough, IsCoordinating: c != nil && c.IsCurrent(),
-		LostKeys: r.listLostKeysLocked(), Accepted: slices.Clone(r.accepted), RefutedVersions: r.refutedVersions,
+		LostKeys: r.listLostKeysLocked(), Accepted: slices.Clone(r.accepted),
 		IsCurrent: isRecovering && m.ClusterVersion.Permits(rpc.GateTrustedQuorum) &&
 			r.device.Continuity.IsCurrentSince(activeIncarnation),
 	}, nil

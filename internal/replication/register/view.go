@@ -15,6 +15,8 @@ type view struct {
 	isChosen bool
 	// isUndecided is Entry.IsUndecided.
 	isUndecided bool
+	// isRefuted means that rules.IsRefuted holds for record, which is not chosen.
+	isRefuted bool
 	// markers holds the highest of each marker among the replies.
 	markers record.Markers
 	// holders is a subset of the devices that hold record. It is nil if isChosen is set.
@@ -76,6 +78,7 @@ func appendViews(views []view, placement ring.Placement, replies quorum.Votes[*r
 		if err != nil {
 			return nil, err
 		}
+		v.isRefuted = !v.isChosen && isRefutedBy(replies, keyIndex, v.record)
 		views = append(views, v)
 	}
 	return views, nil

@@ -40,6 +40,9 @@ type Record struct {
 	ContentVersion *version.Version
 	// ReplacesAbsentKey means that the key was absent before the proposal of Version. It is false in a record from before cluster version 3.
 	ReplacesAbsentKey bool
+	// ReplacedVersion is the version that the proposal of Version replaces, if only its coordinator has read that and its checkpoint
+	// is above it. It is nil for an absent key, and before rpc.GateSettlementBarrier.
+	ReplacedVersion *version.Version
 }
 
 // Stage is the role of a record in an internal update. The values are part of the disk and wire formats.
@@ -148,6 +151,14 @@ func (r *Record) GetContentVersion() version.Version {
 		return *r.ContentVersion
 	}
 	return r.GetVersion()
+}
+
+// GetReplacedVersion returns the version that the proposal of r replaces, which is zero for an absent key. r may be nil.
+func (r *Record) GetReplacedVersion() (replaced version.Version, isKnown bool) {
+	if r != nil && r.ReplacedVersion != nil {
+		return *r.ReplacedVersion, true
+	}
+	return version.Version{}, r != nil && r.ReplacesAbsentKey
 }
 
 // DescendsFrom reports whether the contents of r are later than those of other, and include all its writes and fences.

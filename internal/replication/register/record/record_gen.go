@@ -448,8 +448,8 @@ func (z *History) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -494,6 +494,15 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.ReplacesAbsentKey)
+	if z.ReplacedVersion == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ReplacedVersion.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacedVersion")
+			return
+		}
+	}
 	return
 }
 
@@ -617,6 +626,25 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ReplacedVersion = nil
+		} else {
+			if z.ReplacedVersion == nil {
+				z.ReplacedVersion = new(version.Version)
+			}
+			bts, err = z.ReplacedVersion.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplacedVersion")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -648,6 +676,11 @@ func (z *Record) Msgsize() (s int) {
 		s += z.ContentVersion.Msgsize()
 	}
 	s += msgp.BoolSize
+	if z.ReplacedVersion == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ReplacedVersion.Msgsize()
+	}
 	return
 }
 

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/version"
 )
 
@@ -43,4 +44,12 @@ func IsOutdated(local, other HeldVersion) bool {
 	isCovered := !local.CompleteThrough.Less(other.Version) && !other.CompleteThrough.Less(local.CompleteThrough)
 	isReclaimed := local.Version.IsZero() && other.IsTombstone
 	return local.Version.Less(other.Version) && isCovered && !isReclaimed
+}
+
+// IsRefuted reports whether voter shows that the coordinator of proposed had silently lost the record which it should have replaced.
+// checkpoint is the highest among the votes. The evidence is stored on the holder of proposed and on voter, so it needs no message
+// from the round of the proposal, and outlasts every restart.
+func IsRefuted(proposed *record.Record, checkpoint version.Version, voter HeldVersion) bool {
+	replaced, isKnown := proposed.GetReplacedVersion()
+	return isKnown && checkpoint.Less(proposed.Version) && IsOutdated(HeldVersion{Version: replaced, CompleteThrough: checkpoint}, voter)
 }

@@ -58,6 +58,8 @@ type ProposalEvidence struct {
 	Unclean, Silent ring.List
 	// IsDisproved means that an obsolete range or a lost blob shows that the proposal is no acknowledged write.
 	IsDisproved bool
+	// IsRefuted means that IsRefuted holds for a voter. The predecessor that the holders have retained is then outdated.
+	IsRefuted bool
 	// IsPredecessorMissing means that the search that ProposalNeedsPredecessor requests has found no record.
 	IsPredecessorMissing bool
 	// MayRepeatObsolete means that the first proposal of the same contents is obsolete. Only a silent voter can show
@@ -99,7 +101,9 @@ func DecideProposal(placement ring.Placement, evidence ProposalEvidence) Proposa
 	switch {
 	case placement.HasQuorum(isTrusted):
 		return ProposalDropped
-	case evidence.IsDisproved && !evidence.IsPredecessorMissing:
+	case evidence.IsRefuted && len(evidence.Silent) == 0 && placement.HasQuorum(mayVoteLower):
+		return ProposalDropped
+	case evidence.IsDisproved && !evidence.IsRefuted && !evidence.IsPredecessorMissing:
 		return ProposalNeedsPredecessor
 	case evidence.Policy < DropAwaitsSilent || !mayBeDropped:
 		return ProposalCompleted

@@ -32,6 +32,10 @@ func TestDecideProposal(t *testing.T) {
 		{"no voter has the predecessor", "hhllu", DropObsolete, missing, ProposalAwaitsPredecessor},
 		{"a rebuild accepts the loss of the predecessor", "hhllu", DropObsolete, rebuilt, ProposalCompleted},
 		{"a lost blob does not block its key", "hhllu", DropLostBlob, missing, ProposalCompleted},
+		{"refuted, and all voters have crashed", "huuuu", DropAwaitsIntact, ProposalEvidence{IsRefuted: true}, ProposalDropped},
+		{"refuted, and a silent voter can be trusted", "hlusu", DropAwaitsIntact, ProposalEvidence{IsRefuted: true}, ProposalAwaitsSilent},
+		{"refuted, but a quorum may have chosen it", "hllhh", DropAwaitsIntact, ProposalEvidence{IsRefuted: true}, ProposalCompleted},
+		{"refuted and obsolete", "hlssl", DropObsolete, ProposalEvidence{IsRefuted: true, IsDisproved: true}, ProposalAwaitsSilent},
 		{"a re-proposal of obsolete contents", "hhhhs", DropObsolete, ProposalEvidence{MayRepeatObsolete: true}, ProposalAwaitsSilent},
 	} {
 		devices := map[rune]ring.List{}
