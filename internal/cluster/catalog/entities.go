@@ -202,6 +202,8 @@ type Bucket struct {
 	// PurgeAfter is the cluster time, in Unix milliseconds, at which the grace period of a purge ends.
 	PurgeAfter int64
 	Quota      Quota
+	// Import is nil unless the bucket has ever had one. It needs rpc.GateImport.
+	Import *Import `msg:",omitempty"`
 }
 
 // IsFinished reports whether the bucket is deleted or purged. Neither state ever changes.

@@ -234,51 +234,77 @@ func (z *AccessKey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
-	// string "ID"
-	o = append(o, 0x8b, 0xa2, 0x49, 0x44)
-	o = msgp.AppendUint64(o, uint64(z.ID))
-	// string "Name"
-	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Tenant"
-	o = append(o, 0xa6, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74)
-	o = msgp.AppendUint64(o, uint64(z.Tenant))
-	// string "Policy"
-	o = append(o, 0xa6, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x79)
-	o, err = z.Policy.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Policy")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
+	_ = zb0001Mask
+	if z.Import == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
-	// string "State"
-	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
-	o = msgp.AppendUint8(o, uint8(z.State))
-	// string "CreatedAt"
-	o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64, 0x41, 0x74)
-	o = msgp.AppendInt64(o, z.CreatedAt)
-	// string "Revision"
-	o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.Revision))
-	// string "Configurations"
-	o = append(o, 0xae, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x67, 0x75, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
-	o = msgp.AppendMapHeader(o, uint32(len(z.Configurations)))
-	for za0001, za0002 := range z.Configurations {
-		o = msgp.AppendString(o, za0001)
-		o = msgp.AppendBytes(o, za0002)
-	}
-	// string "StateSince"
-	o = append(o, 0xaa, 0x53, 0x74, 0x61, 0x74, 0x65, 0x53, 0x69, 0x6e, 0x63, 0x65)
-	o = msgp.AppendInt64(o, z.StateSince)
-	// string "PurgeAfter"
-	o = append(o, 0xaa, 0x50, 0x75, 0x72, 0x67, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
-	o = msgp.AppendInt64(o, z.PurgeAfter)
-	// string "Quota"
-	o = append(o, 0xa5, 0x51, 0x75, 0x6f, 0x74, 0x61)
-	o, err = z.Quota.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Quota")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendUint64(o, uint64(z.ID))
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Tenant"
+		o = append(o, 0xa6, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74)
+		o = msgp.AppendUint64(o, uint64(z.Tenant))
+		// string "Policy"
+		o = append(o, 0xa6, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x79)
+		o, err = z.Policy.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Policy")
+			return
+		}
+		// string "State"
+		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
+		o = msgp.AppendUint8(o, uint8(z.State))
+		// string "CreatedAt"
+		o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64, 0x41, 0x74)
+		o = msgp.AppendInt64(o, z.CreatedAt)
+		// string "Revision"
+		o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.Revision))
+		// string "Configurations"
+		o = append(o, 0xae, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x67, 0x75, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+		o = msgp.AppendMapHeader(o, uint32(len(z.Configurations)))
+		for za0001, za0002 := range z.Configurations {
+			o = msgp.AppendString(o, za0001)
+			o = msgp.AppendBytes(o, za0002)
+		}
+		// string "StateSince"
+		o = append(o, 0xaa, 0x53, 0x74, 0x61, 0x74, 0x65, 0x53, 0x69, 0x6e, 0x63, 0x65)
+		o = msgp.AppendInt64(o, z.StateSince)
+		// string "PurgeAfter"
+		o = append(o, 0xaa, 0x50, 0x75, 0x72, 0x67, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
+		o = msgp.AppendInt64(o, z.PurgeAfter)
+		// string "Quota"
+		o = append(o, 0xa5, 0x51, 0x75, 0x6f, 0x74, 0x61)
+		o, err = z.Quota.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Quota")
+			return
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Import"
+			o = append(o, 0xa6, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74)
+			if z.Import == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Import.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Import")
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -405,6 +431,23 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Quota")
 				return
 			}
+		case "Import":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Import = nil
+			} else {
+				if z.Import == nil {
+					z.Import = new(Import)
+				}
+				bts, err = z.Import.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Import")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -426,7 +469,12 @@ func (z *Bucket) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.BytesPrefixSize + len(za0002)
 		}
 	}
-	s += 11 + msgp.Int64Size + 11 + msgp.Int64Size + 6 + z.Quota.Msgsize()
+	s += 11 + msgp.Int64Size + 11 + msgp.Int64Size + 6 + z.Quota.Msgsize() + 7
+	if z.Import == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Import.Msgsize()
+	}
 	return
 }
 

@@ -245,6 +245,6 @@ type VersionList struct {
 	IsTruncated bool
 	// RecordVersion is that of the record that was read, or zero if the key has none.
 	RecordVersion version.Version
-	// nullMarker holds the timestamp and nonce of the null version in Versions, in the form of a version ID.
-	nullMarker VersionID
+	// markers holds the timestamp and nonce, in the form of a version ID, of each null or imported version by its index in Versions.
+	markers map[int]VersionID
 }

@@ -65,7 +65,7 @@ func (h *objectRequest) guardAgainstAbandonment(change *register.Change, command
 // isOverwrite reports whether command replaces the current version, whatever that is.
 func isOverwrite(command *machine.Command) bool {
 	if put := command.Put; put != nil {
-		return put.Conditions == WriteConditions{} && put.Source == nil && put.Reserved == nil
+		return put.Conditions == WriteConditions{} && put.Source == nil && put.Reserved == nil && put.Import == nil
 	}
 	deletion := command.Delete
 	return deletion != nil && deletion.Selector == machine.Selector{} && deletion.Conditions == machine.DeleteConditions{}

@@ -72,7 +72,11 @@ func (s *Service) attemptCopy(input CopyInput) (CopyOutput, error) {
 	put := &machine.PutCommand{Version: machine.Descriptor{Attributes: attributes}, Conditions: input.Conditions}
 	put.EventType = event.CreatedByCopy
 	if isSameKey {
-		requested, _ := machine.ParseVersionID(input.Source.VersionID) // openCopySource has parsed it.
+		requested, err := machine.ParseVersionID(input.Source.VersionID)
+		if err != nil {
+			// openCopySource has found an imported version with the ID.
+			requested = source.version.MakeSelector()
+		}
 		h.copyCondition = &machine.SourceCondition{Requested: requested, Read: source.version.MakeSelector(), CopiesTags: !input.ReplacesTags}
 	}
 	output, err := h.putVersion(put, &payload)

@@ -86,8 +86,8 @@ func (s *Service) deletePagedVersions(deletions []*Deletion) {
 
 // planPagedDeletion returns nil unless the Machine is expected to remove a paged version for input.
 func (h *objectRequest) planPagedDeletion(value *machine.Value, input *DeleteInput) *machine.PagedDeletion {
-	s, err := parseExactVersionID(input.VersionID)
-	if err != nil || input.Authorizer == nil {
+	s, err := h.parseVersionID(input.VersionID)
+	if err != nil || s.Timestamp == 0 || input.Authorizer == nil {
 		return nil
 	}
 	paged, _, err := h.findPagedVersion(value, s)
@@ -99,7 +99,9 @@ func (h *objectRequest) planPagedDeletion(value *machine.Value, input *DeleteInp
 		return nil
 	}
 	// The other attributes would only enlarge the command.
-	version.Attributes, paged.Version = Attributes{Lock: version.Attributes.Lock, StorageClass: version.Attributes.StorageClass}, &version
+	attributes := version.Attributes
+	version.Attributes = Attributes{Lock: attributes.Lock, StorageClass: attributes.StorageClass, Source: attributes.Source}
+	paged.Version = &version
 	request := machine.DeleteCommand{Selector: s, Conditions: input.Conditions, BypassGovernance: input.BypassGovernance}
 	// The page is immutable, so the check above holds at the commit.
 	request.Conditions.Access = nil

@@ -157,7 +157,7 @@ func (h *objectRequest) readVersion(id VersionID, withBlob bool) (*machine.Descr
 }
 
 func (h *objectRequest) findVersion(id VersionID, withBlob bool) (*machine.Descriptor, []blob.Copy, error) {
-	s, err := machine.ParseVersionID(id)
+	s, err := h.parseVersionID(id)
 	if err != nil {
 		return nil, nil, err
 	}

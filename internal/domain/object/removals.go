@@ -32,7 +32,7 @@ func (s *Service) PlanRemovals(key catalog.Key, record *register.Record) ([]Remo
 	if err := planner.value.DecodeRecord(record); err != nil {
 		return nil, err
 	}
-	if planner.value.DropExpiredTrash(planner.clock.GetTrashCutoff(h.bucket.ID)) {
+	if planner.value.DropExpiredTrash(planner.clock.GetTrashCutoff(h.bucket.ID)) || planner.value.HasOnlyObsoleteMark(h.bucket) {
 		planner.removals = append(planner.removals, Removal{Kind: EmptyTrash, Key: key})
 	}
 	planner.isPurging = machine.IsPurgeDue(h.bucket, planner.clock.ClusterTime)

@@ -267,10 +267,7 @@ func (h *objectRequest) scanParts(first, last catalog.UploadID, marker int, visi
 
 // FormatMarker returns the marker of ListVersions that follows Versions[index], also once that version is deleted.
 func (l *VersionList) FormatMarker(index int) VersionID {
-	if l.Versions[index].VersionID == NullVersion {
-		return l.nullMarker
-	}
-	return l.Versions[index].VersionID
+	return cmp.Or(l.markers[index], l.Versions[index].VersionID)
 }
 
 // makeUploadID returns 7 bytes of Unix microseconds and 9 random bytes.

@@ -23,7 +23,7 @@ func (s *Service) modifyVersion(target Target, id VersionID, c machine.Command, 
 	if err != nil {
 		return machine.Result{}, err
 	}
-	if *selected, err = machine.ParseVersionID(id); err != nil {
+	if *selected, err = h.parseVersionID(id); err != nil {
 		return machine.Result{}, err
 	}
 	return h.commitWithPaging(&mutation{key: h.key, command: c})
@@ -113,9 +113,16 @@ func (s *Service) ListBareVersions(target Target, marker VersionID, maxCount int
 
 func (s *Service) listVersions(target Target, marker VersionID, maxCount int, withAttributes bool) (VersionList, error) {
 	h, err := s.openTarget(target)
-	start, markerErr := machine.ParseVersionID(marker)
-	if err = cmp.Or(err, markerErr); err != nil {
+	if err != nil {
 		return VersionList{}, err
+	}
+	start, err := h.parseVersionID(marker)
+	if err != nil {
+		return VersionList{}, err
+	}
+	if _, err := machine.ParseVersionID(marker); err != nil && start == absentSelector {
+		return VersionList{}, machine.NewError(CodeInvalidArgument,
+			"version-id-marker=%.64q names no version of the key; send the NextVersionIdMarker of a listing", marker)
 	}
 	value, err := h.readValue()
 	if err != nil {
@@ -130,11 +137,11 @@ func (s *Service) listVersions(target Target, marker VersionID, maxCount int, wi
 	if err != nil {
 		return VersionList{}, err
 	}
-	list := VersionList{IsTruncated: len(versions) > maxCount, RecordVersion: value.RecordVersion}
+	list := VersionList{IsTruncated: len(versions) > maxCount, RecordVersion: value.RecordVersion, markers: map[int]VersionID{}}
 	for index := range min(len(versions), maxCount) {
 		list.Versions = append(list.Versions, versions[index].MakeInfo())
-		if versions[index].IsNull {
-			list.nullMarker = machine.FormatVersionID(versions[index].Timestamp, versions[index].Nonce)
+		if version := &versions[index]; version.IsNull || version.Attributes.Source != nil {
+			list.markers[index] = machine.FormatVersionID(version.Timestamp, version.Nonce)
 		}
 	}
 	return list, nil
@@ -147,7 +154,7 @@ func (h *objectRequest) readVersionsBelow(value *machine.Value, upperBound int64
 		if index := slices.IndexFunc(versions, func(version machine.Descriptor) bool { return version.Timestamp < upperBound }); index >= 0 {
 			selected = append(selected, versions[index:]...)
 			for added := len(selected) - len(versions[index:]); added < len(selected) && !withAttributes; added++ {
-				selected[added].Attributes = Attributes{StorageClass: selected[added].Attributes.StorageClass}
+				selected[added].Attributes = Attributes{StorageClass: selected[added].Attributes.StorageClass, Source: selected[added].Attributes.Source}
 			}
 		}
 	}

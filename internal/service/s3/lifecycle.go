@@ -122,13 +122,13 @@ func (h configurationHandler) getBucketLifecycle() error {
 	if err != nil {
 		return err
 	}
-	if configuration.Lifecycle == nil {
+	if configuration.StoredLifecycle == nil {
 		return newError("NoSuchLifecycleConfiguration", "The bucket has no lifecycle configuration.")
 	}
-	h.response.setTransitionSizeHeader(configuration.Lifecycle)
+	h.response.setTransitionSizeHeader(configuration.StoredLifecycle)
 	writer := s3xml.NewResultWriter("LifecycleConfiguration")
-	for index := range configuration.Lifecycle.Rules {
-		addLifecycleRule(writer, &configuration.Lifecycle.Rules[index])
+	for index := range configuration.StoredLifecycle.Rules {
+		addLifecycleRule(writer, &configuration.StoredLifecycle.Rules[index])
 	}
 	return h.response.sendXML(200, writer)
 }

@@ -80,6 +80,7 @@ const (
 	RemovalMethods
 	NodeMethods
 	StreamMethods
+	ImportMethods
 )
 
 // Descriptor is the untyped description of a method.

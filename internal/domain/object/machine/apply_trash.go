@@ -109,7 +109,7 @@ func (u *update) emptyTrash() error {
 	if u.bucket.Policy == ring.Hot && slices.ContainsFunc(u.value.TrashPages, hasAnchors) {
 		u.retired = append(u.retired, RetiredAnchorsID)
 	}
-	if !u.value.DropExpiredTrash(cutoff) {
+	if !u.value.DropExpiredTrash(cutoff) && !u.value.HasOnlyObsoleteMark(u.bucket) {
 		return NewError(CodePreconditionFailed, "key=%v has no trash older than trash_retention=%v, or a circuit breaker is tripped",
 			u.input.Key, u.input.Map.Settings.TrashRetention)
 	}
@@ -131,7 +131,7 @@ func (u *update) movePagedTrash() error {
 // ComputeRestoreDigest covers all that a restore is planned from.
 func (v *Value) ComputeRestoreDigest() [16]byte {
 	covered := *v
-	covered.LastTimestamp, covered.Uploads, covered.UploadPages = 0, nil, nil
+	covered.LastTimestamp, covered.Uploads, covered.UploadPages, covered.ImportMark = 0, nil, nil, nil
 	return xxh3.Hash128(covered.encodeForDigest()).Bytes()
 }
 

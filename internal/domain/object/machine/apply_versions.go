@@ -94,6 +94,7 @@ func (u *update) removeVersion(target location, bypassGovernance bool) error {
 		return err
 	}
 	u.noteAffectedVersion(target.version)
+	u.noteRemovedSource(target.version)
 	if u.command.Remove == nil {
 		u.retireBlob(target.version.Blob)
 		u.retireUpload(target.version.Upload)
@@ -153,6 +154,9 @@ func (u *update) addVersion(version Descriptor) error {
 }
 
 func (u *update) putVersion() error {
+	if u.command.Put.Import != nil {
+		return u.importVersion()
+	}
 	version := u.command.Put.Version
 	if version.Upload != nil {
 		upload, err := u.closeUpload(*version.Upload)
@@ -163,6 +167,8 @@ func (u *update) putVersion() error {
 	} else if err := u.checkNewLock(version.Attributes.Lock); err != nil {
 		return err
 	}
+	// A client may complete the upload of an import.
+	version.Attributes.Source = nil
 	if err := u.command.Put.Conditions.Check(u.value.FindCurrent()); err != nil {
 		return err
 	}
@@ -198,6 +204,7 @@ func (u *update) deleteVersion() error {
 		return CheckReadable(nil, request.Selector)
 	}
 	u.noteClientDeletion(request, target.version != nil)
+	u.noteNullDeletion(request.Selector)
 	// A marker lets the version that it hides expire. Other markers have no bound, and could use up the reserve.
 	hidesVersion := target.version != nil && !target.version.IsDeleteMarker
 	nullIndex := FindVersionIndex(u.value.Versions, Selector{IsNull: true})
@@ -240,10 +247,11 @@ func (u *update) deleteCurrent() error {
 
 func (u *update) editVersion() error {
 	edit := u.command.Edit
-	if err := u.checkNewLock(edit.Attributes.Lock); err != nil {
+	// An imported retention may have ended.
+	if err := u.checkNewLock(edit.Attributes.Lock); err != nil && edit.Import == nil {
 		return err
 	}
-	if edit.SetsRetention && u.configuration.Lock == nil {
+	if (edit.SetsRetention || edit.Attributes.Lock != Lock{}) && u.configuration.Lock == nil {
 		return NewMissingLockError()
 	}
 	target, err := u.locateVersion(edit.Selector)
@@ -252,6 +260,11 @@ func (u *update) editVersion() error {
 	}
 	if err := CheckReadable(target.version, edit.Selector); err != nil {
 		return err
+	}
+	if edit.Import != nil {
+		if err := u.checkImportedEdit(edit.Import, target.version); err != nil {
+			return err
+		}
 	}
 	if edit.Authorized != nil && !edit.Authorized.grantsSameAccess(&target.version.Attributes) {
 		return NewError(CodeSlowDown, "the tags or the ACL of the version changed during the request")
@@ -279,6 +292,10 @@ func (u *update) editVersion() error {
 func (e *EditCommand) ApplyTo(attributes *Attributes) {
 	if e.ReplacesACL {
 		attributes.ACL = e.Attributes.ACL
+	} else if e.Import == nil && attributes.Source != nil {
+		// A cached page shares the Source.
+		attributes.Source = new(*attributes.Source)
+		attributes.Source.IsEdited = true
 	}
 	if e.ReplacesTags {
 		attributes.Tags = e.Attributes.Tags

@@ -43,6 +43,8 @@ type Attributes struct {
 	Envelope encryption.Envelope
 	// StorageClass is a result of object.Service.ResolveStorageClass.
 	StorageClass lifecycle.StorageClass
+	// Source is nil unless an import has created the version or upload.
+	Source *Source
 }
 
 // Header is a stored HTTP header.

@@ -18,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Attributes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Headers)))
 	for za0001 := range z.Headers {
 		// array header, size 2
@@ -46,6 +46,15 @@ func (z *Attributes) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "StorageClass")
 		return
+	}
+	if z.Source == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Source.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
+			return
+		}
 	}
 	return
 }
@@ -204,6 +213,25 @@ func (z *Attributes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Source = nil
+		} else {
+			if z.Source == nil {
+				z.Source = new(Source)
+			}
+			bts, err = z.Source.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Source")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -227,6 +255,11 @@ func (z *Attributes) Msgsize() (s int) {
 		s += z.Tags[za0002].Msgsize()
 	}
 	s += z.Lock.Msgsize() + msgp.BytesPrefixSize + len(z.ACL) + msgp.BytesPrefixSize + len([]byte(z.Envelope)) + z.StorageClass.Msgsize()
+	if z.Source == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Source.Msgsize()
+	}
 	return
 }
 

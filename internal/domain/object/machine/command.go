@@ -100,6 +100,8 @@ type PutCommand struct {
 	Reserved *Selector
 	// EventType tells a PUT, a POST and a copy apart.
 	EventType event.Type
+	// Import, unless it is nil, keeps the identity and the attributes of Version. It needs rpc.GateImport.
+	Import *ImportCondition
 }
 
 // SourceCondition requires that Requested still selects the version Read.
@@ -143,6 +145,8 @@ type EditCommand struct {
 	ReplacesACL      bool
 	// Authorized, if set, holds the tags and the ACL that permitted the edit. The version must still have them.
 	Authorized *Attributes
+	// Import is nil for a client's edit.
+	Import *ImportCondition
 }
 
 // RemoveCommand executes a Removal.

@@ -1141,8 +1141,8 @@ func (z *DropLostCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EditCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.Selector.IsNull)
@@ -1163,6 +1163,15 @@ func (z *EditCommand) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Authorized.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Authorized")
+			return
+		}
+	}
+	if z.Import == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Import.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Import")
 			return
 		}
 	}
@@ -1279,6 +1288,25 @@ func (z *EditCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Import = nil
+		} else {
+			if z.Import == nil {
+				z.Import = new(ImportCondition)
+			}
+			bts, err = z.Import.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Import")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1298,6 +1326,11 @@ func (z *EditCommand) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Authorized.Msgsize()
+	}
+	if z.Import == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Import.Msgsize()
 	}
 	return
 }
@@ -1687,8 +1720,8 @@ func (z *Promotion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PutCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -1721,6 +1754,15 @@ func (z *PutCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "EventType")
 		return
+	}
+	if z.Import == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Import.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Import")
+			return
+		}
 	}
 	return
 }
@@ -1830,6 +1872,25 @@ func (z *PutCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Import = nil
+		} else {
+			if z.Import == nil {
+				z.Import = new(ImportCondition)
+			}
+			bts, err = z.Import.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Import")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1856,6 +1917,11 @@ func (z *PutCommand) Msgsize() (s int) {
 		s += 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size
 	}
 	s += z.EventType.Msgsize()
+	if z.Import == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Import.Msgsize()
+	}
 	return
 }
 

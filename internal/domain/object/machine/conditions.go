@@ -95,7 +95,7 @@ func (c *DeleteConditions) Check(target *Descriptor) error {
 		return NewPreconditionError("If-Match")
 	case c.IfMatchSize != nil && *c.IfMatchSize != target.Size:
 		return NewPreconditionError("x-amz-if-match-size")
-	case c.IfMatchLastModified != nil && *c.IfMatchLastModified != ConvertTimestamp(target.Timestamp).Unix():
+	case c.IfMatchLastModified != nil && *c.IfMatchLastModified != target.ModifiedAt().Unix():
 		return NewPreconditionError("x-amz-if-match-last-modified-time")
 	}
 	return nil

@@ -49,8 +49,10 @@ type LockConfiguration struct {
 type Configuration struct {
 	// Versioning is VersioningEnabled whenever Lock is set, whatever its own document says.
 	Versioning Versioning
-	// Lock and Lifecycle are nil if their documents are absent.
-	Lock      *LockConfiguration
+	// Lock and StoredLifecycle are nil if their documents are absent.
+	Lock            *LockConfiguration
+	StoredLifecycle *lifecycle.Configuration
+	// Lifecycle holds the rules in force. It is nil while an import suspends them.
 	Lifecycle *lifecycle.Configuration
 	// Notifications has no rules if its document is absent.
 	Notifications event.Configuration
@@ -68,7 +70,7 @@ func DecodeConfiguration(bucket *catalog.Bucket) (*Configuration, error) {
 	}{
 		{VersioningDocument, &configuration.Versioning, func() {}},
 		{LockDocument, &lock, func() { configuration.Lock, configuration.Versioning = &lock, VersioningEnabled }},
-		{LifecycleDocument, &rules, func() { configuration.Lifecycle = &rules }},
+		{LifecycleDocument, &rules, func() { configuration.StoredLifecycle = &rules }},
 		{NotificationDocument, &configuration.Notifications, func() {}},
 	} {
 		encoded, found := bucket.Configurations[document.name]
@@ -79,6 +81,9 @@ func DecodeConfiguration(bucket *catalog.Bucket) (*Configuration, error) {
 			return nil, NewError(CodeInternalError, "bucket_id=%d document=%s: %v", bucket.ID, document.name, err)
 		}
 		document.publish()
+	}
+	if HasLifecycle(bucket) {
+		configuration.Lifecycle = configuration.StoredLifecycle
 	}
 	return configuration, nil
 }
@@ -121,7 +126,7 @@ func EncodeLifecycle(rules *lifecycle.Configuration) ([]byte, error) {
 	return Encode(rules), nil
 }
 
-// HasLifecycle reports whether bucket has a lifecycle configuration.
+// HasLifecycle reports whether bucket has a lifecycle configuration that is in force.
 func HasLifecycle(bucket *catalog.Bucket) bool {
-	return bucket.Configurations[LifecycleDocument] != nil
+	return bucket.Configurations[LifecycleDocument] != nil && !bucket.Import.SuspendsLifecycle()
 }

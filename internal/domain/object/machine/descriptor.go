@@ -56,7 +56,7 @@ func CheckReadable(version *Descriptor, s Selector) error {
 	case version.IsDeleteMarker:
 		return &Error{
 			Code: CodeMethodNotAllowed, Message: "the version is a delete marker",
-			DeleteMarker: version.FormatID(), DeleteMarkerCreatedAt: ConvertTimestamp(version.Timestamp).Unix(),
+			DeleteMarker: version.FormatID(), DeleteMarkerCreatedAt: version.ModifiedAt().Unix(),
 		}
 	}
 	return nil
@@ -74,7 +74,7 @@ func (c *Configuration) FormatVisibleID(version *Descriptor) VersionID {
 func (d *Descriptor) MakeLifecycleVersion(name string, newerCount int, isOnlyVersion bool) lifecycle.ObjectVersion {
 	version := lifecycle.ObjectVersion{
 		Name: name, Size: d.Size, Tags: d.Attributes.Tags, IsDeleteMarker: d.IsDeleteMarker,
-		ModifiedAt: ConvertTimestamp(d.Timestamp), IsOnlyVersion: isOnlyVersion, ClusterTimeAge: time.Duration(d.ClusterTimeAge) * time.Second,
+		ModifiedAt: d.ModifiedAt(), IsOnlyVersion: isOnlyVersion, ClusterTimeAge: time.Duration(d.ClusterTimeAge) * time.Second,
 	}
 	if newerCount > 0 {
 		version.NoncurrentSince, version.NewerNoncurrentCount = ConvertTimestamp(d.NoncurrentSince), newerCount-1
@@ -82,9 +82,20 @@ func (d *Descriptor) MakeLifecycleVersion(name string, newerCount int, isOnlyVer
 	return version
 }
 
+// ModifiedAt returns the LastModified that clients see.
+func (d *Descriptor) ModifiedAt() time.Time {
+	if source := d.Attributes.Source; source != nil {
+		return time.UnixMilli(source.ModifiedAt)
+	}
+	return ConvertTimestamp(d.Timestamp)
+}
+
 func (d *Descriptor) FormatID() VersionID {
 	if d.IsNull {
 		return NullVersion
+	}
+	if source := d.Attributes.Source; source != nil && source.ID != "" {
+		return source.ID
 	}
 	return FormatVersionID(d.Timestamp, d.Nonce)
 }
@@ -92,6 +103,9 @@ func (d *Descriptor) FormatID() VersionID {
 func (d *Descriptor) FormatETag() string {
 	if d.IsDeleteMarker {
 		return ""
+	}
+	if source := d.Attributes.Source; source != nil && source.ETag != "" {
+		return source.ETag
 	}
 	etag := hex.AppendEncode(make([]byte, 0, 48), d.MD5[:])
 	if d.PartCount > 0 {
@@ -103,7 +117,7 @@ func (d *Descriptor) FormatETag() string {
 func (d *Descriptor) MakeInfo() Info {
 	return Info{
 		VersionID: d.FormatID(), IsLatest: d.NoncurrentSince == 0, IsDeleteMarker: d.IsDeleteMarker,
-		Size: d.Size, ETag: d.FormatETag(), LastModified: ConvertTimestamp(d.Timestamp),
+		Size: d.Size, ETag: d.FormatETag(), LastModified: d.ModifiedAt(),
 		Checksum: d.Checksum, PartCount: d.PartCount, Attributes: omitUploadHeaders(d.Attributes),
 	}
 }

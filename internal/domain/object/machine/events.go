@@ -25,6 +25,8 @@ func (u *update) classifyEffect() (event.Type, []event.Version) {
 	c := &u.command
 	removalType, markerType := event.Deleted, event.DeleteMarkerCreated
 	switch {
+	case c.Put != nil && c.Put.Import != nil, c.Edit != nil && c.Edit.Import != nil:
+		return 0, nil
 	case c.Put != nil && c.Put.Version.Upload != nil:
 		return event.CreatedByUpload, []event.Version{u.describeVersion(u.value.FindCurrent())}
 	case c.Put != nil:

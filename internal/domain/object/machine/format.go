@@ -37,6 +37,8 @@ type Value struct {
 	DeletedRanges []TimestampRange
 	// UploadPages holds the open uploads that are older than Uploads, oldest first.
 	UploadPages []UploadPageRef
+	// ImportMark is nil unless an import has been open since the previous update.
+	ImportMark *ImportMark
 
 	// RecordVersion is that of the record from which the value was decoded.
 	RecordVersion version.Version `msg:"-"`

@@ -1023,8 +1023,8 @@ func (z *UploadPageRef) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Value) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendInt64(o, z.LastTimestamp)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
 	for za0001 := range z.Versions {
@@ -1089,6 +1089,15 @@ func (z *Value) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0x92)
 			o = msgp.AppendInt(o, z.UploadPages[za0007].Counters[za0008].Index)
 			o = msgp.AppendInt64(o, z.UploadPages[za0007].Counters[za0008].ByteCount)
+		}
+	}
+	if z.ImportMark == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ImportMark.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportMark")
+			return
 		}
 	}
 	return
@@ -1389,6 +1398,25 @@ func (z *Value) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ImportMark = nil
+		} else {
+			if z.ImportMark == nil {
+				z.ImportMark = new(ImportMark)
+			}
+			bts, err = z.ImportMark.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportMark")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1426,6 +1454,11 @@ func (z *Value) Msgsize() (s int) {
 	s += msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.DeletedRanges) * (15 + msgp.Int64Size + msgp.Int64Size)) + msgp.ArrayHeaderSize
 	for za0007 := range z.UploadPages {
 		s += 1 + z.UploadPages[za0007].Page.Msgsize() + msgp.ArrayHeaderSize + (len(z.UploadPages[za0007].Counters) * (17 + msgp.IntSize + msgp.Int64Size))
+	}
+	if z.ImportMark == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ImportMark.Msgsize()
 	}
 	return
 }

@@ -181,6 +181,9 @@ func modifyObject(modify func(u *update) error) operation {
 		}
 		u.recordClusterTimeAge()
 		u.recordMarkerOrigin()
+		if !u.bucket.Import.IsOpen() {
+			u.value.ImportMark = nil
+		}
 		switch next := u.value.EncodeState(); {
 		case len(next.Value) <= register.MaxValueSize:
 			return next, nil

@@ -15,6 +15,10 @@ func (v *CurrentVersion) FormatMarker() VersionID {
 	if v.VersionID == NullVersion {
 		return FormatVersionID(v.LastModified.UnixMicro(), 0)
 	}
+	if _, err := ParseVersionID(v.VersionID); err != nil {
+		// The timestamp of an imported version may differ from its date.
+		return FormatVersionID(1, 0)
+	}
 	return v.VersionID
 }
 

@@ -27,7 +27,8 @@ func (v *Value) encodeForDigest() []byte {
 	fields[trashFieldIndex] = trimElements(fields[trashFieldIndex], v.Trash, trimDescriptor)
 	fields[pagesFieldIndex] = trimElements(fields[pagesFieldIndex], v.Pages, trimPageRef)
 	fields[trashPagesFieldIndex] = trimElements(fields[trashPagesFieldIndex], v.TrashPages, trimPageRef)
-	return appendArray([]byte{formatVersion}, fields)
+	// The last field is the ImportMark, which the digest does not cover.
+	return appendArray([]byte{formatVersion}, fields[:len(fields)-1])
 }
 
 // trimElements applies trim to each tuple of the array encoded, which is the encoding of elements.
@@ -41,7 +42,8 @@ func trimElements[T any](encoded []byte, elements []T, trim func(*T, []msgp.Raw)
 
 func trimDescriptor(version *Descriptor, tuple []msgp.Raw) []msgp.Raw {
 	trimBlobRef(&version.Blob, &tuple[versionBlobFieldIndex])
-	removeZeroFields(&tuple[attributesFieldIndex], !version.Attributes.StorageClass.IsCold(), len(version.Attributes.Envelope) == 0)
+	attributes := &version.Attributes
+	removeZeroFields(&tuple[attributesFieldIndex], attributes.Source == nil, !attributes.StorageClass.IsCold(), len(attributes.Envelope) == 0)
 	if version.ClusterTimeAge == 0 && version.MarkerOrigin == MarkerOriginUnknown {
 		return tuple[:len(tuple)-2]
 	}

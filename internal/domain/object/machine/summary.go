@@ -79,7 +79,7 @@ func Summarize(state register.State) (Summary, error) {
 	if current := value.FindCurrent(); current != nil && !current.IsDeleteMarker {
 		summary.HasOtherVersions = len(value.Versions) > 1 || len(value.Pages) > 0
 		summary.Current = &CurrentVersion{
-			current.FormatID(), current.Size, current.FormatETag(), ConvertTimestamp(current.Timestamp),
+			current.FormatID(), current.Size, current.FormatETag(), current.ModifiedAt(),
 			current.Checksum.Algorithm, current.Checksum.Type(), current.Attributes.StorageClass,
 		}
 	}

@@ -62,12 +62,16 @@ func (v *Value) EncodeState() *register.State {
 	if !v.HasTrash() {
 		v.NullReplacedAt, v.DeletedRanges = 0, nil
 	}
-	state := &register.State{Value: Encode(v), IsTombstone: len(v.Versions)+len(v.Uploads)+len(v.UploadPages) == 0 && !v.HasTrash()}
+	state := &register.State{Value: Encode(v), IsTombstone: v.isEmpty() && v.ImportMark == nil}
 	if current := v.FindCurrent(); current != nil && current.IsSmall() {
 		probeBlob := current.Blob.ID
 		state.ProbeBlob = &probeBlob
 	}
 	return state
+}
+
+func (v *Value) isEmpty() bool {
+	return len(v.Versions)+len(v.Uploads)+len(v.UploadPages) == 0 && !v.HasTrash()
 }
 
 func (v *Value) FindCurrent() *Descriptor {

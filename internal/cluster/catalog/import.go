@@ -1,0 +1,58 @@
+package catalog
+
+//go:generate go tool msgp -file import.go -io=false -tests=false
+
+// ImportState is the stage of an Import. The values are part of the disk format.
+type ImportState uint8
+
+// The import states. Only an open import accepts versions, and no other state leads back to it.
+const (
+	// ImportOpen makes the bucket remember what its clients delete, and suspends its lifecycle rules.
+	ImportOpen ImportState = iota
+	// ImportAborted follows a purge order, which discards that memory. The lifecycle rules stay suspended.
+	ImportAborted
+	// ImportFinished means that an administrator has ended the import.
+	ImportFinished
+)
+
+// Import is the source from which a bucket receives versions with their identities. It needs rpc.GateImport.
+type Import struct {
+	State ImportState
+	// ID is the revision that opened the import.
+	ID Revision
+	// Run is the revision that started the latest pass over the source. A write of any other run is refused.
+	Run Revision
+	// IsPaused refuses the writes of Run too.
+	IsPaused bool
+	// IsDryRun means that Run only compares the buckets.
+	IsDryRun bool
+	// Concurrency is the number of keys that the cluster transfers at a time.
+	Concurrency int
+	// Endpoint and SourceBucket are for display. SourceBucket never changes.
+	Endpoint, SourceBucket string
+	// Credential is like Target.Credential. It is nil unless the import is open.
+	Credential *AccessKey
+}
+
+// IsOpen accepts a nil i.
+func (i *Import) IsOpen() bool { return i != nil && i.State == ImportOpen }
+
+// PermitsRun reports whether run is the current one and may proceed. It accepts a nil i.
+func (i *Import) PermitsRun(run Revision) bool { return i.IsOpen() && !i.IsPaused && i.Run == run }
+
+// SuspendsLifecycle accepts a nil i.
+func (i *Import) SuspendsLifecycle() bool { return i != nil && i.State != ImportFinished }
+
+// WithCredential returns a copy of i that has credential.
+func (i *Import) WithCredential(credential *AccessKey) *Import {
+	updated := *i
+	updated.Credential = credential
+	return &updated
+}
+
+// WithImport returns a copy of b that has updated as its Import.
+func (b *Bucket) WithImport(updated *Import) *Bucket {
+	bucket := *b
+	bucket.Import = updated
+	return &bucket
+}

@@ -1,0 +1,217 @@
+package object
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"time"
+
+	"ringstore/internal/base/checksum"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/machine"
+)
+
+// The refusals of a KeyImport.
+const (
+	CodeImportConflict = machine.CodeImportConflict
+	CodeImportDeleted  = machine.CodeImportDeleted
+	CodeImportFenced   = machine.CodeImportFenced
+	CodeImportStale    = machine.CodeImportStale
+)
+
+// SourceVersion is a version or delete marker as another store lists it.
+type SourceVersion = machine.SourceVersion
+
+// SourceContents is what another store returns for a version.
+type SourceContents struct {
+	Attributes Attributes
+	// Checksum is zero if the store has none.
+	Checksum checksum.Value
+	// PartSizes is nil for a version that is stored as one blob. Otherwise its sum is the size of the version.
+	PartSizes []int64
+	// IsETagOpaque means that the ETag need not follow from the MD5 of the bytes, or of the parts.
+	IsETagOpaque bool
+	// OpenRange is called once for each part that is missing, concurrently, or once for the whole version.
+	OpenRange func(offset, length int64) (io.ReadCloser, error)
+}
+
+// KeyImport writes versions with given identities to one key. Each write is refused unless its run is current and no other
+// import has changed the key since OpenImport. It is not safe for concurrent use.
+type KeyImport struct {
+	request   objectRequest
+	condition machine.ImportCondition
+	// value is as OpenImport has read it.
+	value machine.Value
+	// imported holds the imported versions of the key by their source digest.
+	imported map[uint64]*machine.Descriptor
+}
+
+// runAuthorizer makes the writes of a run subject to restricting changes of the bucket, like those of a client.
+type runAuthorizer struct {
+	bucket catalog.BucketID
+	run    catalog.Revision
+}
+
+func (a runAuthorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
+	bucket := m.FindBucket(a.bucket)
+	if bucket == nil || !bucket.Import.PermitsRun(a.run) {
+		return catalog.Access{}, machine.NewError(CodeImportFenced, "run=%d of bucket_id=%d has ended", a.run, a.bucket)
+	}
+	return catalog.Access{Tenant: bucket.Tenant, Revision: m.Revision}, nil
+}
+
+// OpenImport reads all versions of target for the catalog.Import.Run run. It ignores target.Authorizer. Only a node may write.
+func (s *Service) OpenImport(target Target, run catalog.Revision) (*KeyImport, error) {
+	target.Authorizer = runAuthorizer{target.Bucket, run}
+	h, err := s.openTarget(target)
+	if err != nil {
+		return nil, err
+	}
+	k := &KeyImport{request: h, condition: machine.ImportCondition{Run: run}, imported: map[uint64]*machine.Descriptor{}}
+	if k.value, err = h.readValue(); err != nil {
+		return nil, err
+	}
+	if mark := k.value.ImportMark; mark != nil {
+		k.condition.Sequence = mark.Sequence
+	}
+	versions, err := h.readAllVersions(k.value.Versions, k.value.Pages)
+	for index := range versions {
+		if version := &versions[index]; version.Attributes.Source != nil {
+			k.imported[version.ComputeSourceDigest()] = version
+		}
+	}
+	return k, err
+}
+
+func (k *KeyImport) findDescriptor(version SourceVersion) *machine.Descriptor {
+	return k.imported[new(version.MakeDescriptor()).ComputeSourceDigest()]
+}
+
+// FindVersion returns nil unless the key holds version.
+func (k *KeyImport) FindVersion(version SourceVersion) *Info {
+	if stored := k.findDescriptor(version); stored != nil {
+		return new(stored.MakeInfo())
+	}
+	return nil
+}
+
+// ListOtherVersions returns the imported versions of the key that are not among listed, in order of ID.
+func (k *KeyImport) ListOtherVersions(listed []SourceVersion) (ids []VersionID) {
+	isListed := map[VersionID]bool{}
+	for _, version := range listed {
+		isListed[version.ID] = true
+	}
+	for _, stored := range k.imported {
+		if id := stored.FormatID(); !isListed[id] {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// PendingVersion is a version whose position in its key is decided.
+type PendingVersion struct {
+	descriptor machine.Descriptor
+	listed     SourceVersion
+}
+
+// PlanVersion positions history[index], which the key lacks, between its neighbors. history is in the source's order, oldest first.
+// The error anticipates a refusal of PutVersion, so that no bytes are transferred in vain.
+func (k *KeyImport) PlanVersion(history []SourceVersion, index int) (PendingVersion, error) {
+	pending := PendingVersion{descriptor: history[index].MakeDescriptor(), listed: history[index]}
+	version := &pending.descriptor
+	if err := pending.listed.Validate(); err != nil {
+		return pending, err
+	}
+	var older, newer *machine.Descriptor
+	for other := index - 1; other >= 0 && older == nil; other-- {
+		older = k.findDescriptor(history[other])
+	}
+	// A first import has no newer version, and must not search the rest of a long history for each.
+	if len(k.value.Versions) > 0 {
+		for other := index + 1; other < len(history) && newer == nil; other++ {
+			newer = k.findDescriptor(history[other])
+		}
+	}
+	if version.IsNull || version.Attributes.Source.ID != "" {
+		if newer != nil {
+			version.Timestamp = min(version.Timestamp, newer.Timestamp-1)
+		}
+		if older != nil {
+			version.Timestamp = max(version.Timestamp, older.Timestamp+1)
+		}
+	}
+	err := k.value.CheckImport(version)
+	if err == nil && (older != nil && version.Timestamp <= older.Timestamp || newer != nil && version.Timestamp >= newer.Timestamp) {
+		err = machine.NewError(CodeImportConflict, "no timestamp lies between those of the neighboring versions")
+	}
+	return pending, err
+}
+
+// PutVersion stores pending after it has verified the size, the ETag and the checksum. contents is nil for a delete marker.
+func (k *KeyImport) PutVersion(pending PendingVersion, contents *SourceContents) (err error) {
+	h, put := &k.request, &machine.PutCommand{Version: pending.descriptor, Import: new(k.condition)}
+	if contents != nil {
+		source := put.Version.Attributes.Source
+		put.Version.Attributes = contents.Attributes
+		put.Version.Attributes.Source = source
+		err = put.Version.Attributes.Validate()
+	}
+	switch {
+	case err != nil:
+	case contents == nil:
+		_, err = h.commitWithPaging(&mutation{key: h.key, command: machine.Command{Put: put}})
+	case contents.PartSizes != nil:
+		err = k.putParts(put, pending.listed, contents)
+	default:
+		err = k.putBlob(put, pending.listed, contents)
+	}
+	if err == nil {
+		k.condition.Sequence++
+		k.imported[put.Version.ComputeSourceDigest()] = &put.Version
+	}
+	return err
+}
+
+func (k *KeyImport) putBlob(put *machine.PutCommand, listed SourceVersion, contents *SourceContents) error {
+	body, err := contents.OpenRange(0, listed.Size)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	payload := Payload{Reader: body, Size: listed.Size, Checksum: contents.Checksum}
+	payload.Checksum.Algorithm = cmp.Or(payload.Checksum.Algorithm, DefaultChecksumAlgorithm)
+	if digest := parsePartETag(listed.ETag); !contents.IsETagOpaque {
+		payload.MD5, put.Version.Attributes.Source.ETag = digest[:], ""
+	}
+	_, err = k.request.putVersion(put, &payload)
+	return err
+}
+
+// UpdateVersion gives version, which the key holds, the tags and the lock of attributes. It shortens no retention that is in force.
+func (k *KeyImport) UpdateVersion(version SourceVersion, attributes Attributes) error {
+	stored := k.findDescriptor(version)
+	if err := attributes.Validate(); err != nil {
+		return err
+	}
+	edit := &machine.EditCommand{
+		Selector: stored.MakeSelector(), ReplacesTags: true, Attributes: Attributes{Tags: attributes.Tags, Lock: attributes.Lock},
+		SetsRetention: attributes.Lock.Retention != stored.Attributes.Lock.Retention, Import: new(k.condition),
+	}
+	if attributes.Lock.LegalHold == LegalHoldUnset && stored.Attributes.Lock.LegalHold == LegalHoldOn {
+		// A source omits the status for a key that may not read it.
+		return machine.NewError(CodeImportConflict, "the version is under legal hold, and the source states none")
+	}
+	_, err := k.request.commitWithPaging(&mutation{key: k.request.key, command: machine.Command{Edit: edit}})
+	if err == nil {
+		k.condition.Sequence++
+	}
+	return err
+}
+
+// MatchesListing reports whether info, a result of FindVersion, has the date, the size and the ETag of version.
+func MatchesListing(info *Info, version SourceVersion) bool {
+	return info.IsDeleteMarker == version.IsDeleteMarker && info.Size == version.Size && info.ETag == version.ETag &&
+		info.LastModified.Equal(time.UnixMilli(version.ModifiedAt))
+}
