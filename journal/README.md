@@ -91,6 +91,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A rollback reused a bucket ID](controller/reused-bucket-id.md)
 - [A forced restore issued a node ID again](controller/reused-node-id.md)
 - [Ring: exact balance against movement](controller/ring-movement.md)
+- [Sites: a second level of failure domain](controller/ring-sites.md)
 - [Zones: an even spread against weighted shares](controller/ring-zones.md)
 - [Rolled-back controllers acknowledged changes](controller/rolled-back-controllers-acknowledged.md)
 - [A slow disk on the leading controller stopped all changes](controller/slow-leader-disk.md)

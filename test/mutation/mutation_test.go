@@ -19,7 +19,7 @@ type mutationGroup struct {
 	mutations []mutation
 }
 
-var groups = slices.Concat(confirmationGroups,
+var groups = slices.Concat(confirmationGroups, siteGroups,
 	proposalGroups, barrierGroups, registerGroups, startGroups, removalGroups, requestGroups, accessGroups,
 	controllerGroups, controlPlaneGroups, breakerGroups, verdictGroups, storageGroups, gatewayGroups, healthGroups, hangGroups,
 	overloadGroups, writeGroups, restoreGroups, witnessGroups, continuityGroups, keyringGroups, eventGroups,

@@ -9,7 +9,7 @@ var verdictGroups = []mutationGroup{
 		{"verdict-needs-redundancy", "cluster/controlapi", "UpdateDrainVerdicts", "isRedundant && ", "(isRedundant || true) && "},
 		{"verdict-undrained-device", "service/admin", "listUndrainedDevices", "device.IsDraining() && ", "false && "},
 		{"verdict-silent-voter", "service/admin", "addLostQuorums", "case partition.isUndecided():", "case false:"},
-		{"verdict-required-zone", "service/admin", "computeFaultTolerance", "> policy.FaultTolerance()", "> policy.QuorumSize()"},
+		{"verdict-required-zone", "service/admin", "assessDomains", "> policy.FaultTolerance()", "> policy.QuorumSize()"},
 		{"declared-loss-intact-quorum", "service/admin", "makeLossPlan", "len(withoutQuorum) > 0", "false"},
 	}},
 	{[]string{"internal/service/node"}, []mutation{

@@ -37,6 +37,8 @@ type clusterOptions struct {
 	plainCopyBytes int
 	// secondDiskCount is the number of initial nodes with two devices.
 	secondDiskCount int
+	// zones, unless it is nil, holds the zone of each initial node.
+	zones []string
 	// hasColdClasses gives the versions of hot buckets cold storage classes.
 	hasColdClasses bool
 	// hasOperator means that a drained disk stays until an operator discards it.
@@ -97,6 +99,9 @@ func newCluster(world *sim.World, options clusterOptions) *cluster {
 	c.disks, c.history = newDiskOracle(c), newHistory(c)
 	nodeCount := options.getWidestPolicy().MinListLength() + options.spareNodeCount
 	spec := statetest.MakeClusterSpec(nodeCount, options.partitionCount, options.settings...)
+	for index, zone := range options.zones {
+		spec.Nodes[index].Zone = zone
+	}
 	for index := range spec.Nodes[:options.secondDiskCount] {
 		spec.Nodes[index].Devices = append(spec.Nodes[index].Devices, controlapi.DeviceSpec{Name: "second", Weight: 1})
 	}

@@ -34,7 +34,7 @@ func newCanStopCommand() *cobra.Command {
 			}
 			return err
 		})
-	command.Flags().StringVar(&zone, "zone", "", "check all nodes of this `zone`")
+	command.Flags().StringVar(&zone, "zone", "", "check all nodes of this `zone` or site")
 	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait up to this `timeout` until the nodes can stop")
 	return command
 }

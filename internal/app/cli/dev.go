@@ -31,13 +31,15 @@ production durability. The cluster has one tenant, the bucket "hot" and, with 12
 "cold". DIR/cluster.json lists the endpoints, credentials and processes.
 
 SIGINT or SIGTERM stops every process. A process that dies is not restarted. Running the command again
-on the same DIR resumes the cluster, with its own node count, partition count and ports.`
+on the same DIR resumes the cluster, with its own nodes, devices, partitions and ports.`
 	command.Example = "  ringstore dev --data-dir ./cluster --set trash-retention=1m"
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "data-dir", "", "`DIR` for the data, configuration and logs (required)")
 	flags.IntVar(&options.NodeCount, "nodes", 0,
 		fmt.Sprintf("number of nodes, at least %d (default %d)", ring.Hot.MinListLength(), devcluster.DefaultNodeCount))
 	flags.IntVar(&options.PartitionCount, "partitions", 0, fmt.Sprintf("number of partitions (default %d)", devcluster.DefaultPartitionCount))
+	flags.IntVar(&options.DeviceCount, "devices", 0, "number of devices of each node (default 1)")
+	flags.StringSliceVar(&options.Zones, "zones", nil, "`ZONE`s that the nodes of a new cluster get in turn, each as NAME or SITE/RACK")
 	flags.IntVar(&options.BasePort, "base-port", 0,
 		fmt.Sprintf("first of the 4*nodes+6 ports, and the S3 port of node-0 (default %d)", defaultBasePort))
 	flags.IntVar(&options.MaxThreads, "max-threads", 0, "max_threads of each node (default cores/nodes, at least 2)")
@@ -47,7 +49,7 @@ on the same DIR resumes the cluster, with its own node count, partition count an
 		if options.Directory == "" {
 			return newUsageError("--data-dir is required")
 		}
-		if err := checkPositiveFlags(command, "nodes", "partitions", "base-port", "max-threads"); err != nil {
+		if err := checkPositiveFlags(command, "nodes", "partitions", "devices", "base-port", "max-threads"); err != nil {
 			return err
 		}
 		return runDevCluster(command, options)

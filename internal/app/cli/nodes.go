@@ -41,9 +41,11 @@ func listNodeSubcommands() []*cobra.Command {
 			change := controlapi.MembershipChange{Readdress: []controlapi.NodeAddress{{Node: in.arguments[0], Address: in.arguments[1]}}}
 			return in.applyChange(controlapi.AdminChange{ChangeMembership: &change}, "The address of "+in.arguments[0]+" is "+in.arguments[1]+".")
 		}),
-		newMembershipCommand("set-zone NAME ZONE", "Correct the zone of a node",
+		newMembershipCommand("set-zone NAME... ZONE", "Set the zone of nodes, as NAME or SITE/RACK",
 			func(arguments []string, change *controlapi.MembershipChange) error {
-				change.Rezone = []controlapi.NodeZone{{Node: arguments[0], Zone: arguments[1]}}
+				for _, name := range arguments[:len(arguments)-1] {
+					change.Rezone = append(change.Rezone, controlapi.NodeZone{Node: name, Zone: arguments[len(arguments)-1]})
+				}
 				return nil
 			}),
 		newMembershipCommand("approve NAME...", "Let nodes that await approval receive partitions",

@@ -128,7 +128,7 @@ func newCommand(use, summary string) *cobra.Command {
 				return newUsageError("unknown command %q", arguments[0])
 			case len(arguments) < requiredCount:
 				return newUsageError("missing argument %s", parameters[len(arguments)])
-			case len(arguments) > len(parameters) && !strings.HasSuffix(use, "..."):
+			case len(arguments) > len(parameters) && !strings.Contains(use, "..."):
 				return newUsageError("unexpected argument %q", arguments[len(parameters)])
 			case slices.Contains(arguments, ""):
 				return newUsageError("argument %d is empty", slices.Index(arguments, "")+1)

@@ -1,18 +1,19 @@
 package ring
 
-// occupancy tracks the nodes and zones of one partial row, to test a device in constant time.
+// occupancy tracks the nodes, zones and sites of one partial row, to test a device in constant time.
 type occupancy struct {
 	layout     *topology
 	isNodeUsed []bool
-	// zoneCounts and extraCounts are indexed like topology.spreads.
-	zoneCounts  [groupCount][]int
-	extraCounts [groupCount]int
+	// The counts are indexed like topology.spreads.
+	siteCounts, zoneCounts [groupCount][]int
+	extraCounts            [groupCount]int
 }
 
 func newOccupancy(layout *topology) occupancy {
 	o := occupancy{layout: layout, isNodeUsed: make([]bool, layout.nodeCount)}
-	for group := range o.zoneCounts {
-		o.zoneCounts[group] = make([]int, len(layout.root.children))
+	for group := range o.siteCounts {
+		o.siteCounts[group] = make([]int, len(layout.root.children))
+		o.zoneCounts[group] = make([]int, len(layout.zones))
 	}
 	return o
 }
@@ -25,9 +26,10 @@ func (o *occupancy) canAdd(position int, device deviceIndex) bool {
 	}
 	for group := o.layout.getGroup(position); group < groupCount; group++ {
 		spread := &o.layout.spreads[group]
-		count := o.zoneCounts[group][location.zone]
-		needsExtra := count == spread.minCounts[location.zone]
-		if count == spread.maxCounts[location.zone] || needsExtra && o.extraCounts[group] == spread.extraCount {
+		count := o.siteCounts[group][location.site]
+		needsExtra := count == spread.minCounts[location.site]
+		if count == spread.maxCounts[location.site] || needsExtra && o.extraCounts[group] == spread.extraCount ||
+			o.zoneCounts[group][location.zone] == spread.maxZoneCounts[location.zone] {
 			return false
 		}
 	}
@@ -40,7 +42,8 @@ func (o *occupancy) addDevice(position int, device deviceIndex) {
 	o.isNodeUsed[location.node] = true
 	for group := o.layout.getGroup(position); group < groupCount; group++ {
 		o.zoneCounts[group][location.zone]++
-		if o.zoneCounts[group][location.zone] > o.layout.spreads[group].minCounts[location.zone] {
+		o.siteCounts[group][location.site]++
+		if o.siteCounts[group][location.site] > o.layout.spreads[group].minCounts[location.site] {
 			o.extraCounts[group]++
 		}
 	}
@@ -50,9 +53,10 @@ func (o *occupancy) removeDevice(position int, device deviceIndex) {
 	location := o.layout.devices[device]
 	o.isNodeUsed[location.node] = false
 	for group := o.layout.getGroup(position); group < groupCount; group++ {
-		if o.zoneCounts[group][location.zone] > o.layout.spreads[group].minCounts[location.zone] {
+		if o.siteCounts[group][location.site] > o.layout.spreads[group].minCounts[location.site] {
 			o.extraCounts[group]--
 		}
+		o.siteCounts[group][location.site]--
 		o.zoneCounts[group][location.zone]--
 	}
 }

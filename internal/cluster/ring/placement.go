@@ -62,6 +62,9 @@ func (p Policy) VoterCount() int { return 2*p.FaultTolerance() + 1 }
 // of a list store them, and the remaining positions are handoffs for blobs.
 func (p Policy) CopyCount() int { return policies[p].copyCount }
 
+// WriteCount returns the number of devices of a list that must store a copy before a write succeeds.
+func (p Policy) WriteCount() int { return policies[p].writeCount }
+
 // MinListLength returns the number of nodes that the policy needs.
 func (p Policy) MinListLength() int { return max(p.VoterCount(), p.CopyCount()) }
 

@@ -14,7 +14,7 @@ var ErrTooFewNodes = errors.New("too few nodes with a positive weight")
 type Member struct {
 	Device DeviceID
 	Node   NodeID
-	// Zone is the failure domain of the node. The empty string is a zone like any other.
+	// Zone is the failure domain of the node, as NAME or SITE/RACK. The empty string is a zone like any other.
 	Zone string
 	// Weight is the relative capacity of the device. Weight 0 drains it, as does omitting it.
 	Weight uint32

@@ -71,9 +71,16 @@ func startMoves(t rapid.TB, r *Ring, moves []Move) *Ring {
 	return applyChanges(t, r, changes)
 }
 
-// checkConstraints requires full lists on distinct nodes. If the zones allow it, no zone may hold more
-// copies or voters of a partition than it can lose. It also applies checkZoneSpread to the copies and the whole list.
+// checkConstraints calls checkLimits, and applies checkZoneSpread to the copies and the whole list.
 func checkConstraints(t rapid.TB, r *Ring, members []Member) {
+	devices := checkLimits(t, r, members)
+	checkZoneSpread(t, r, devices, r.Policy().CopyCount())
+	checkZoneSpread(t, r, devices, len(r.Placement(0).Target()))
+}
+
+// checkLimits requires full lists on distinct nodes. If the zones allow it, no zone may hold more
+// copies or voters of a partition than it can lose. It returns the members that have a weight.
+func checkLimits(t rapid.TB, r *Ring, members []Member) map[DeviceID]Member {
 	devices, isNodeCounted, zoneSizes := map[DeviceID]Member{}, map[NodeID]bool{}, map[string]int{}
 	for _, member := range members {
 		if member.Weight > 0 {
@@ -107,8 +114,7 @@ func checkConstraints(t rapid.TB, r *Ring, members []Member) {
 			}
 		}
 	}
-	checkZoneSpread(t, r, devices, policy.CopyCount())
-	checkZoneSpread(t, r, devices, len(r.Placement(0).Target()))
+	return devices
 }
 
 // checkZoneSpread requires that the number of positions that a zone holds among the first prefixLength differs by at

@@ -9,7 +9,7 @@ import (
 // shareUnit is one position of one partition in fixed-point arithmetic.
 const shareUnit = 1 << 32
 
-// domain is the cluster, a zone, a node or a device.
+// domain is the cluster, a site, a zone, a node or a device.
 type domain struct {
 	children []*domain
 	device   deviceIndex
@@ -17,8 +17,8 @@ type domain struct {
 	// shares holds the ideal number of positions per group, in multiples of 1/shareUnit.
 	shares [groupCount]int64
 
-	// Scratch fields of distributeShare.
-	minShare, maxShare int64
+	// maxShare is a scratch field of distributeShare.
+	maxShare int64
 	// Scratch fields of computeQuotas. roundingError is summed over the preceding classes.
 	classShare, roundingError int64
 	positionCount             int64
@@ -30,16 +30,19 @@ func (d *domain) addChild() *domain {
 	return child
 }
 
-// assignShares divides the positions of each group by weight, within the limits that zones and
-// distinct nodes impose, and derives the zone spreads. Copies come first, and handoffs take what they leave.
+// assignShares divides the positions of each group by weight, within the limits that sites, zones and
+// distinct nodes impose, and derives the spreads. Copies come first, and handoffs take what they leave.
 func (t *topology) assignShares() {
 	everyPartition := t.getShareOfEveryPartition()
-	for group, zoneLimit := range t.computeZoneLimits() {
+	for group, limits := range t.computeLimits() {
 		start, end := t.getGroupBounds(group)
 		t.root.shares[group] = int64(end-start) * everyPartition
-		for _, zone := range t.root.children {
-			// The copy share is still 0 while the copy group is being assigned.
-			zone.minShare, zone.maxShare = 0, int64(min(zoneLimit, len(zone.children)))*everyPartition-zone.shares[copyGroup]
+		// The copy shares are still 0 while the copy group is being assigned.
+		for _, site := range t.root.children {
+			site.maxShare = int64(limits.countSitePositions(site))*everyPartition - site.shares[copyGroup]
+		}
+		for _, zone := range t.zones {
+			zone.maxShare = int64(min(limits.zone, len(zone.children)))*everyPartition - zone.shares[copyGroup]
 			for _, node := range zone.children {
 				node.maxShare = everyPartition - node.shares[copyGroup]
 				for _, device := range node.children {
@@ -49,7 +52,10 @@ func (t *topology) assignShares() {
 		}
 		t.root.distributeShare(group)
 		if group == copyGroup {
-			t.roundZoneCopyShares()
+			t.roundCopyShares(t.root)
+			for _, site := range t.root.children {
+				t.roundCopyShares(site)
+			}
 		}
 		t.spreads[group] = t.computeSpread(group)
 	}
@@ -91,10 +97,10 @@ func (d *domain) distributeShare(group int) {
 }
 
 func (d *domain) clampShare(group int) int64 {
-	return min(max(d.shares[group], d.minShare), d.maxShare)
+	return min(d.shares[group], d.maxShare)
 }
 
-// computeQuotas rounds the shares to a number of positions per class and device. Every zone, node
+// computeQuotas rounds the shares to a number of positions per class and device. Every site, zone, node
 // and device gets its share rounded down or up, whichever is closer to its counts if possible.
 func (t *topology) computeQuotas(counts [classCount][]int32) (quotas [classCount][]int32) {
 	for class := range classCount {

@@ -14,7 +14,7 @@ type deviceIndex int32
 // vacant marks a position without a device.
 const vacant deviceIndex = 0
 
-// A list has two groups of positions. Zones are spread over the copy group, and over both together.
+// A list has two groups of positions. Sites and zones are spread over the copy group, and over both together.
 const (
 	copyGroup = iota
 	handoffGroup
@@ -26,8 +26,8 @@ const (
 const classCount = 4
 
 type deviceLocation struct {
-	id         DeviceID
-	node, zone int32
+	id               DeviceID
+	node, zone, site int32
 }
 
 // topology is the validated input of the solver, without the members of weight 0.
@@ -39,8 +39,9 @@ type topology struct {
 	devices       []deviceLocation
 	deviceIndexes map[DeviceID]deviceIndex
 	nodeCount     int
-	// root has zones as children, which have nodes, which have devices.
-	root *domain
+	// root has sites as children, which have zones, which have nodes, which have devices.
+	root  *domain
+	zones []*domain
 	// spreads[group] applies to the positions up to the end of group.
 	spreads [groupCount]zoneSpread
 	// Class c has the positions from classBounds[c] up to, and excluding, classBounds[c+1].
@@ -74,7 +75,8 @@ func newTopology(policy Policy, partitionCount int, members []Member) (*topology
 	}
 	members = slices.DeleteFunc(slices.Clone(members), func(member Member) bool { return member.Weight == 0 })
 	slices.SortFunc(members, func(a, b Member) int {
-		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Device, b.Device))
+		return cmp.Or(
+			cmp.Compare(GetSite(a.Zone), GetSite(b.Zone)), cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Device, b.Device))
 	})
 	t := &topology{
 		policy:         policy,
@@ -98,13 +100,17 @@ func newTopology(policy Policy, partitionCount int, members []Member) (*topology
 	return t, nil
 }
 
-// addMembers requires members sorted by zone and node.
+// addMembers requires members sorted by site, zone and node.
 func (t *topology) addMembers(members []Member) {
-	var zone, node *domain
+	var site, zone, node *domain
 	seedInput := []byte(t.policy.String())
 	for index, member := range members {
+		if index == 0 || GetSite(member.Zone) != GetSite(members[index-1].Zone) {
+			site = t.root.addChild()
+		}
 		if index == 0 || member.Zone != members[index-1].Zone {
-			zone = t.root.addChild()
+			zone = site.addChild()
+			t.zones = append(t.zones, zone)
 		}
 		if index == 0 || member.Node != members[index-1].Node {
 			node = zone.addChild()
@@ -112,11 +118,11 @@ func (t *topology) addMembers(members []Member) {
 		}
 		device := node.addChild()
 		device.device = deviceIndex(len(t.devices))
-		for _, ancestor := range []*domain{zone, node, device} {
+		for _, ancestor := range []*domain{site, zone, node, device} {
 			ancestor.weight += int64(member.Weight)
 		}
 		t.deviceIndexes[member.Device] = device.device
-		t.devices = append(t.devices, deviceLocation{member.Device, int32(t.nodeCount - 1), int32(len(t.root.children) - 1)})
+		t.devices = append(t.devices, deviceLocation{member.Device, int32(t.nodeCount - 1), int32(len(t.zones) - 1), int32(len(t.root.children) - 1)})
 		seedInput = fmt.Appendf(seedInput, " %d:%d", member.Device, member.Weight)
 	}
 	t.seed = xxh3.Hash(seedInput)

@@ -15,7 +15,7 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// StopSelector names nodes, or all nodes of a zone.
+// StopSelector names nodes, or all nodes of a zone or site.
 type StopSelector struct {
 	Names []string
 	Zone  string
@@ -64,7 +64,8 @@ func (s StopSelector) resolveNodes(m *catalog.Map) (nodes []*catalog.Node, err e
 	}
 	for node := range m.AllNodes() {
 		// A removed node may still run and hold partitions after another has taken its name.
-		isSelected := s.Zone != "" && node.Zone == s.Zone || len(s.Devices) == 0 && slices.Contains(s.Names, node.Name)
+		isInZone := s.Zone != "" && (node.Zone == s.Zone || ring.GetSite(node.Zone) == s.Zone)
+		isSelected := isInZone || len(s.Devices) == 0 && slices.Contains(s.Names, node.Name)
 		if isSelected && !node.IsRevoked && !slices.Contains(nodes, node) {
 			nodes = append(nodes, node)
 		}

@@ -2,7 +2,7 @@ package admin
 
 // Summarize says in one sentence whether the data of the cluster is safe.
 func (r *Report) Summarize() string {
-	if r.Health == HealthOK && r.FaultTolerance != nil && len(r.FaultTolerance.RequiredZones) > 0 {
+	if r.Health == HealthOK && r.FaultTolerance != nil && len(r.FaultTolerance.RequiredZones)+len(r.FaultTolerance.RequiredSites) > 0 {
 		return "every partition is confirmed fully redundant; the layout survives " + r.FaultTolerance.String() + "."
 	}
 	return [...]string{

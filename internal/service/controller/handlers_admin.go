@@ -47,7 +47,7 @@ func (l *leader) administer(caller rpc.Peer, change *controlapi.AdminChange) (*c
 		}
 		members := &controlapi.MembershipChange{AddNodes: slices.Concat(accessState(l, (*state.State).ListPendingNodes), change.Initialize.Nodes)}
 		if err := cmp.Or(l.restoration.checkNoOffers(), l.checkMayBootstrap(caller, change.AuthorityProof),
-			checkClassesPermitted(members, rpc.ClusterVersion(command.ActivateVersion)),
+			checkMembershipGates(members, rpc.ClusterVersion(command.ActivateVersion)),
 			binary.Read(rand.Reader, binary.LittleEndian, &command.Initialize.HashSecret)); err != nil {
 			return nil, err
 		}

@@ -40,6 +40,8 @@ type Options struct {
 	// Executable is the ringstore binary. The default is the running one.
 	Executable                string
 	NodeCount, PartitionCount int
+	// DeviceCount is the number of devices of each node.
+	DeviceCount int
 	// BasePort also moves an existing cluster. DefaultBasePort applies only to a new one. If both are 0, a
 	// new cluster gets a free range that has room to add SpareNodeCount nodes.
 	BasePort, DefaultBasePort, SpareNodeCount int
@@ -72,6 +74,8 @@ func (o *Options) normalize() (err error) {
 		return errors.New("the data directory is required")
 	case o.NodeCount != 0 && (o.NodeCount < ring.Hot.MinListLength() || o.NodeCount > maxNodeCount):
 		return fmt.Errorf("nodes=%d is not from %d to %d", o.NodeCount, ring.Hot.MinListLength(), maxNodeCount)
+	case o.DeviceCount < 0 || o.DeviceCount > maxDeviceCount:
+		return fmt.Errorf("devices=%d is not from 1 to %d", o.DeviceCount, maxDeviceCount)
 	case o.PartitionCount < 0 || o.PartitionCount > ring.MaxPartitionCount:
 		return fmt.Errorf("partitions=%d is not from 1 to %d", o.PartitionCount, ring.MaxPartitionCount)
 	}

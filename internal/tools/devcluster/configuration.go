@@ -100,13 +100,17 @@ func (c *Cluster) defineController(index int) *Process {
 func (c *Cluster) defineNode(index int) *Process {
 	p := c.newProcess(rpc.RoleNode, index)
 	p.Endpoint, p.MetricsAddress = c.layout.getNodeAddress(index, portS3), c.layout.getNodeAddress(index, portNodeMetrics)
+	var devices []config.Device
+	for _, spec := range c.listDeviceSpecs() {
+		devices = append(devices, config.Device{Name: spec.Name, Directory: filepath.Join(p.DataDirectory, spec.Name)})
+	}
 	p.file = &config.Node{
 		Process:        p.makeProcessConfig(c.getNodeThreadCount()),
 		S3:             config.S3{S3Address: p.Endpoint, Domains: []string{"localhost"}, ShutdownDelay: "200ms", ShutdownTimeout: "5s"},
 		HasGateway:     true,
 		RPCAddress:     c.layout.getNodeAddress(index, portRPC),
 		StateDirectory: filepath.Join(p.DataDirectory, "state"),
-		Devices:        []config.Device{{Name: DeviceName, Directory: filepath.Join(p.DataDirectory, DeviceName)}},
+		Devices:        devices,
 	}
 	return p
 }
@@ -122,6 +126,13 @@ func (p *Process) makeProcessConfig(threadCount int) config.Process {
 	return config.Process{MetricsAddress: p.MetricsAddress, HasProfiling: true, MaxThreads: threadCount}
 }
 
+func (c *Cluster) listDeviceSpecs() (specs []controlapi.DeviceSpec) {
+	for index := range c.layout.DeviceCount {
+		specs = append(specs, controlapi.DeviceSpec{Name: fmt.Sprint("disk", index), Weight: deviceWeight})
+	}
+	return specs
+}
+
 func (c *Cluster) listNodeSpecs(startIndex, endIndex int) []controlapi.NodeSpec {
 	var specs []controlapi.NodeSpec
 	for index := startIndex; index < endIndex; index++ {
@@ -131,7 +142,7 @@ func (c *Cluster) listNodeSpecs(startIndex, endIndex int) []controlapi.NodeSpec 
 		}
 		specs = append(specs, controlapi.NodeSpec{
 			ID: ring.NodeID(index + 1), Name: fmt.Sprintf("node-%d", index), Address: c.layout.getNodeAddress(index, portRPC),
-			Zone: zone, Devices: []controlapi.DeviceSpec{{Name: DeviceName, Weight: deviceWeight}},
+			Zone: zone, Devices: c.listDeviceSpecs(),
 		})
 	}
 	return specs

@@ -26,9 +26,10 @@ const (
 const ControllerCount = 3
 
 const (
-	layoutVersion = 1
-	maxNodeCount  = 2000
-	maxPort       = 65535
+	layoutVersion  = 1
+	maxNodeCount   = 2000
+	maxDeviceCount = 128
+	maxPort        = 65535
 	// Free ranges are sought below the ephemeral ports, which outbound connections take at any time.
 	minFreePort, maxFreePort = 10000, 32000
 	reservationStride        = 32
@@ -53,11 +54,13 @@ type layout struct {
 	// Nonces holds the catalog.Node.Nonce of each node of AddNodes.
 	Nonces map[ring.NodeID]uint64 `json:"nonces,omitempty"`
 	// NodeCount includes the nodes of AddNodes.
-	NodeCount      int    `json:"nodes"`
-	PartitionCount int    `json:"partitions"`
-	BasePort       int    `json:"base_port"`
-	AccessKey      string `json:"access_key"`
-	SecretKey      string `json:"secret_key"`
+	NodeCount      int `json:"nodes"`
+	PartitionCount int `json:"partitions"`
+	// DeviceCount is that of each node. It is 0 in the file of an earlier release, which means 1.
+	DeviceCount int    `json:"devices"`
+	BasePort    int    `json:"base_port"`
+	AccessKey   string `json:"access_key"`
+	SecretKey   string `json:"secret_key"`
 	// IsProvisioned means that the rings, the tenant and the buckets were created.
 	IsProvisioned bool `json:"provisioned"`
 }
@@ -70,19 +73,21 @@ func resolveLayout(path string, options Options) (l layout, err error) {
 		l, err = layout{
 			Version: layoutVersion, InitialNodeCount: nodeCount, NodeCount: nodeCount, BasePort: options.DefaultBasePort,
 			PartitionCount: cmp.Or(options.PartitionCount, DefaultPartitionCount), AccessKey: key.ID, SecretKey: key.Secret,
+			DeviceCount: options.DeviceCount,
 		}, nil
 	} else if err == nil {
 		err = json.Unmarshal(content, &l)
 	}
+	l.DeviceCount = max(1, l.DeviceCount)
 	switch {
 	case err != nil:
 		return l, fmt.Errorf("read path=%q: %w", path, err)
 	case l.Version != layoutVersion:
 		return l, fmt.Errorf("path=%q has version=%d, expected %d", path, l.Version, layoutVersion)
 	case options.NodeCount != 0 && options.NodeCount != l.InitialNodeCount, options.PartitionCount != 0 &&
-		options.PartitionCount != l.PartitionCount:
-		return l, fmt.Errorf("directory=%q holds a cluster with nodes=%d partitions=%d: use those values or another directory",
-			options.Directory, l.InitialNodeCount, l.PartitionCount)
+		options.PartitionCount != l.PartitionCount, options.DeviceCount != 0 && options.DeviceCount != l.DeviceCount:
+		return l, fmt.Errorf("directory=%q holds a cluster with nodes=%d partitions=%d devices=%d: use those values or another directory",
+			options.Directory, l.InitialNodeCount, l.PartitionCount, l.DeviceCount)
 	}
 	l.BasePort = cmp.Or(options.BasePort, l.BasePort)
 	if l.BasePort == 0 {

@@ -56,6 +56,9 @@ const (
 	// GateDeviceClasses adds the class of a device, and the limit of a policy to one class.
 	GateDeviceClasses = Gate(ClusterVersion4)
 
+	// GateSites adds zones of the form SITE/RACK.
+	GateSites = Gate(ClusterVersion4)
+
 	// GateEncryption adds encrypted versions, uploads and blobs, and the keys of the cluster.
 	GateEncryption = Gate(ClusterVersion4)
 

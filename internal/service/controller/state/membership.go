@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net"
 	"slices"
+	"strings"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
@@ -183,7 +184,7 @@ func (e *membershipEditor) checkAddress(id ring.NodeID, address string) error {
 
 func (e *membershipEditor) addNode(spec controlapi.NodeSpec) error {
 	id := cmp.Or(spec.ID, e.GetNextNodeID())
-	if err := cmp.Or(checkName("node", spec.Name), checkName("zone", cmp.Or(spec.Zone, "default"))); err != nil {
+	if err := cmp.Or(checkName("node", spec.Name), checkZone(cmp.Or(spec.Zone, "default"))); err != nil {
 		return err
 	}
 	switch holder := e.FindNodeByName(spec.Name); {
@@ -257,7 +258,16 @@ func (e *membershipEditor) rezoneNode(change controlapi.NodeZone) error {
 	}
 	e.Nodes[node.ID] = new(*node)
 	e.Nodes[node.ID].Zone = change.Zone
-	return checkName("zone", change.Zone)
+	return checkZone(change.Zone)
+}
+
+// checkZone accepts NAME and SITE/RACK. The leader proposes the latter only under rpc.GateSites.
+func checkZone(zone string) error {
+	site, rack, hasSite := strings.Cut(zone, ring.SiteSeparator)
+	if !hasSite {
+		return checkName("zone", zone)
+	}
+	return cmp.Or(checkName("site", site), checkName("rack", rack))
 }
 
 func awaitsApproval(device *catalog.Device) bool { return device.AwaitsApproval && !device.IsRemoved }

@@ -136,23 +136,28 @@ func listWitnessRoles(m *catalog.Map, absent []ring.NodeID) []witnessRole {
 
 // selectWitnesses returns nil if too few nodes are active.
 func selectWitnesses(m *catalog.Map, absent []ring.NodeID) WitnessSet {
-	var expected, selected WitnessSet
-	zones, activeCount := map[string]WitnessSet{}, 0
+	var active, expected WitnessSet
 	for index, role := range listWitnessRoles(m, absent) {
-		if node := m.Nodes[index]; role == roleActive {
-			zones[node.Zone] = append(zones[node.Zone], node.ID)
-			activeCount++
-		} else if role == roleExpected {
-			expected = append(expected, node.ID)
+		switch role {
+		case roleActive:
+			active = append(active, m.Nodes[index].ID)
+		case roleExpected:
+			expected = append(expected, m.Nodes[index].ID)
 		}
 	}
-	if activeCount < minWitnessCount {
+	if len(active) < minWitnessCount {
 		return nil
 	}
+	// With three sites, no zone is a majority if no site is.
+	zones := groupWitnesses(active, func(node ring.NodeID) string { return ring.GetSite(m.Nodes[node].Zone) })
+	if len(zones) < 3 {
+		zones = groupWitnesses(active, func(node ring.NodeID) string { return m.Nodes[node].Zone })
+	}
+	var selected WitnessSet
 	for _, zone := range slices.Sorted(maps.Keys(zones)) {
 		nodes := zones[zone]
 		// The other zones keep a majority if this one loses power.
-		if otherCount := activeCount - len(nodes); len(zones) > 2 {
+		if otherCount := len(active) - len(nodes); len(zones) > 2 {
 			nodes = nodes[:min(len(nodes), max(otherCount-1, paddedWitnessCount-otherCount))]
 		}
 		selected = append(selected, nodes...)
@@ -160,6 +165,14 @@ func selectWitnesses(m *catalog.Map, absent []ring.NodeID) WitnessSet {
 	selected = append(selected, expected[:min(len(expected), max(0, paddedWitnessCount-len(selected)))]...)
 	slices.Sort(selected)
 	return selected
+}
+
+func groupWitnesses(nodes WitnessSet, getDomain func(ring.NodeID) string) map[string]WitnessSet {
+	groups := map[string]WitnessSet{}
+	for _, node := range nodes {
+		groups[getDomain(node)] = append(groups[getDomain(node)], node)
+	}
+	return groups
 }
 
 // IsWitnessMajority reports whether the nodes for which isMember holds can have witnessed a revision after that of m.

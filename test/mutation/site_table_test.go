@@ -1,0 +1,20 @@
+package mutation_test
+
+var siteGroups = []mutationGroup{
+	{[]string{"internal/cluster/ring"}, []mutation{
+		{"site-limit", "cluster/ring", "computeLimits", "t.survivesSiteLoss()", "false"},
+		{"rack-limit", "cluster/ring", "computeLimits", "t.survivesZoneLoss()", "false"},
+		{"rack-spread", "cluster/ring", "canAdd", "== spread.maxZoneCounts[location.zone]", "< 0"},
+	}},
+	{[]string{"internal/service/admin"}, []mutation{
+		{"site-verdict-next-list", "service/admin", "assessDomains", "placement.Next}", "nil}"},
+		{"site-verdict-writes", "service/admin", "assessDomains", "< policy.WriteCount()", "< 0"},
+	}},
+	{[]string{"internal/service/controller/state"}, []mutation{
+		{"no-site-is-a-witness-majority", "service/controller/state", "selectWitnesses", "len(zones) < 3", "true"},
+		{"no-rack-is-a-witness-majority", "service/controller/state", "selectWitnesses", "len(zones) < 3", "false"},
+	}},
+	{[]string{"internal/service/controller"}, []mutation{
+		{"sites-need-their-gate", "service/controller", "checkMembershipGates", "!version.Permits(rpc.GateSites)", "false"},
+	}},
+}
