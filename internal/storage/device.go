@@ -174,13 +174,16 @@ func (d *Device) load() error {
 	}).run()
 }
 
-// writeEmptyState makes the log and the index of a new device durable, and closes them.
-func (d *Device) writeEmptyState() (err error) {
+// writeInitialState makes the log and the index of a new device durable, and closes them.
+func (d *Device) writeInitialState(load func(*Loader) error) (err error) {
 	defer func() { err = errors.Join(err, d.log.close(false), d.index.close(), d.life.getFailure()) }()
 	if err := d.wal.createFile(); err != nil {
 		return err
 	}
 	if err := d.index.open(true); err != nil {
+		return err
+	}
+	if err := d.loadTables(load); err != nil {
 		return err
 	}
 	d.log.position = logPosition{segmentID: firstSegmentID}

@@ -91,18 +91,22 @@ func (l *directoryLock) loadIdentity() (identity, error) {
 	return stored, nil
 }
 
-func (l *directoryLock) lockAndFormat() error {
+func (l *directoryLock) lockDirectory() (isFormatted bool, _ error) {
 	if err := l.paths.createDirectory(l.options.Directory); err != nil {
-		return err
+		return false, err
 	}
 	lock, err := l.fs.Lock(l.paths.getPath(lockName))
 	if err != nil {
-		return fmt.Errorf("lock the directory, which another process may be using: %w", err)
+		return false, fmt.Errorf("lock the directory, which another process may be using: %w", err)
 	}
 	l.lock = lock
-	isFormatted, err := l.paths.hasPath(l.paths.getPath(identityName))
+	return l.paths.hasPath(l.paths.getPath(identityName))
+}
+
+func (l *directoryLock) lockAndFormat() error {
+	isFormatted, err := l.lockDirectory()
 	if err == nil && !isFormatted {
-		err = l.formatDirectory()
+		err = l.formatDirectory(nil)
 	}
 	if err != nil {
 		return err
@@ -147,8 +151,8 @@ func (l *directoryLock) checkUnformatted() error {
 	return nil
 }
 
-// formatDirectory makes an empty log and index durable before the identity file appears.
-func (l *directoryLock) formatDirectory() error {
+// formatDirectory makes the log and the index durable before the identity file appears. A nil load leaves them empty.
+func (l *directoryLock) formatDirectory(load func(*Loader) error) error {
 	l.salt = rand.Uint64()
 	l.isFormat5.Store(l.options.PermitsFormat5())
 	if err := l.writePendingIdentity(); err != nil {
@@ -162,7 +166,7 @@ func (l *directoryLock) formatDirectory() error {
 			return err
 		}
 	}
-	if err := newDevice(l.environment).writeEmptyState(); err != nil {
+	if err := newDevice(l.environment).writeInitialState(load); err != nil {
 		return err
 	}
 	return l.fs.Rename(l.paths.getPath(pendingIdentityName), l.paths.getPath(identityName))

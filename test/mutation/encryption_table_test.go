@@ -5,7 +5,7 @@ var encryptionGroups = []mutationGroup{
 	{[]string{"internal/base/encryption"}, []mutation{
 		{"chunk-nonce-has-index", "base/encryption", "encodePosition", "uint64(index)", "0"},
 		{"chunk-nonce-marks-end", "base/encryption", "encodePosition", "if isLast {", "if false {"},
-		{"data-key-is-random", "base/encryption", "generateDataKey", "rand.Read(generated.key[:])", ""},
+		{"data-key-is-random", "base/encryption", "generateKeyMaterial", "rand.Read(material.Key[:])", ""},
 		{"envelope-is-authenticated", "base/encryption", "unwrapKey", "return nil, ErrWrongKey", "return opened, nil"},
 	}},
 	{[]string{"internal/replication/blob"}, []mutation{

@@ -52,6 +52,7 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(),
 		bench.NewCommand(),
 		newScenarioCommand(),
+		newSeedCommand(),
 	)
 	addSection("Processes:",
 		newControllerCommand(),

@@ -49,12 +49,29 @@ func (e Envelope) Mode() Mode {
 
 // GenerateWithKeyring returns a new data key, wrapped by the current key of tenant.
 func GenerateWithKeyring(keyring Keyring, tenant uint64) (*DataKey, Envelope, error) {
+	return WrapWithKeyring(keyring, tenant, generateKeyMaterial())
+}
+
+// KeyMaterial is a data key and the nonce of its Envelope. Two values must differ in both, or in neither.
+type KeyMaterial struct {
+	Key   Key
+	Nonce [wrapNonceSize]byte
+}
+
+func generateKeyMaterial() (material KeyMaterial) {
+	rand.Read(material.Nonce[:])
+	rand.Read(material.Key[:])
+	return material
+}
+
+// WrapWithKeyring is GenerateWithKeyring for several processes that must produce the same ciphertext.
+func WrapWithKeyring(keyring Keyring, tenant uint64, material KeyMaterial) (*DataKey, Envelope, error) {
 	id, wrappingKey, err := keyring.GetCurrentKey(tenant)
 	if err != nil {
 		return nil, nil, err
 	}
 	reference := append(binary.BigEndian.AppendUint64(make([]byte, 0, clusterReferenceSize), tenant), id[:]...)
-	key, envelope := generateDataKey(wrappingKey, ModeCluster, reference)
+	key, envelope := wrapDataKey(wrappingKey, ModeCluster, reference, material)
 	return key, envelope, nil
 }
 
@@ -64,12 +81,15 @@ func GenerateWithCustomerKey(customerKey *Key) (*DataKey, Envelope) {
 }
 
 func generateDataKey(wrappingKey WrappingKey, mode Mode, reference []byte) (*DataKey, Envelope) {
-	prefixSize, generated := 1+len(reference), &DataKey{}
+	return wrapDataKey(wrappingKey, mode, reference, generateKeyMaterial())
+}
+
+func wrapDataKey(wrappingKey WrappingKey, mode Mode, reference []byte, material KeyMaterial) (*DataKey, Envelope) {
+	prefixSize, generated := 1+len(reference), &DataKey{material.Key}
 	envelope := make([]byte, prefixSize+wrapNonceSize, prefixSize+wrappedKeySize)
 	envelope[0] = byte(mode)
 	copy(envelope[1:], reference)
-	rand.Read(envelope[prefixSize:])
-	rand.Read(generated.key[:])
+	copy(envelope[prefixSize:], material.Nonce[:])
 	return generated, wrappingKey.cipher.Seal(envelope, envelope[prefixSize:], generated.key[:], envelope[:prefixSize])
 }
 

@@ -4,6 +4,7 @@ package catalog
 
 import (
 	"cmp"
+	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -114,7 +115,17 @@ func (m *Map) locateInBucket(bucket *Bucket, key Key) ring.PartitionID {
 		policy = ring.Cold
 	}
 	// The capacity keeps the copy of a usual key on the stack.
-	hash := siphash.Hash(m.HashSecret[0], m.HashSecret[1], append(make([]byte, 0, 256), key.getHashedPrefix()...))
+	return m.hashToPartition(policy, append(make([]byte, 0, 256), key.getHashedPrefix()...))
+}
+
+// LocateObjectName returns the partition of MakeObjectKey(bucket.ID, name), without an allocation. name must be valid.
+func (m *Map) LocateObjectName(bucket *Bucket, name []byte) ring.PartitionID {
+	key := binary.BigEndian.AppendUint64(append(make([]byte, 0, 128), objectTag), uint64(bucket.ID))
+	return m.hashToPartition(bucket.Policy, append(append(key, name...), nameTerminator...))
+}
+
+func (m *Map) hashToPartition(policy ring.Policy, hashedPrefix []byte) ring.PartitionID {
+	hash := siphash.Hash(m.HashSecret[0], m.HashSecret[1], hashedPrefix)
 	return ring.MakePartitionID(policy, int(hash%uint64(m.Rings[policy].PartitionCount())))
 }
 

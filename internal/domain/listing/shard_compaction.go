@@ -68,18 +68,11 @@ func (s *shard) getTombstoneLimitLocked() int {
 // new directory, and one write of the header then replaces the compacted state.
 type compaction struct {
 	*snapshot
-	// logStart is above the log records of the snapshot and at or below all later ones. No other
-	// compaction that writes a record has the same.
-	logStart version.Version
-	blocks   []blockReference
-	// usedSlots has the slots of the old and the new blocks, and replacedSlots those of the rewritten ones.
-	usedSlots     slotSet
+	blockBuilder
+	// replacedSlots has the slots of the rewritten blocks.
 	replacedSlots []int
 	mayUseReserve bool
 
-	// open describes the block in writer.
-	open   blockReference
-	writer table.BlockWriter
 	// keys and values are the records that wait for their write.
 	keys      []catalog.Key
 	values    [][]byte
@@ -89,7 +82,11 @@ type compaction struct {
 
 // startCompactionLocked runs on the commit task, when the log holds exactly the memtable of compacted.
 func (s *shard) startCompactionLocked(compacted *snapshot) {
-	c, wasClean := &compaction{snapshot: compacted, logStart: s.observeVersion()}, s.compaction.isClean
+	c, wasClean := &compaction{snapshot: compacted}, s.compaction.isClean
+	c.blockBuilder = blockBuilder{
+		logStart: s.observeVersion(), maxEntryCount: s.server.splitThreshold / compactionsPerSplit,
+		storeBlock: func(slot int, payload []byte) { c.queueRecord(s.key.makeSlotKey(blockTag, slot), payload) },
+	}
 	c.mayUseReserve, s.log.reserveByteCount = s.mayCompactInReserveLocked(), 0
 	logSlots := slices.Concat(s.compaction.logSlots, s.log.records.slots)
 	s.log.records, s.compaction = logRecords{}, compactionState{isRunning: true, logSlots: logSlots}
@@ -215,36 +212,6 @@ func (c *compaction) isBlockChanged(index int, from, upper string) (isChanged bo
 		return err == nil && !isChanged
 	})
 	return isChanged || c.isTruncatedAt(upper), err
-}
-
-func (c *compaction) hasCapacity(entryCount, byteCount int) bool {
-	return c.open.EntryCount+entryCount <= c.shard.server.splitThreshold/compactionsPerSplit && c.writer.HasCapacity(byteCount, maxBlockSize)
-}
-
-func (c *compaction) appendEntry(name []byte, value table.Entry) (skipTo string) {
-	if !c.hasCapacity(1, len(name)+len(value)) {
-		c.closeBlock()
-	}
-	c.open.EntryCount++
-	if c.open.EntryCount == 1 {
-		c.open.First = string(name)
-	}
-	c.open.Views |= value.Views()
-	c.open.Usage.Add(decodeUsage(value), 1)
-	c.writer.AppendEntry(name, value)
-	return ""
-}
-
-func (c *compaction) closeBlock() {
-	if c.open.EntryCount == 0 {
-		return
-	}
-	c.open.Slot, c.open.Stamp, c.open.ByteCount = c.usedSlots.findFreeSlot(0), c.logStart, len(c.writer.Encoded)
-	c.usedSlots.markSlots(true, c.open.Slot)
-	c.open.Prefixes = table.SummarizePrefixes(c.writer.Encoded, c.writer.LastName, c.open.Views)
-	c.blocks = append(c.blocks, c.open)
-	c.queueRecord(c.shard.key.makeSlotKey(blockTag, c.open.Slot), c.writer.Encoded)
-	c.open, c.writer.Encoded = blockReference{}, c.writer.Encoded[:0]
 }
 
 func (c *compaction) queueRecord(key catalog.Key, payload []byte) {

@@ -144,7 +144,7 @@ func (f *commandFlags) runPhases(ctx context.Context, g *Generator, progress io.
 	if err := g.Prepare(ctx); err != nil {
 		return nil, err
 	}
-	if g.needsObjects() && !f.skipsPreload {
+	if g.needsObjects() && !f.skipsPreload && !g.options.hasSeededKeys() {
 		report, err := g.Preload(ctx)
 		if err != nil {
 			return report, fmt.Errorf("preload: %w", err)

@@ -15,7 +15,7 @@ import (
 type commandFlags struct {
 	options                                      Options
 	clusterPath, tenantsPath, caPath, statePath  string
-	region, partSize, rangeSize                  string
+	datasetPath, region, partSize, rangeSize     string
 	startUnixTime                                int64
 	threadCount                                  int
 	skipsPreload, verifiesAfterRun, failsOnError bool
@@ -31,6 +31,8 @@ func (f *commandFlags) addConnectionFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.region, "region", "", "signing region (default $AWS_REGION or us-east-1)")
 	flags.StringVar(&f.caPath, "ca-file", "", "PEM root certificates for https endpoints (default $AWS_CA_BUNDLE or the system's)")
 	flags.StringVar(&f.tenantsPath, "tenants-file", "", "concatenated JSON objects with access_key and secret_key, one per tenant")
+	flags.StringVar(&f.datasetPath, "dataset", "", "file of 'ringstore seed plan': supplies the tenants and buckets")
+	flags.IntVar(&o.SliceIndex, "slice", -1, "index of the slice of --dataset whose seeded keys are used in place of new ones")
 	flags.StringVar(&f.statePath, "state", "", "state file: loaded if it exists, and saved after a run")
 	flags.IntVarP(&o.ConnectionCount, "connections", "c", o.ConnectionCount, "number of connections, and so of concurrent operations")
 	flags.DurationVar(&o.RequestTimeout, "timeout", o.RequestTimeout, "timeout of a request that makes no progress")
@@ -94,6 +96,13 @@ func (f *commandFlags) resolveOptions() (options Options, err error) {
 		if options.Tenants, err = readJSONDocuments[Credentials](f.tenantsPath); err != nil {
 			return options, err
 		}
+	}
+	if f.datasetPath != "" {
+		if options.Dataset, err = ReadDataset(f.datasetPath); err != nil {
+			return options, err
+		}
+	} else if options.SliceIndex >= 0 {
+		return options, fmt.Errorf("slice=%d requires --dataset", options.SliceIndex)
 	}
 	if caPath := cmp.Or(f.caPath, os.Getenv("AWS_CA_BUNDLE")); caPath != "" {
 		if options.TLS, err = loadRootCertificates(caPath); err != nil {

@@ -24,7 +24,7 @@ type Generator struct {
 	// firstEndpointIndex is random, so that generators with few connections use different endpoints.
 	firstEndpointIndex int
 	tenants            []*tenant
-	// keyPrefix ends with a random component, so the key sets of any two generators are disjoint.
+	// keyPrefix ends with a random component or the index of a slice, so the key sets of any two generators are disjoint.
 	keyPrefix  string
 	spaces     [policyCount]*keySpace
 	phaseCount uint64
@@ -38,6 +38,10 @@ type tenant struct {
 
 // New returns a Generator with an empty key space. It sends no request.
 func New(options Options) (*Generator, error) {
+	if dataset := options.Dataset; dataset != nil {
+		options.Tenants = dataset.Tenants
+		options.HotBucket, options.ColdBucket = dataset.getBucketName(hotPolicy), dataset.getBucketName(coldPolicy)
+	}
 	if err := options.checkValues(); err != nil {
 		return nil, err
 	}
@@ -59,15 +63,18 @@ func New(options Options) (*Generator, error) {
 		}
 		g.endpoints = append(g.endpoints, parsed)
 	}
-	for _, credentials := range options.Tenants {
+	for tenantIndex, credentials := range options.Tenants {
 		owner := &tenant{Credentials: credentials, signer: sigv4.NewSigner(credentials.AccessKey, credentials.SecretKey, options.Region)}
 		for policy, bucket := range [...]string{options.HotBucket, options.ColdBucket} {
-			if len(options.Tenants) > 1 {
-				bucket = fmt.Sprintf("%s-%016x", bucket, xxh3.HashString(credentials.AccessKey))
-			}
-			owner.bucketPaths[policy] = string(sigv4.AppendEscaped([]byte("/"), bucket))
+			owner.bucketPaths[policy] = string(sigv4.AppendEscaped([]byte("/"), formatTenantBucket(bucket, options.Tenants, tenantIndex)))
 		}
 		g.tenants = append(g.tenants, owner)
+	}
+	if options.hasSeededKeys() {
+		keyCounts := options.Dataset.countSliceKeys()
+		g.options.ColdShare = float64(keyCounts[coldPolicy]) / float64(keyCounts[hotPolicy]+keyCounts[coldPolicy])
+		g.createKeySpaces(formatSlicePrefix(options.SliceIndex), keyCounts)
+		return g, nil
 	}
 	var keyCounts [policyCount]int
 	if options.ColdShare > 0 {
@@ -80,10 +87,21 @@ func New(options Options) (*Generator, error) {
 	return g, nil
 }
 
+func formatTenantBucket(bucket string, tenants []Credentials, tenantIndex int) string {
+	if len(tenants) == 1 {
+		return bucket
+	}
+	return fmt.Sprintf("%s-%016x", bucket, xxh3.HashString(tenants[tenantIndex].AccessKey))
+}
+
 func (g *Generator) createKeySpaces(keyPrefix string, keyCounts [policyCount]int) {
 	g.keyPrefix = keyPrefix
 	for policy, keyCount := range keyCounts {
-		g.spaces[policy] = newKeySpace(keyPrefix, policy, keyCount, len(g.tenants))
+		var seeded *seededHistories
+		if g.options.hasSeededKeys() {
+			seeded = &seededHistories{objects: g.options.Dataset.makeSeededObjects(g.options.SliceIndex, policy)}
+		}
+		g.spaces[policy] = newKeySpace(keyPrefix, policy, keyCount, len(g.tenants), seeded)
 	}
 }
 
@@ -108,7 +126,7 @@ func (g *Generator) Prepare(ctx context.Context) error {
 		return err
 	}
 	_, err := g.runTasks(ctx, "prepare", len(g.tenants)*policyCount, func(ctx context.Context, w *worker, index int) error {
-		if len(g.spaces[index%policyCount].objects.histories) == 0 {
+		if g.spaces[index%policyCount].objects.keyCount == 0 {
 			return nil
 		}
 		return g.retryRequest(ctx, func() error { return w.prepareBucket(g.tenants[index/policyCount], index%policyCount) })

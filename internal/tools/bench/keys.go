@@ -22,11 +22,14 @@ const (
 	keyDigitCount       = 9
 	// minFixedObjectLimit is rounded up to a multiple of the tenant count to limit the fixed objects.
 	minFixedObjectLimit = 1024
+	// The distribution hotspot draws hotspotShare of the keys from hotspotKeyCount Zipf ranks, and the others uniformly.
+	hotspotShare    = 0.1
+	hotspotKeyCount = 10
 )
 
 var (
 	policyNames      = [policyCount]string{"hot", "cold"}
-	keyDistributions = []string{"zipf", "uniform", "single", "sequential"}
+	keyDistributions = []string{"zipf", "hotspot", "uniform", "single", "sequential"}
 	// prefixPattern admits only characters that need no escaping in a URL or in XML.
 	prefixPattern = regexp.MustCompile(`^[A-Za-z0-9_-]+(/[A-Za-z0-9_-]+)*$`)
 )
@@ -37,7 +40,18 @@ type keySet struct {
 	prefix          string
 	policy          int
 	directoryLength int
-	histories       []history
+	keyCount        int
+	// histories has an element for each key, unless seeded is set.
+	histories []history
+	seeded    *seededHistories
+}
+
+func makeKeySet(prefix string, policy, directoryLength, keyCount int) keySet {
+	return keySet{prefix: prefix, policy: policy, directoryLength: directoryLength, keyCount: keyCount, histories: make([]history, keyCount)}
+}
+
+func formatObjectPrefix(prefix string, policy int) string {
+	return prefix + "/" + policyNames[policy] + "/"
 }
 
 // keySpace holds the keys of one policy.
@@ -50,14 +64,17 @@ type keySpace struct {
 	sequentialCount atomic.Int64
 }
 
-func newKeySpace(prefix string, policy, keyCount, tenantCount int) *keySpace {
-	prefix += "/" + policyNames[policy]
-	fixedCount := min(divideRoundingUp(keyCount, keysPerDirectory), divideRoundingUp(minFixedObjectLimit, tenantCount)*tenantCount)
-	return &keySpace{
-		objects: keySet{prefix + "/", policy, keysPerDirectory, make([]history, keyCount)},
-		fixed:   keySet{prefix + "-fixed/", policy, 1, make([]history, fixedCount)},
-		tags:    keySet{prefix + "-fixed/", policy, 1, make([]history, fixedCount)},
+// newKeySpace takes a nil seeded if no object exists yet.
+func newKeySpace(prefix string, policy, keyCount, tenantCount int, seeded *seededHistories) *keySpace {
+	objects := keySet{
+		prefix: formatObjectPrefix(prefix, policy), policy: policy, directoryLength: keysPerDirectory, keyCount: keyCount, seeded: seeded,
 	}
+	if seeded == nil {
+		objects.histories = make([]history, keyCount)
+	}
+	prefix += "/" + policyNames[policy] + "-fixed/"
+	fixedCount := min(divideRoundingUp(keyCount, keysPerDirectory), divideRoundingUp(minFixedObjectLimit, tenantCount)*tenantCount)
+	return &keySpace{objects: objects, fixed: makeKeySet(prefix, policy, 1, fixedCount), tags: makeKeySet(prefix, policy, 1, fixedCount)}
 }
 
 func divideRoundingUp[T int | int64](dividend, divisor T) T {
@@ -67,10 +84,15 @@ func divideRoundingUp[T int | int64](dividend, divisor T) T {
 func (s *keySpace) drawKey(options *Options, random *rand.Rand) key {
 	// The multiplier is a prime above maxKeyCount, so it permutes the ranks over directories and tenants.
 	const rankMultiplier = 2654435761
-	keyCount, index := len(s.objects.histories), 0
+	keyCount, index := s.objects.keyCount, 0
 	switch options.KeyDistribution {
 	case "zipf":
 		index = drawZipfRank(random, keyCount, options.ZipfExponent) * rankMultiplier
+	case "hotspot":
+		index = random.IntN(keyCount)
+		if random.Float64() < hotspotShare {
+			index = drawZipfRank(random, min(hotspotKeyCount, keyCount), options.ZipfExponent) * rankMultiplier
+		}
 	case "uniform":
 		index = random.IntN(keyCount)
 	case "sequential":
@@ -91,21 +113,48 @@ func drawZipfRank(random *rand.Rand, count int, exponent float64) int {
 }
 
 // getFixedIndex returns the index of a fixed object in the same bucket as object.
-func (s *keySpace) getFixedIndex(object key) int { return object.directory() % len(s.fixed.histories) }
+func (s *keySpace) getFixedIndex(object key) int { return object.directory() % s.fixed.keyCount }
 
 type key struct {
 	set   *keySet
 	index int
 }
 
-func (k key) history() *history { return &k.set.histories[k.index] }
+func (k key) history() *history {
+	if k.set.seeded != nil {
+		return k.set.seeded.getHistory(k.index, true)
+	}
+	return &k.set.histories[k.index]
+}
+
+// acquireHistory is history for a read, which must then call releaseHistory. It leaves no state for a seeded key.
+func (k key) acquireHistory() *history {
+	if k.set.seeded != nil {
+		return k.set.seeded.getHistory(k.index, false)
+	}
+	return k.history()
+}
+
+func (k key) releaseHistory() {
+	if k.set.seeded != nil {
+		k.set.seeded.releaseHistory(k.index)
+	}
+}
+
+func (k key) wasWritten() bool {
+	if k.set.seeded != nil {
+		return true
+	}
+	_, writeCount := k.history().getLatest()
+	return writeCount > 0
+}
 
 func (k key) directory() int { return k.index / k.set.directoryLength }
 
 // getDirectoryBounds returns the first index of the directory of k and the index after its last.
 func (k key) getDirectoryBounds() (start, end int) {
 	start = k.directory() * k.set.directoryLength
-	return start, min(start+k.set.directoryLength, len(k.set.histories))
+	return start, min(start+k.set.directoryLength, k.set.keyCount)
 }
 
 func (k key) appendDirectory(name []byte) []byte {
@@ -143,4 +192,4 @@ func (s *keySet) parseDirectory(name []byte) (first key, isValid bool) {
 	return first, err == nil && s.hasIndex(first.index) && bytes.Equal(name, first.appendDirectory(make([]byte, 0, 128)))
 }
 
-func (s *keySet) hasIndex(index int) bool { return index >= 0 && index < len(s.histories) }
+func (s *keySet) hasIndex(index int) bool { return index >= 0 && index < s.keyCount }

@@ -6,37 +6,40 @@ import (
 	"strings"
 )
 
-// directoryRead is a read of consecutive keys, usually those of one directory. A listing is compared with the candidates
-// of each key, but does not constrain later reads, because stores may update listings asynchronously.
+// directoryRead is a read of the keys of one directory. A listing is compared with the candidates of each key, but does not
+// constrain later reads, because stores may update listings asynchronously.
 type directoryRead struct {
 	first     key
-	histories []history
+	histories []*history
 	starts    []tick
 }
 
-func beginDirectoryRead(set *keySet, startIndex, endIndex int) directoryRead {
-	read := directoryRead{key{set, startIndex}, set.histories[startIndex:endIndex], make([]tick, endIndex-startIndex)}
+func beginDirectoryRead(member key) directoryRead {
+	startIndex, endIndex := member.getDirectoryBounds()
+	read := directoryRead{key{member.set, startIndex}, make([]*history, endIndex-startIndex), make([]tick, endIndex-startIndex)}
 	for offset := range read.histories {
+		read.histories[offset] = read.getKey(offset).acquireHistory()
 		read.starts[offset] = read.histories[offset].beginRead()
 	}
 	return read
 }
 
+func (r *directoryRead) getKey(offset int) key { return key{r.first.set, r.first.index + offset} }
+
 func (r *directoryRead) endRead() {
 	for offset := range r.histories {
 		r.histories[offset].endRead(r.starts[offset])
+		r.getKey(offset).releaseHistory()
 	}
 }
 
-// findStaleName returns a key whose element of entries matches none of its candidates. It skips
-// the keys for which isExpected, unless it is nil, is false.
-func (r *directoryRead) findStaleName(entries []write, isExpected func(key) bool) string {
+// findStaleName returns a key whose element of entries matches none of its candidates.
+func (r *directoryRead) findStaleName(entries []write) string {
 	for offset, entry := range entries {
-		member := key{r.first.set, r.first.index + offset}
-		if (isExpected == nil || isExpected(member)) && !r.histories[offset].hasCandidate(r.starts[offset], func(value write) bool {
+		if !r.histories[offset].hasCandidate(r.starts[offset], func(value write) bool {
 			return value.Exists == entry.Exists && value.Size == entry.Size && value.acceptsETag(entry.ETagHash)
 		}) {
-			return member.String()
+			return r.getKey(offset).String()
 		}
 	}
 	return ""
@@ -50,7 +53,7 @@ func parseListedObject(element []byte, set *keySet, minIndex, endIndex int) (key
 		return listed, write{}, newWrongAnswer(wrongListing, "listed key=%q is unknown, outside the prefix, repeated or out of order", name)
 	}
 	size, err := strconv.ParseInt(string(findElement(element, "Size")), 10, 64)
-	if _, writeCount := listed.history().getLatest(); err != nil || writeCount == 0 {
+	if err != nil || !listed.wasWritten() {
 		return listed, write{}, newWrongAnswer(wrongListing, "listed key=%q was never written or has no size", name)
 	}
 	return listed, write{Exists: true, Size: size, ETagHash: hashETag(findElement(element, "ETag"))}, nil
@@ -58,8 +61,7 @@ func parseListedObject(element []byte, set *keySet, minIndex, endIndex int) (key
 
 // listObjects lists the directory of member, or with a delimiter the directories from that one on.
 func (w *worker) listObjects(kind operation, member key) error {
-	startIndex, endIndex := member.getDirectoryBounds()
-	read := beginDirectoryRead(member.set, startIndex, endIndex)
+	read := beginDirectoryRead(member)
 	defer read.endRead()
 
 	w.startBucketRequest(http.MethodGet, member)
@@ -109,7 +111,7 @@ func (w *worker) checkKeys(read *directoryRead) (staleName string, err error) {
 	if !w.isListingTruncated() {
 		coveredCount = len(read.histories)
 	}
-	return read.findStaleName(entries[:coveredCount], nil), nil
+	return read.findStaleName(entries[:coveredCount]), nil
 }
 
 // checkCommonPrefixes checks the names and order of all prefixes, and the freshness of the first directory.

@@ -18,6 +18,8 @@ type Credentials struct {
 	SecretKey string `json:"secret_key"`
 }
 
+func (c Credentials) isIncomplete() bool { return c.AccessKey == "" || c.SecretKey == "" }
+
 // Options configures a Generator. Start from DefaultOptions.
 type Options struct {
 	// Endpoints holds host:port pairs or http and https URLs.
@@ -32,6 +34,10 @@ type Options struct {
 	ColdShare float64
 	// Versioning enables versioning on the buckets.
 	Versioning bool
+	// Dataset, unless it is nil, supplies the tenants and buckets.
+	// Unless SliceIndex is negative, that slice also supplies the keys and ColdShare.
+	Dataset    *Dataset
+	SliceIndex int
 
 	// Workload is a preset name or a list of weights such as "get=9,put=1".
 	Workload string
@@ -40,7 +46,7 @@ type Options struct {
 	Sizes                 string
 	PartBytes, RangeBytes int64
 	KeyCount              int
-	// KeyDistribution is zipf, uniform, single or sequential.
+	// KeyDistribution is zipf, hotspot, uniform, single or sequential.
 	KeyDistribution string
 	ZipfExponent    float64
 	Prefix          string
@@ -89,9 +95,8 @@ func (o *Options) checkValues() error {
 			errs = append(errs, fmt.Errorf(format, arguments...))
 		}
 	}
-	isIncomplete := func(c Credentials) bool { return c.AccessKey == "" || c.SecretKey == "" }
 	require(len(o.Endpoints) > 0, "no endpoint: pass --endpoint or --cluster, or set AWS_ENDPOINT_URL")
-	require(len(o.Tenants) > 0 && !slices.ContainsFunc(o.Tenants, isIncomplete),
+	require(len(o.Tenants) > 0 && !slices.ContainsFunc(o.Tenants, Credentials.isIncomplete),
 		"missing credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass --cluster or --tenants-file")
 	require(o.HotBucket != "" && o.ColdBucket != "", "bucket=%q and cold-bucket=%q must not be empty", o.HotBucket, o.ColdBucket)
 	require(o.ColdShare >= 0 && o.ColdShare <= 1, "cold-share=%v is not between 0 and 1", o.ColdShare)
@@ -101,12 +106,15 @@ func (o *Options) checkValues() error {
 	require(prefixPattern.MatchString(o.Prefix), "prefix=%q does not match %v", o.Prefix, prefixPattern)
 	require(slices.Contains(payloadModes, o.Payload), "payload=%q is not one of %v", o.Payload, payloadModes)
 	require(o.PartBytes > 0 && o.RangeBytes > 0, "part-size=%d and range-size=%d must be positive", o.PartBytes, o.RangeBytes)
+	require(!o.hasSeededKeys() || o.SliceIndex < o.Dataset.SliceCount, "slice=%d is not below the slice_count of the dataset", o.SliceIndex)
 	require(o.ConnectionCount > 0, "connections=%d must be positive", o.ConnectionCount)
 	require(o.Rate >= 0 && o.OperationCount >= 0 && o.Warmup >= 0 && o.Duration >= 0,
 		"rate=%v, operations=%d, warmup=%v and duration=%v must not be negative", o.Rate, o.OperationCount, o.Warmup, o.Duration)
 	require(o.RequestTimeout > 0 && o.ProbeTimeout > 0, "timeout=%v and probe-timeout=%v must be positive", o.RequestTimeout, o.ProbeTimeout)
 	return errors.Join(errs...)
 }
+
+func (o *Options) hasSeededKeys() bool { return o.Dataset != nil && o.SliceIndex >= 0 }
 
 // LoadCluster sets the endpoints, region, credentials and server processes from the cluster.json of
 // `ringstore dev`.

@@ -35,7 +35,7 @@ func (g *Generator) Preload(ctx context.Context) (*Report, error) {
 // answer was wrong, and is also set if a key was unreadable for Options.RetryTimeout.
 func (g *Generator) Verify(ctx context.Context) (*Report, error) {
 	return g.visitKeys(ctx, "verify", g.listKeySets(), func(ctx context.Context, w *worker, target key) error {
-		if _, writeCount := target.history().getLatest(); writeCount == 0 {
+		if !target.wasWritten() {
 			return nil
 		}
 		kind := operationGet
@@ -177,17 +177,26 @@ func (g *Generator) runTasks(
 	})
 }
 
+// visitKeys omits the seeded keys that the generator has not written.
 func (g *Generator) visitKeys(
 	ctx context.Context, name string, sets []*keySet, visitKey func(context.Context, *worker, key) error,
 ) (*Report, error) {
-	keyCount := 0
-	for _, set := range sets {
-		keyCount += len(set.histories)
+	keyCount, counts, seededIndexes := 0, make([]int, len(sets)), make([][]int, len(sets))
+	for index, set := range sets {
+		counts[index] = set.keyCount
+		if set.seeded != nil {
+			seededIndexes[index] = set.seeded.listIndexes()
+			counts[index] = len(seededIndexes[index])
+		}
+		keyCount += counts[index]
 	}
 	return g.runTasks(ctx, name, keyCount, func(ctx context.Context, w *worker, index int) error {
 		setIndex := 0
-		for ; !sets[setIndex].hasIndex(index); setIndex++ {
-			index -= len(sets[setIndex].histories)
+		for ; index >= counts[setIndex]; setIndex++ {
+			index -= counts[setIndex]
+		}
+		if sets[setIndex].seeded != nil {
+			index = seededIndexes[setIndex][index]
 		}
 		return visitKey(ctx, w, key{sets[setIndex], index})
 	})

@@ -21,7 +21,8 @@ func (w *worker) readObject(kind operation, target key) error {
 		method = http.MethodHead
 	}
 	w.startObjectRequest(method, target)
-	keyHistory := target.history()
+	keyHistory := target.acquireHistory()
+	defer target.releaseHistory()
 	var requested byteRange
 	if kind == operationRange {
 		latest, _ := keyHistory.getLatest()

@@ -3,6 +3,7 @@ package bench
 import (
 	"encoding/gob"
 	"fmt"
+	"iter"
 	"os"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 )
 
 // A state file is a gob stream: one stateHeader, then the keys of each key set in batches of savedKey.
+// The batches of a seeded key set follow its element of SeededIndexes.
 const (
 	stateFormatVersion = 1
 	stateBatchLength   = 4096
@@ -22,6 +24,9 @@ type stateHeader struct {
 	KeyCounts        [policyCount]int
 	SequentialCounts [policyCount]int64
 	BucketPaths      [][policyCount]string
+	// IsSeeded means that the objects are a slice of a Dataset, of which the generator has written those at SeededIndexes.
+	IsSeeded      bool
+	SeededIndexes [policyCount][]int
 }
 
 type savedKey struct {
@@ -43,7 +48,10 @@ func (g *Generator) SaveState(path string) error {
 func (g *Generator) encodeState(encoder *gob.Encoder) error {
 	header := stateHeader{FormatVersion: stateFormatVersion, KeyPrefix: g.keyPrefix, ColdShare: g.options.ColdShare}
 	for policy, space := range g.spaces {
-		header.KeyCounts[policy], header.SequentialCounts[policy] = len(space.objects.histories), space.sequentialCount.Load()
+		header.KeyCounts[policy], header.SequentialCounts[policy] = space.objects.keyCount, space.sequentialCount.Load()
+		if space.objects.seeded != nil {
+			header.IsSeeded, header.SeededIndexes[policy] = true, space.objects.seeded.listIndexes()
+		}
 	}
 	for _, owner := range g.tenants {
 		header.BucketPaths = append(header.BucketPaths, owner.bucketPaths)
@@ -51,7 +59,7 @@ func (g *Generator) encodeState(encoder *gob.Encoder) error {
 	if err := encoder.Encode(header); err != nil {
 		return err
 	}
-	for _, histories := range g.listHistoryBatches() {
+	for histories := range g.iterateHistoryBatches(&header) {
 		batch := make([]savedKey, len(histories))
 		for index := range histories {
 			batch[index] = histories[index].exportCandidates()
@@ -95,6 +103,10 @@ func (g *Generator) decodeState(decoder *gob.Decoder) error {
 	if counts := header.KeyCounts[:]; slices.Min(counts) < 0 || slices.Max(counts) > maxKeyCount {
 		return fmt.Errorf("key_counts=%v are not between 0 and %d", counts, maxKeyCount)
 	}
+	if header.IsSeeded != g.options.hasSeededKeys() ||
+		header.IsSeeded && (header.KeyPrefix != g.keyPrefix || header.BucketPaths[0] != g.tenants[0].bucketPaths) {
+		return fmt.Errorf("saved key_prefix=%s needs the --dataset and --slice of the run that created it", header.KeyPrefix)
+	}
 	for index, owner := range g.tenants {
 		owner.bucketPaths = header.BucketPaths[index]
 	}
@@ -103,7 +115,7 @@ func (g *Generator) decodeState(decoder *gob.Decoder) error {
 	for policy, space := range g.spaces {
 		space.sequentialCount.Store(header.SequentialCounts[policy])
 	}
-	for _, histories := range g.listHistoryBatches() {
+	for histories := range g.iterateHistoryBatches(&header) {
 		var batch []savedKey
 		if err := decoder.Decode(&batch); err != nil {
 			return err
@@ -118,11 +130,24 @@ func (g *Generator) decodeState(decoder *gob.Decoder) error {
 	return nil
 }
 
-func (g *Generator) listHistoryBatches() (batches [][]history) {
-	for _, set := range g.listKeySets() {
-		batches = slices.AppendSeq(batches, slices.Chunk(set.histories, stateBatchLength))
+func (g *Generator) iterateHistoryBatches(header *stateHeader) iter.Seq[[]*history] {
+	return func(yield func([]*history) bool) {
+		for _, set := range g.listKeySets() {
+			keyCount, getIndex := set.keyCount, func(offset int) int { return offset }
+			if indexes := header.SeededIndexes[set.policy]; set.seeded != nil {
+				keyCount, getIndex = len(indexes), func(offset int) int { return indexes[offset] }
+			}
+			for start := 0; start < keyCount; start += stateBatchLength {
+				batch := make([]*history, min(stateBatchLength, keyCount-start))
+				for offset := range batch {
+					batch[offset] = key{set, getIndex(start + offset)}.history()
+				}
+				if !yield(batch) {
+					return
+				}
+			}
+		}
 	}
-	return batches
 }
 
 // exportCandidates requires that no operation is in progress.

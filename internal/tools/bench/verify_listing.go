@@ -60,7 +60,7 @@ func (g *Generator) VerifyListing(ctx context.Context) (report *Report, lastStal
 		first := firstKeys[index]
 		for deadline := time.Now().Add(g.options.RetryTimeout); ; {
 			isLastAttempt := time.Now().After(deadline)
-			isStale, err := w.verifyPage(first, min(first.index+pageSpan, len(first.set.histories)), isLastAttempt)
+			isStale, err := w.verifyPage(first, min(first.index+pageSpan, first.set.keyCount), isLastAttempt)
 			if errors.Is(err, ErrWrongAnswer) || err == nil && !isStale {
 				return err
 			}
@@ -75,10 +75,14 @@ func (g *Generator) VerifyListing(ctx context.Context) (report *Report, lastStal
 
 // verifyPage lists the keys of the tenant of first, from first up to endIndex, and records the request.
 func (w *worker) verifyPage(first key, endIndex int, isStrict bool) (isStale bool, err error) {
-	read := beginDirectoryRead(first.set, first.index, endIndex)
-	defer read.endRead()
+	var reads []directoryRead
+	for index := first.index; index < endIndex; index += keysPerDirectory * len(w.generator.tenants) {
+		read := beginDirectoryRead(key{first.set, index})
+		defer read.endRead()
+		reads = append(reads, read)
+	}
 	w.current = sample{operation: operationList, policy: first.set.policy, start: time.Now()}
-	staleName, err := w.listPage(&read)
+	staleName, err := w.listPage(reads)
 	isStale = staleName != ""
 	if isStale && isStrict {
 		err = newWrongAnswer(wrongListing, "the listing is stale for name=%s", staleName)
@@ -91,13 +95,13 @@ func (w *worker) verifyPage(first key, endIndex int, isStrict bool) (isStale boo
 	return isStale, err
 }
 
-func (w *worker) listPage(read *directoryRead) (staleName string, err error) {
-	set, entries := read.first.set, make([]write, len(read.histories))
-	isOwned := func(member key) bool { return w.generator.getTenant(member) == w.tenant }
+// listPage checks reads, which are consecutive directories of one tenant.
+func (w *worker) listPage(reads []directoryRead) (staleName string, err error) {
+	first, last := reads[0].first, &reads[len(reads)-1]
+	set, endIndex, entries := first.set, last.first.index+len(last.histories), make([][keysPerDirectory]write, len(reads))
 	// A store may return fewer keys than requested.
-	for nextIndex, isTruncated := read.first.index, true; isTruncated &&
-		nextIndex < read.first.index+len(entries); isTruncated = w.isListingTruncated() {
-		w.startBucketRequest(http.MethodGet, read.first)
+	for nextIndex, isTruncated := first.index, true; isTruncated && nextIndex < endIndex; isTruncated = w.isListingTruncated() {
+		w.startBucketRequest(http.MethodGet, first)
 		w.addQuery("list-type", "2")
 		w.addQuery("prefix", set.prefix)
 		w.addQuery("max-keys", strconv.Itoa(listingPageSize))
@@ -111,18 +115,21 @@ func (w *worker) listPage(read *directoryRead) (staleName string, err error) {
 			return "", newWrongAnswer(wrongResponse, "the listing has no IsTruncated element, or is truncated and empty")
 		}
 		for element := range iterateElements(w.document, "Contents") {
-			listed, entry, err := parseListedObject(element, set, nextIndex, len(set.histories))
-			if err == nil && !isOwned(listed) {
+			listed, entry, err := parseListedObject(element, set, nextIndex, set.keyCount)
+			if err == nil && w.generator.getTenant(listed) != w.tenant {
 				err = newWrongAnswer(wrongListing, "listed key=%v belongs to another tenant", listed)
 			}
 			if err != nil {
 				return "", err
 			}
 			nextIndex = listed.index + 1
-			if listed.index < read.first.index+len(entries) {
-				entries[listed.index-read.first.index] = entry
+			if listed.index < endIndex {
+				entries[(listed.directory()-first.directory())/len(w.generator.tenants)][listed.index%keysPerDirectory] = entry
 			}
 		}
 	}
-	return read.findStaleName(entries, isOwned), nil
+	for index := 0; index < len(reads) && staleName == ""; index++ {
+		staleName = reads[index].findStaleName(entries[index][:len(reads[index].histories)])
+	}
+	return staleName, nil
 }

@@ -19,7 +19,7 @@ func TestDistributionsHaveTheirExpectedShares(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	sizes, err := parseWeightedChoice("4KiB-64KiB=3,1MB=1,7=0", parseSizeRange)
 	testutil.RequireNoError(t, err)
-	space := newKeySpace("prefix", hotPolicy, keyCount, 1)
+	space := newKeySpace("prefix", hotPolicy, keyCount, 1, nil)
 	isFirstKey := func(distribution string, exponent float64) func() bool {
 		options := &Options{KeyDistribution: distribution, ZipfExponent: exponent}
 		return func() bool { return space.drawKey(options, random).index == 0 }

@@ -133,7 +133,7 @@ func (w *worker) deleteObject(target key) error {
 // deleteObjects deletes the aligned batch of keys that contains member.
 func (w *worker) deleteObjects(member key) error {
 	firstIndex := member.index / deleteBatchLength * deleteBatchLength
-	values := make([]write, min(deleteBatchLength, len(member.set.histories)-firstIndex))
+	values := make([]write, min(deleteBatchLength, member.set.keyCount-firstIndex))
 	body := []byte("<Delete>")
 	for offset := range values {
 		target := key{member.set, firstIndex + offset}

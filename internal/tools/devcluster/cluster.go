@@ -55,6 +55,8 @@ type Options struct {
 	IsUnencrypted bool
 	// AreDaemonsStopped configures the daemons without starting them.
 	AreDaemonsStopped bool
+	// AreNodesStopped does so for the nodes and the daemons.
+	AreNodesStopped bool
 	// Environment holds further variables of every process, of the form NAME=VALUE.
 	Environment []string
 	// EditConfig, if set, may change the configuration of a process before it is written. Calls are concurrent.

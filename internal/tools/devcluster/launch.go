@@ -111,7 +111,9 @@ func (c *Cluster) addProcesses(processes *[]*Process, count int, define func(ind
 			if _, err := c.issuer.WithNonce(c.getNonce(p)).WriteFiles(p.Name, p.peer, p.file); err != nil {
 				return err
 			}
-			if p.peer.Role == rpc.RoleDaemon && c.options.AreDaemonsStopped || c.wasRevoked(p) {
+			isStopped := p.peer.Role == rpc.RoleDaemon && c.options.AreDaemonsStopped ||
+				p.peer.Role != rpc.RoleController && c.options.AreNodesStopped
+			if isStopped || c.wasRevoked(p) {
 				return nil
 			}
 			return p.Start()
@@ -128,8 +130,10 @@ func (c *Cluster) launchNodes(ctx context.Context) error {
 	if err := c.addProcesses(&c.daemons, c.layout.NodeCount, c.defineDaemon); err != nil {
 		return err
 	}
-	if err := c.WaitUntilReady(ctx); err != nil {
-		return err
+	if !c.options.AreNodesStopped {
+		if err := c.WaitUntilReady(ctx); err != nil {
+			return err
+		}
 	}
 	return writeJSONFile(c.getPath(DescriptionFileName), c.Describe())
 }
