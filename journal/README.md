@@ -307,6 +307,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A checkpoint covered a busy key that repair had not seen](protocol/busy-keys-in-checkpoints.md)
 - [A checkpoint voided a write that only the handoffs held](protocol/checkpoint-voided-write-on-handoffs.md)
 - [Contending primaries never skipped a dead third one](protocol/contention-with-silent-primary.md)
+- [Changing the controllers online](protocol/controller-membership.md)
 - [A failed write replaced the last copy of the record before it](protocol/crashed-write-lost-its-predecessor.md)
 - [A coordinator without controllers stamped versions early](protocol/cut-off-coordinator-stamps.md)
 - [A disk image voted to drop a proposal](protocol/disk-image-voted-to-drop-a-proposal.md)

@@ -20,6 +20,7 @@ type mutationGroup struct {
 }
 
 var groups = slices.Concat(confirmationGroups, siteGroups,
+	reconfigurationGroups,
 	proposalGroups, barrierGroups, registerGroups, startGroups, removalGroups, requestGroups, accessGroups,
 	controllerGroups, controlPlaneGroups, breakerGroups, verdictGroups, storageGroups, gatewayGroups, healthGroups, hangGroups,
 	overloadGroups, writeGroups, restoreGroups, witnessGroups, continuityGroups, keyringGroups, eventGroups,

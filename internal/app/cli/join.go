@@ -25,18 +25,35 @@ const tokenVariable = "RINGSTORE_JOIN_TOKEN"
 func newJoinCommand() *cobra.Command {
 	return newGroupCommand("join", "Make this host a member with a token, and write its credentials and configuration",
 		newJoinNodeCommand(),
-		newJoinRoleCommand(rpc.RoleController, " ID", "Join as the controller at position ID, from 1, of the controller list",
-			func(host *admin.Host, arguments []string) error {
-				id, err := strconv.ParseUint(arguments[0], 10, 32)
-				host.ControllerID = uint32(id)
-				if err != nil {
-					return newUsageError("controller_id=%.8q is not an integer", arguments[0])
-				}
-				return nil
-			}),
+		newJoinControllerCommand(),
 		newJoinRoleCommand(rpc.RoleGateway, "", "Join as a gateway without disks", nil),
 		newJoinRoleCommand(rpc.RoleAdmin, "", "Join as an administrator", nil),
 	)
+}
+
+func newJoinControllerCommand() *cobra.Command {
+	var address string
+	command := newJoinRoleCommand(rpc.RoleController, " [ID]", "Join as the controller at position ID, from 1, of the list, or at --address",
+		func(host *admin.Host, arguments []string) error {
+			if (len(arguments) == 0) == (address == "") {
+				return newUsageError("pass either ID or --address")
+			}
+			if address != "" {
+				host.ControllerAddress = address
+				if err := config.CheckAddress(address); err != nil {
+					return newUsageError("--address: %w", err)
+				}
+				return nil
+			}
+			id, err := strconv.ParseUint(arguments[0], 10, 32)
+			host.ControllerID = uint32(id)
+			if err != nil {
+				return newUsageError("controller_id=%.8q is not an integer", arguments[0])
+			}
+			return nil
+		})
+	command.Flags().StringVar(&address, "address", "", "`HOST:PORT` that other processes dial; if no controller has it, the join adds one")
+	return command
 }
 
 func newJoinNodeCommand() *cobra.Command {

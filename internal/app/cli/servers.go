@@ -24,7 +24,7 @@ func addAllowEmptyFlag(command *cobra.Command, allowEmpty *bool) {
 func newControllerCommand() *cobra.Command {
 	var file config.Controller
 	var allowEmpty bool
-	command := newProcessCommand("controller", "Run a controller, or back up and restore the controllers' state",
+	command := newProcessCommand("controller", "Run a controller, or list, change, back up and restore the controllers",
 		&file, &file.Process, func(ctx context.Context) error {
 			credentials, authority, err := file.LoadIdentity()
 			if err != nil {
@@ -37,7 +37,7 @@ func newControllerCommand() *cobra.Command {
 			})
 		})
 	addAllowEmptyFlag(command, &allowEmpty)
-	command.AddCommand(newBackupCommand(), newRestoreCommand())
+	command.AddCommand(listControllerSubcommands()...)
 	return command
 }
 

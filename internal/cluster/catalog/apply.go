@@ -68,6 +68,9 @@ func (m *Map) applyProperties(delta *Delta) {
 	m.LastDroppedBucket = max(m.LastDroppedBucket, BucketID(delta.LastDroppedBucket))
 	m.NodeIDFloor = max(m.NodeIDFloor, ring.NodeID(delta.NodeIDFloor))
 	m.SkippedEpochs = append(slices.Clip(m.SkippedEpochs), delta.SkippedEpochs...)
+	if delta.Controllers != nil {
+		m.Controllers = *delta.Controllers
+	}
 	if delta.Settings != nil {
 		m.Settings = *delta.Settings
 	}

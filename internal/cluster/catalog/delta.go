@@ -47,6 +47,8 @@ type Delta struct {
 	Buckets           []*Bucket    `msg:",omitempty"`
 	Targets           []*Target    `msg:",omitempty"`
 
+	// Controllers needs rpc.GateControllerMembership.
+	Controllers *ControllerSet `msg:",omitempty"`
 	// MasterKey is a MasterKeyID, or 0 unless the revision belongs to a rotation.
 	MasterKey uint64 `msg:",omitempty"`
 	// BarrierRevision is a Revision, or 0 if it does not change.
@@ -124,8 +126,13 @@ func (d *Delta) WithoutAccessKeys() *Delta {
 
 // Snapshot returns the Delta from which NewMapFromSnapshot rebuilds m.
 func (m *Map) Snapshot() *Delta {
+	var controllers *ControllerSet
+	if m.Controllers.Version > 0 {
+		controllers = new(m.Controllers)
+	}
 	return &Delta{
 		Revision:          m.Revision,
+		Controllers:       controllers,
 		Hashes:            m.hashes.Values(),
 		ClusterVersion:    uint8(m.ClusterVersion),
 		BarrierRevision:   uint64(m.BarrierRevision),

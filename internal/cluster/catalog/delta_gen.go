@@ -17,8 +17,8 @@ const (
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(25)
-	var zb0001Mask uint32 /* 25 bits */
+	zb0001Len := uint32(26)
+	var zb0001Mask uint32 /* 26 bits */
 	_ = zb0001Mask
 	if z.Hashes == nil {
 		zb0001Len--
@@ -88,29 +88,33 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.MasterKey == 0 {
+	if z.Controllers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.BarrierRevision == 0 {
+	if z.MasterKey == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.LastDroppedBucket == 0 {
+	if z.BarrierRevision == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.NodeIDFloor == 0 {
+	if z.LastDroppedBucket == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.SkippedEpochs == nil {
+	if z.NodeIDFloor == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.RevokedIdentities == nil {
+	if z.SkippedEpochs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
+	}
+	if z.RevokedIdentities == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -365,26 +369,39 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "Controllers"
+			o = append(o, 0xab, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72, 0x73)
+			if z.Controllers == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Controllers.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Controllers")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "MasterKey"
 			o = append(o, 0xa9, 0x4d, 0x61, 0x73, 0x74, 0x65, 0x72, 0x4b, 0x65, 0x79)
 			o = msgp.AppendUint64(o, z.MasterKey)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "BarrierRevision"
 			o = append(o, 0xaf, 0x42, 0x61, 0x72, 0x72, 0x69, 0x65, 0x72, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint64(o, z.BarrierRevision)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "LastDroppedBucket"
 			o = append(o, 0xb1, 0x4c, 0x61, 0x73, 0x74, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			o = msgp.AppendUint64(o, z.LastDroppedBucket)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "NodeIDFloor"
 			o = append(o, 0xab, 0x4e, 0x6f, 0x64, 0x65, 0x49, 0x44, 0x46, 0x6c, 0x6f, 0x6f, 0x72)
 			o = msgp.AppendUint32(o, z.NodeIDFloor)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "SkippedEpochs"
 			o = append(o, 0xad, 0x53, 0x6b, 0x69, 0x70, 0x70, 0x65, 0x64, 0x45, 0x70, 0x6f, 0x63, 0x68, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedEpochs)))
@@ -406,7 +423,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "RevokedIdentities"
 			o = append(o, 0xb1, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x49, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x74, 0x69, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedIdentities)))
@@ -938,6 +955,23 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Controllers":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Controllers = nil
+			} else {
+				if z.Controllers == nil {
+					z.Controllers = new(ControllerSet)
+				}
+				bts, err = z.Controllers.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Controllers")
+					return
+				}
+			}
 		case "MasterKey":
 			z.MasterKey, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -1151,6 +1185,12 @@ func (z *Delta) Msgsize() (s int) {
 		} else {
 			s += z.Targets[za0014].Msgsize()
 		}
+	}
+	s += 12
+	if z.Controllers == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Controllers.Msgsize()
 	}
 	s += 10 + msgp.Uint64Size + 16 + msgp.Uint64Size + 18 + msgp.Uint64Size + 12 + msgp.Uint32Size + 14 + msgp.ArrayHeaderSize
 	for za0015 := range z.SkippedEpochs {

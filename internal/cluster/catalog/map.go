@@ -25,6 +25,8 @@ type Map struct {
 	// BarrierRevision is 0 until every partition has been settled under rpc.GateSettlementBarrier. It then is a revision
 	// through which they are, and every later restricting change settles them before it returns.
 	BarrierRevision Revision
+	// Controllers is zero until their first change.
+	Controllers ControllerSet
 	// MasterKey encrypts new writes. It is 0 until encryption is enabled.
 	MasterKey MasterKeyID
 	// HashSecret keys the hash from keys to partitions.

@@ -15,7 +15,7 @@ type Cluster struct {
 	// CredentialsPath also gives the process its role and ID.
 	CredentialsPath string `toml:"credentials" path:"" help:"PEM file with the certificate and private key of this process"`
 	// Controllers holds the address of the controller with ID i at index i-1.
-	Controllers []string `toml:"controllers" help:"HOST:PORT of every controller, in order of ID"`
+	Controllers []string `toml:"controllers" help:"HOST:PORT of every controller, in order of ID; later changes are kept beside the credentials"`
 }
 
 // SetCluster replaces the keys that all files share.

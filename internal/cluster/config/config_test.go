@@ -81,7 +81,7 @@ func TestErrorsNameKeyAndLine(t *testing.T) {
 		{`":7001"`, `":7001`, "node.toml:3"},
 		{`":7001"`, `"7001"`, `node.toml:3: rpc_address: "7001"`},
 		{`":9000"`, `":90000"`, "node.toml:4: s3_address"},
-		{`, "c:1"`, "", "node.toml:2: controllers: address_count=2"},
+		{`"c:1"`, `"b:1"`, `node.toml:2: controllers: "b:1" is repeated`},
 		{"c:1", "a:1", `node.toml:2: controllers: "a:1" is repeated`},
 		{"c:1", "0.0.0.0:1", `node.toml:2: controllers: "0.0.0.0:1"`},
 		{`name = "disk1"`, `name = "disk0"`, `node.toml:13: device[1].name: "disk0" is repeated`},

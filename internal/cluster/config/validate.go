@@ -86,14 +86,22 @@ func (c *Cluster) validate(v *validator) {
 		return
 	}
 	v.checkRequired("credentials", c.CredentialsPath)
-	err := CheckControllers(c.Controllers)
+	// A list from after a change of the controllers has an empty entry for each removed one.
+	err := checkControllerAddresses(slices.DeleteFunc(slices.Clone(c.Controllers), func(address string) bool { return address == "" }))
 	v.checkValue(err == nil, "controllers", "%v", err)
 }
 
-// CheckControllers returns an error unless addresses is a valid value of the key controllers.
+// CheckControllers returns an error unless addresses lists the controllers of a new cluster.
 func CheckControllers(addresses []string) error {
 	if len(addresses)%2 == 0 {
 		return fmt.Errorf("address_count=%d, expected an odd count such as 3 or 5", len(addresses))
+	}
+	return checkControllerAddresses(addresses)
+}
+
+func checkControllerAddresses(addresses []string) error {
+	if len(addresses) == 0 {
+		return fmt.Errorf("address_count=%d, expected at least 1", len(addresses))
 	}
 	for index, address := range addresses {
 		if err := CheckAddress(address); err != nil {

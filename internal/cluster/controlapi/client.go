@@ -31,21 +31,30 @@ var leaderBackoff = sched.Backoff{Initial: 10 * time.Millisecond, Max: 300 * tim
 // for concurrent use and runs in the seeded simulation. If no leader answers in time, the error has
 // rpc.CodeUnavailable and a change may have taken effect.
 type Client struct {
-	runtime         sched.Runtime
-	transport       rpc.Transport
-	controllerCount uint32
-	timeout         time.Duration
+	runtime   sched.Runtime
+	transport rpc.Transport
+	directory *Directory
+	timeout   time.Duration
 	// leaderID is the controller to ask first. Copies of the Client share it.
 	leaderID       *atomic.Uint32
 	authorityProof []byte
 }
 
-// NewClient returns a Client of the controllers with IDs 1 to controllerCount. Its timeout is 15 s.
+// NewClient returns a Client that starts from the controllers with IDs 1 to controllerCount, whose addresses transport knows.
 func NewClient(runtime sched.Runtime, transport rpc.Transport, controllerCount int) *Client {
-	client := &Client{runtime, transport, uint32(controllerCount), defaultTimeout, new(atomic.Uint32), nil}
-	client.leaderID.Store(1)
-	return client
+	names := make([]string, controllerCount)
+	for index := range names {
+		names[index] = ControllerPeer(uint32(index + 1)).String()
+	}
+	return NewDirectoryClient(runtime, transport, NewDirectory(names))
 }
+
+// NewDirectoryClient returns a Client of the controllers of directory, which it keeps current. Its timeout is 15 s.
+func NewDirectoryClient(runtime sched.Runtime, transport rpc.Transport, directory *Directory) *Client {
+	return &Client{runtime, transport, directory, defaultTimeout, new(atomic.Uint32), nil}
+}
+
+func (c *Client) listControllerIDs() []uint32 { return c.directory.Current().ListIDs() }
 
 // WithTimeout returns a Client whose calls fail after timeout.
 func (c *Client) WithTimeout(timeout time.Duration) *Client {
@@ -66,10 +75,14 @@ func tryControllers[Request, Reply rpc.Message](c *Client, method *rpc.Method[Re
 	attemptTimeout time.Duration, deadline time.Time, failures controllerFailures) (reply Reply, err error) {
 	var failedIDs []uint32
 	var refusal error
-	for range c.controllerCount {
+	for ids := c.listControllerIDs(); len(failedIDs) < len(ids); ids = c.listControllerIDs() {
 		id := c.leaderID.Load()
-		reply, err = method.Call(c.runtime, c.transport, ControllerPeer(id), request,
-			sched.Earliest(deadline, c.runtime.Now().Add(attemptTimeout)))
+		if !slices.Contains(ids, id) {
+			id = selectNextController(ids, id, nil, failedIDs)
+			c.leaderID.Store(id)
+		}
+		attemptDeadline := sched.Earliest(deadline, c.runtime.Now().Add(attemptTimeout))
+		reply, err = method.Call(c.runtime, c.transport, ControllerPeer(id), request, attemptDeadline)
 		// A follower refuses a caller by its own catalog, which may lack the cancellation of a revocation.
 		if rpc.GetCode(err) == rpc.CodeForbidden {
 			refusal = cmp.Or(refusal, err)
@@ -77,7 +90,8 @@ func tryControllers[Request, Reply rpc.Message](c *Client, method *rpc.Method[Re
 			return reply, err
 		}
 		failures[id], failedIDs = err, append(failedIDs, id)
-		c.leaderID.CompareAndSwap(id, c.selectNextController(id, err, failedIDs))
+		c.refreshDirectory(id, err, attemptDeadline)
+		c.leaderID.CompareAndSwap(id, selectNextController(c.listControllerIDs(), id, err, failedIDs))
 		if !c.runtime.Now().Before(deadline) {
 			break
 		}
@@ -87,17 +101,17 @@ func tryControllers[Request, Reply rpc.Message](c *Client, method *rpc.Method[Re
 
 // selectNextController returns the controller to ask after id failed with err. It skips failedIDs unless they are all
 // the controllers, so that a redirect to a stopped leader does not keep a pass from reaching the others.
-func (c *Client) selectNextController(id uint32, err error, failedIDs []uint32) uint32 {
-	nextID := parseRedirect(err)
-	if nextID == 0 || nextID == id || nextID > c.controllerCount {
-		nextID = id%c.controllerCount + 1
+func selectNextController(ids []uint32, id uint32, err error, failedIDs []uint32) uint32 {
+	index := slices.Index(ids, parseRedirect(err))
+	if index < 0 || ids[index] == id {
+		index = (slices.Index(ids, id) + 1) % len(ids)
 	}
-	for range c.controllerCount {
-		if slices.Contains(failedIDs, nextID) {
-			nextID = nextID%c.controllerCount + 1
+	for range ids {
+		if slices.Contains(failedIDs, ids[index]) {
+			index = (index + 1) % len(ids)
 		}
 	}
-	return nextID
+	return ids[index]
 }
 
 func callLeader[Request, Reply rpc.Message](
@@ -128,8 +142,8 @@ func retryAtLeader[Request, Reply rpc.Message](
 // broadcastHeartbeat sends heartbeat to every controller and ignores the replies. A node that is too busy
 // to read a reply in time looks for another leader, and the real one must still hear from it.
 func (c *Client) broadcastHeartbeat(heartbeat *Heartbeat) {
-	for index := range c.controllerCount {
-		HeartbeatMethod.Send(c.transport, ControllerPeer(index+1), heartbeat, c.runtime.Now().Add(changeAttemptTimeout),
+	for _, id := range c.listControllerIDs() {
+		HeartbeatMethod.Send(c.transport, ControllerPeer(id), heartbeat, c.runtime.Now().Add(changeAttemptTimeout),
 			func(*HeartbeatReply, error) {})
 	}
 }
@@ -155,7 +169,7 @@ func (c *Client) formatController(id uint32) string {
 // joinFailures returns an error that names every controller.
 func (c *Client) joinFailures(failures controllerFailures) error {
 	var descriptions []string
-	for id := uint32(1); id <= c.controllerCount; id++ {
+	for _, id := range c.listControllerIDs() {
 		switch name, err := c.formatController(id), failures[id]; {
 		case err == nil:
 			descriptions = append(descriptions, name+" was not asked before the timeout")

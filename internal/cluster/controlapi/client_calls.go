@@ -25,7 +25,11 @@ func checkInForce(reply *ChangeReply, err error) (*ChangeReply, error) {
 
 // GetStatus returns the leader's view of the cluster.
 func (c *Client) GetStatus() (*Status, error) {
-	return callLeader(c, GetStatusMethod, &rpc.Empty{}, changeAttemptTimeout)
+	status, err := callLeader(c, GetStatusMethod, &rpc.Empty{}, changeAttemptTimeout)
+	if err == nil && status.ControllerSet != nil {
+		c.learnControllers(*status.ControllerSet)
+	}
+	return status, err
 }
 
 // Administer commits change and waits until the nodes have applied it.

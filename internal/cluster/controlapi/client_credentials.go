@@ -68,7 +68,14 @@ func (c *Client) RevokeToken(id string) (tokens []TokenStatus, silentAddresses [
 
 func collectTokens[Request rpc.Message](c *Client, method *rpc.Method[Request, *TokenList],
 	request Request) (tokens []TokenStatus, silentAddresses []string) {
-	for id := uint32(1); id <= c.controllerCount; id++ {
+	// A token may be at a controller that has joined since the last command.
+	for _, id := range c.listControllerIDs() {
+		set, err := ListControllersMethod.Call(c.runtime, c.transport, ControllerPeer(id), &rpc.Empty{}, c.runtime.Now().Add(peerFetchTimeout))
+		if err == nil {
+			c.learnControllers(*set)
+		}
+	}
+	for _, id := range c.listControllerIDs() {
 		if reply, err := method.Call(c.runtime, c.transport, ControllerPeer(id), request, c.runtime.Now().Add(changeAttemptTimeout)); err == nil {
 			tokens = append(tokens, reply.Tokens...)
 		} else {

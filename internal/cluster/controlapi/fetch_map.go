@@ -16,7 +16,7 @@ func FetchMap(transport rpc.Transport, controllerAddresses []string) (*catalog.M
 		return nil, err
 	}
 	defer f.Close()
-	f.client = NewClient(sched.System{}, transport, len(controllerAddresses))
+	f.client = NewDirectoryClient(sched.System{}, transport, f.config.Directory)
 	for timer := new(attemptTimer); ; {
 		if err := f.pollLinearizable(timer); err == nil {
 			return f.Current(), nil

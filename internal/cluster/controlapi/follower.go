@@ -25,6 +25,8 @@ var ErrUnconfirmed error = &rpc.Error{
 type FollowerConfig struct {
 	// ControllerAddresses holds the address of the controller with ID i at index i-1.
 	ControllerAddresses []string
+	// Directory, if set, is used in place of ControllerAddresses.
+	Directory *Directory
 	// StateDirectory is where a node persists every revision before it is published. Other processes
 	// leave it empty.
 	StateDirectory string
@@ -50,6 +52,8 @@ type Follower struct {
 	isRefused atomic.Bool
 	// isUnconfirmed is the PollReply.IsUnconfirmed of the latest poll.
 	isUnconfirmed atomic.Bool
+	// searchedAt is the time of the latest request to a node for the controllers.
+	searchedAt atomic.Pointer[time.Time]
 	// storedClusterTime is the value of the state directory at the start.
 	storedClusterTime int64
 
@@ -84,6 +88,9 @@ var _ catalog.Source = (*Follower)(nil)
 
 // NewFollower returns a Follower that holds the persisted Map, or an empty one.
 func NewFollower(config FollowerConfig) (*Follower, error) {
+	if config.Directory == nil {
+		config.Directory = NewDirectory(config.ControllerAddresses)
+	}
 	f := &Follower{config: config, file: catalogFile{directory: config.StateDirectory}, revisionRequests: make(chan revisionRequest, 1)}
 	m := catalog.NewMap()
 	if config.StateDirectory != "" {
@@ -105,7 +112,7 @@ func NewFollower(config FollowerConfig) (*Follower, error) {
 // Start waits until a leader answers and the cluster is initialized, catches up with every committed
 // change, and then follows in the background until Close. ctx bounds only the wait.
 func (f *Follower) Start(ctx context.Context, transport rpc.Transport) error {
-	f.client = NewClient(sched.System{}, transport, len(f.config.ControllerAddresses))
+	f.client = NewDirectoryClient(sched.System{}, transport, f.config.Directory)
 	warningDelay, startedAt := 5*time.Second, time.Now()
 	var timer attemptTimer
 	for retryCount := 0; ; retryCount++ {
@@ -117,7 +124,7 @@ func (f *Follower) Start(ctx context.Context, transport rpc.Transport) error {
 			err = rpc.Errorf(rpc.CodeUnavailable, "the cluster is not initialized")
 		}
 		if time.Since(startedAt) > warningDelay {
-			f.config.Logger.Warn("waiting for the controllers", "controllers", f.config.ControllerAddresses, "error", err)
+			f.config.Logger.Warn("waiting for the controllers", "controllers", f.config.Directory.Current().Addresses, "error", err)
 			warningDelay *= 2
 		}
 		if storageerr.IsOutOfSpace(err) && sched.SleepContext(ctx, outOfSpaceRetryDelay) {
@@ -206,7 +213,7 @@ func (f *Follower) ResolveAddress(peer rpc.Peer) (string, bool) {
 			return node.Address, true
 		}
 	}
-	return ResolveController(f.config.ControllerAddresses, peer)
+	return f.config.Directory.ResolveAddress(peer)
 }
 
 // ResolveController returns the address of peer if it is one of the controllers.
@@ -214,7 +221,7 @@ func ResolveController(addresses []string, peer rpc.Peer) (string, bool) {
 	if peer.Role != rpc.RoleController || peer.ID == 0 || int(peer.ID) > len(addresses) {
 		return "", false
 	}
-	return addresses[peer.ID-1], true
+	return addresses[peer.ID-1], addresses[peer.ID-1] != ""
 }
 
 // Subscribe returns the current Map and calls notify after each later publication, in order and one

@@ -61,6 +61,7 @@ func (f *Follower) RequestRevision(revision catalog.Revision, holder rpc.Peer) {
 // RegisterHandlers lets other processes fetch recent deltas from this node, so that a revision
 // spreads while the controllers are down.
 func (f *Follower) RegisterHandlers(mux *rpc.Mux) {
+	ListControllersMethod.Handle(mux, func(rpc.Peer, *rpc.Empty) (*catalog.ControllerSet, error) { return new(f.Current().Controllers), nil })
 	fetchPeerDeltasMethod.HandleAsync(mux, func(caller rpc.Peer, request *PollRequest, respond func(*PollReply, error)) {
 		reply := &PollReply{Revision: f.Current().Revision}
 		f.history.FillReply(reply, request.Revision, caller.Role)
@@ -129,10 +130,12 @@ func (f *Follower) followLeader() {
 
 // pollLeader catches up with the revision of the leader's first reply.
 func (f *Follower) pollLeader(isLinearizable bool, attemptTimeout time.Duration) error {
+	f.updateDirectory()
+	defer f.updateDirectory()
 	var target *PollReply
 	for {
 		m, sentAt := f.Current(), f.runtime.BootNow()
-		deadline := time.Now().Add(attemptTimeout * time.Duration(f.client.controllerCount))
+		deadline := time.Now().Add(attemptTimeout * time.Duration(len(f.client.listControllerIDs())))
 		request := &PollRequest{
 			Revision: m.Revision, IsLinearizable: isLinearizable, Fingerprint: m.Fingerprint(), Hash: m.Hash(),
 			ClusterTime: f.ClusterTime().UnixMilli(), StoredClusterTime: f.storedClusterTime,
@@ -140,6 +143,7 @@ func (f *Follower) pollLeader(isLinearizable bool, attemptTimeout time.Duration)
 		failures := controllerFailures{}
 		reply, err := tryControllers(f.client, PollMethod, request, attemptTimeout, deadline, failures)
 		if leaderRetry.Covers(err) {
+			f.searchControllers()
 			err = wrapUnavailable(f.client.joinFailures(failures))
 			if failures.hasSlowLeader() {
 				err = fmt.Errorf("%w; %w", err, errSlowLeader)

@@ -40,7 +40,7 @@ var (
 // FirstInternalMethod is the first ID of the methods that controllers call on each other.
 const FirstInternalMethod = rpc.ControllerMethods + 128
 
-// ControllerPeer returns the identity of a controller. The controllers of a cluster have IDs 1 to N.
+// ControllerPeer returns the identity of a controller. IDs start at 1, and are never reused.
 func ControllerPeer(id uint32) rpc.Peer { return rpc.Peer{Role: rpc.RoleController, ID: id} }
 
 // MakeRedirect returns the refusal of a controller that does not lead. leaderID, or 0 if it is

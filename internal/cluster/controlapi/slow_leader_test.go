@@ -61,7 +61,7 @@ func TestFollowerOutlastsASlowLeader(t *testing.T) {
 			delay: 5 * time.Second,
 			reply: &PollReply{Revision: 1, Deltas: [][]byte{(&catalog.Delta{Revision: 1}).Encode()}, WaitDuration: 5 * time.Second},
 		}
-		addresses := make([]string, 3)
+		addresses := []string{"a:1", "b:1", "c:1"}
 		testutil.MustSucceed(FetchMap(transport, addresses))
 		follower := testutil.MustSucceed(NewFollower(FollowerConfig{ControllerAddresses: addresses, Logger: slog.New(slog.DiscardHandler)}))
 		// The last poll must end before the bubble does.

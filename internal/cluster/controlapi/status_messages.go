@@ -55,6 +55,8 @@ type Status struct {
 	Redundancy  RedundancyStatus   `json:"redundancy"`
 	Nodes       []NodeStatus       `json:"nodes"`
 	Controllers []ControllerStatus `json:"controllers"`
+	// ControllerSet is nil until the first change of the controllers.
+	ControllerSet *catalog.ControllerSet `json:"-" msg:",omitempty"`
 	// PendingNodes have joined and wait for the initialization.
 	PendingNodes []NodeStatus `json:"pending_nodes,omitempty"`
 }

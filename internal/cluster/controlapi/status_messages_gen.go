@@ -597,8 +597,8 @@ func (z *NodeStatus) Msgsize() (s int) {
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(31)
-	var zb0001Mask uint32 /* 31 bits */
+	zb0001Len := uint32(32)
+	var zb0001Mask uint32 /* 32 bits */
 	_ = zb0001Mask
 	if z.MasterKeyID == "" {
 		zb0001Len--
@@ -623,6 +623,10 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.MissingWitnessCount == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.ControllerSet == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -775,6 +779,19 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "Controllers", za0006)
 				return
+			}
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "ControllerSet"
+			o = append(o, 0xad, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72, 0x53, 0x65, 0x74)
+			if z.ControllerSet == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.ControllerSet.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ControllerSet")
+					return
+				}
 			}
 		}
 		// string "PendingNodes"
@@ -1095,6 +1112,23 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "ControllerSet":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ControllerSet = nil
+			} else {
+				if z.ControllerSet == nil {
+					z.ControllerSet = new(catalog.ControllerSet)
+				}
+				bts, err = z.ControllerSet.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ControllerSet")
+					return
+				}
+			}
 		case "PendingNodes":
 			var zb0008 uint32
 			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -1155,6 +1189,12 @@ func (z *Status) Msgsize() (s int) {
 	s += 12 + msgp.ArrayHeaderSize
 	for za0006 := range z.Controllers {
 		s += z.Controllers[za0006].Msgsize()
+	}
+	s += 14
+	if z.ControllerSet == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ControllerSet.Msgsize()
 	}
 	s += 13 + msgp.ArrayHeaderSize
 	for za0007 := range z.PendingNodes {

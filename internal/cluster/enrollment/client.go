@@ -25,6 +25,8 @@ type Membership struct {
 	// Authority is nil unless the host joined as a controller.
 	Authority   *pki.Authority
 	Controllers []string
+	// ControllerVersion is the catalog.ControllerSet.Version of Controllers.
+	ControllerVersion uint64
 }
 
 // Dial does not use the token up. The caller must Close the result.
@@ -67,7 +69,9 @@ func (r *reply) makeMembership(role rpc.Role, privateKeys []ed25519.PrivateKey) 
 	if len(r.Certificates) != len(privateKeys) {
 		return nil, fmt.Errorf("the reply has certificate_count=%d, expected %d", len(r.Certificates), len(privateKeys))
 	}
-	membership := &Membership{Controllers: r.Controllers, Credentials: make([]*pki.Credentials, len(privateKeys))}
+	membership := &Membership{
+		Controllers: r.Controllers, ControllerVersion: r.ControllerVersion, Credentials: make([]*pki.Credentials, len(privateKeys)),
+	}
 	for index, privateKey := range privateKeys {
 		if membership.Credentials[index], err = pki.ImportCredentials(privateKey, r.Certificates[index], r.AuthorityCertificate); err != nil {
 			return nil, err

@@ -26,7 +26,8 @@ func startServer(t *testing.T, spec controlapi.TokenSpec, createdAt time.Time) (
 		testutil.MustSucceed(net.Listen("tcp", "127.0.0.1:0"))
 	var lastID atomic.Uint32
 	var nodeIDs sync.Map
-	server := &Server{Authority: authority, Controllers: []string{listener.Addr().String()}, Logger: slog.New(slog.DiscardHandler)}
+	server := &Server{Authority: authority, Logger: slog.New(slog.DiscardHandler)}
+	server.Controllers = controlapi.NewDirectory([]string{listener.Addr().String()})
 	server.CheckCreator = func(rpc.Peer) error { return nil }
 	server.AdmitNode = func(admission controlapi.NodeAdmission) (*controlapi.NodeSpec, error) {
 		if admission.Node.Name == "duplicate" {
@@ -41,7 +42,7 @@ func startServer(t *testing.T, spec controlapi.TokenSpec, createdAt time.Time) (
 	endpoint.Serve(listener, rpc.NewMux())
 	spec.Lifetime = time.Hour
 	created := testutil.MustSucceed(server.Tokens.CreateToken(spec, rpc.Peer{Role: rpc.RoleAdmin}, createdAt))
-	return server, Token{Authority: credentials.AuthorityFingerprint(), Secret: created.Secret, ControllerAddress: server.Controllers[0]}
+	return server, Token{Authority: credentials.AuthorityFingerprint(), Secret: created.Secret, ControllerAddress: listener.Addr().String()}
 }
 
 func joinCluster(t *testing.T, token Token, role rpc.Role, name string) (*Membership, error) {

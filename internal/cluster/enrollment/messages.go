@@ -15,8 +15,10 @@ const maxMessageSize = 64 << 10
 // Application says as what a host joins.
 type Application struct {
 	// Role is not rpc.RoleDaemon: a node also receives the credentials of its daemon.
-	Role         rpc.Role
-	ControllerID uint32
+	Role rpc.Role
+	// A controller has either ControllerID or ControllerAddress. An address that no controller has adds one.
+	ControllerID      uint32
+	ControllerAddress string `json:",omitempty"`
 	// Node has no ID.
 	Node controlapi.NodeSpec
 	// JoinID is a random secret that a host presents again when it repeats its join, or empty.
@@ -45,6 +47,8 @@ type reply struct {
 	// AuthorityKey goes only to a controller.
 	AuthorityKey ed25519.PrivateKey
 	Controllers  []string
+	// ControllerVersion is the catalog.ControllerSet.Version of Controllers.
+	ControllerVersion uint64 `json:",omitempty"`
 }
 
 func readMessage(reader io.Reader, message any) error {

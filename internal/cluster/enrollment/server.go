@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/transport/pki"
 	"ringstore/internal/transport/rpc"
@@ -21,7 +22,9 @@ const (
 // Server is the side of a controller.
 type Server struct {
 	Authority   *pki.Authority
-	Controllers []string
+	Controllers *controlapi.Directory
+	// AdmitController returns a set that holds address, and has made Controllers adopt it.
+	AdmitController func(address string) (catalog.ControllerSet, error)
 	// AdmitNode commits a node, and returns its spec with its ID.
 	AdmitNode func(controlapi.NodeAdmission) (*controlapi.NodeSpec, error)
 	// CheckCreator fails unless a peer, such as the creator of a token, is known not to be revoked.
@@ -73,7 +76,11 @@ func (s *Server) answerRequest(received *request, logger *slog.Logger) (*reply, 
 		return nil, err
 	}
 	authorityKey, authorityCertificate := s.Authority.Export()
-	outgoing := &reply{AuthorityCertificate: authorityCertificate, Controllers: s.Controllers, Certificates: make([][]byte, len(roles))}
+	set := s.Controllers.Current()
+	outgoing := &reply{
+		AuthorityCertificate: authorityCertificate, Controllers: set.Addresses, ControllerVersion: set.Version,
+		Certificates: make([][]byte, len(roles)),
+	}
 	for index, role := range roles {
 		outgoing.Certificates[index], err = s.Authority.WithNonce(nonce).Sign(rpc.Peer{Role: role, ID: id}, received.PublicKeys[index])
 		if err != nil {
@@ -99,8 +106,12 @@ func (s *Server) assignID(application Application, reserved *reservation) (_ uin
 	case application.Role != rpc.RoleController:
 		// The identity may have been revoked since an earlier join of the host.
 		return reserved.identity.ID, 0, s.CheckCreator(reserved.identity)
-	case id < 1 || int(id) > len(s.Controllers):
-		return 0, 0, rpc.Errorf(rpc.CodeInvalid, "controller_id=%d is not from 1 to %d", id, len(s.Controllers))
+	case application.ControllerAddress != "":
+		set, err := s.AdmitController(application.ControllerAddress)
+		return set.FindID(application.ControllerAddress), 0, err
+	case s.Controllers.Current().FindAddress(id) == "":
+		return 0, 0, rpc.Errorf(rpc.CodeInvalid, "controller_id=%d is not one of %v; to add a controller, pass --address in place of the ID",
+			id, s.Controllers.Current().ListIDs())
 	default:
 		return id, 0, nil
 	}

@@ -51,16 +51,18 @@ type reservation struct {
 
 // tokenHolder is one host with one identity.
 type tokenHolder struct {
-	joinDigest   [sha256.Size]byte
-	nodeName     string
-	controllerID uint32
+	joinDigest        [sha256.Size]byte
+	nodeName          string
+	controllerID      uint32
+	controllerAddress string
 }
 
 func makeHolder(application Application) tokenHolder {
 	if application.JoinID == "" {
 		application.JoinID = rand.Text()
 	}
-	return tokenHolder{sha256.Sum256([]byte(application.JoinID)), application.Node.Name, application.ControllerID}
+	joinDigest := sha256.Sum256([]byte(application.JoinID))
+	return tokenHolder{joinDigest, application.Node.Name, application.ControllerID, application.ControllerAddress}
 }
 
 func checkSpec(spec controlapi.TokenSpec) error {

@@ -34,15 +34,15 @@ func Connect(ctx context.Context, settings config.Cluster, role rpc.Role, stateD
 	if err != nil {
 		return nil, err
 	}
-	return ConnectWithCredentials(ctx, settings, credentials, stateDirectory)
+	return ConnectWithCredentials(ctx, controlapi.OpenDirectory(credentials, settings.Controllers), credentials, stateDirectory)
 }
 
 // ConnectWithCredentials is Connect for credentials that the caller uses too. The connection renews them.
 func ConnectWithCredentials(
-	ctx context.Context, settings config.Cluster, credentials *pki.Credentials, stateDirectory string,
+	ctx context.Context, directory *controlapi.Directory, credentials *pki.Credentials, stateDirectory string,
 ) (*Connection, error) {
 	follower, err := controlapi.NewFollower(controlapi.FollowerConfig{
-		ControllerAddresses: settings.Controllers, StateDirectory: stateDirectory, Logger: slog.Default(),
+		Directory: directory, StateDirectory: stateDirectory, Logger: slog.Default(),
 	})
 	if err != nil {
 		return nil, err
@@ -57,7 +57,7 @@ func ConnectWithCredentials(
 		Environment: catalog.Environment{Runtime: endpoint.Runtime(), Transport: endpoint, Maps: follower},
 	}
 	// The certificate may become due during the wait for the initialization.
-	go credentials.RunRenewal(lifetime, controlapi.NewClient(sched.System{}, endpoint, len(settings.Controllers)).RenewCertificate)
+	go credentials.RunRenewal(lifetime, controlapi.NewDirectoryClient(sched.System{}, endpoint, directory).RenewCertificate)
 	if stored := follower.Current().ClusterID; stored != "" && stored != credentials.ClusterID() {
 		err = fmt.Errorf("state_directory=%q belongs to cluster_id=%q, expected %q", stateDirectory, stored, credentials.ClusterID())
 	} else {

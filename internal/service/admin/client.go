@@ -46,10 +46,9 @@ func Open(configuration config.Admin, timeout time.Duration) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	endpoint := rpc.NewEndpoint(credentials, func(peer rpc.Peer) (string, bool) {
-		return controlapi.ResolveController(configuration.Controllers, peer)
-	})
-	client := controlapi.NewClient(sched.System{}, endpoint, len(configuration.Controllers)).WithTimeout(timeout)
+	directory := controlapi.OpenDirectory(credentials, configuration.Controllers)
+	endpoint := rpc.NewEndpoint(credentials, directory.ResolveAddress)
+	client := controlapi.NewDirectoryClient(sched.System{}, endpoint, directory).WithTimeout(timeout)
 	// Most administrators lack the authority, and the controllers say when they need it.
 	if authority, err := pki.LoadAuthority(configuration.AuthorityPath); err == nil {
 		client = client.WithAuthorityProof(authority.ProvePossession(credentials.Peer()))
@@ -134,7 +133,7 @@ func (c *Client) openConnection(ctx context.Context) (_ *member.Connection, isNe
 	defer c.mutex.Unlock()
 	isNew = c.connection == nil
 	if isNew {
-		c.connection, err = member.ConnectWithCredentials(ctx, c.configuration.Cluster, c.credentials, "")
+		c.connection, err = member.ConnectWithCredentials(ctx, c.Directory(), c.credentials, "")
 	}
 	return c.connection, isNew, err
 }

@@ -1,12 +1,15 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/transport/pki"
 	"ringstore/internal/transport/rpc"
 )
@@ -18,7 +21,9 @@ const AuthorityFileName = "authority.pem"
 type Issuer struct {
 	Authority   *pki.Authority
 	Controllers []string
-	Directory   string
+	// ControllerVersion is the catalog.ControllerSet.Version of Controllers.
+	ControllerVersion uint64
+	Directory         string
 }
 
 // CreateAuthority creates the certificate authority of a new cluster in directory. It never replaces one.
@@ -51,12 +56,13 @@ func (c *Client) OpenIssuer(directory string) (*Issuer, error) {
 	}
 	// The administrator's certificate has the controllers' certificate_lifetime, because they issue and renew it.
 	authority.InheritLifetime(c.credentials)
-	return &Issuer{authority, c.configuration.Controllers, directory}, os.MkdirAll(directory, 0o700)
+	set := c.Directory().Current()
+	return &Issuer{authority, set.Addresses, set.Version, directory}, os.MkdirAll(directory, 0o700)
 }
 
 // WithNonce returns a copy of i whose certificates hold the catalog.Node.Nonce nonce.
 func (i *Issuer) WithNonce(nonce uint64) *Issuer {
-	return &Issuer{i.Authority.WithNonce(nonce), i.Controllers, i.Directory}
+	return &Issuer{i.Authority.WithNonce(nonce), i.Controllers, i.ControllerVersion, i.Directory}
 }
 
 // WriteFiles writes new credentials of peer to NAME.pem, and file, completed with them, to NAME.toml,
@@ -73,7 +79,8 @@ func (i *Issuer) WriteFiles(name string, peer rpc.Peer, file config.File) (strin
 	if err := os.MkdirAll(filepath.Dir(prefix), 0o700); err != nil {
 		return "", err
 	}
-	if err := credentials.Save(prefix + ".pem"); err != nil {
+	set := catalog.ControllerSet{Version: i.ControllerVersion, Addresses: i.Controllers}
+	if err := cmp.Or(controlapi.WriteDirectory(prefix+".pem", credentials.ClusterID(), set), credentials.Save(prefix+".pem")); err != nil {
 		return "", err
 	}
 	file.SetCluster(config.Cluster{CredentialsPath: filepath.Base(name) + ".pem", Controllers: i.Controllers})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/config"
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/pki"
 	"ringstore/internal/transport/rpc"
@@ -17,6 +18,7 @@ func TestIssuerUsesCertificateLifetimeOfCluster(t *testing.T) {
 	authority := testutil.MustSucceed(CreateAuthority(directory))
 	authority.Lifetime = lifetime
 	client := &Client{
+		Client:        controlapi.NewClient(nil, nil, 3),
 		configuration: config.Admin{AuthorityPath: filepath.Join(directory, AuthorityFileName)},
 		credentials:   testutil.MustSucceed(authority.Issue(pki.NewIdentity(rpc.RoleAdmin))),
 	}

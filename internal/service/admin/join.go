@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/enrollment"
@@ -25,7 +27,7 @@ func (c *Client) CreateJoinToken(spec controlapi.TokenSpec) (enrollment.Token, c
 	if err != nil {
 		return enrollment.Token{}, controlapi.TokenStatus{}, err
 	}
-	address, _ := controlapi.ResolveController(c.configuration.Controllers, controlapi.ControllerPeer(created.ControllerID))
+	address, _ := c.Directory().ResolveAddress(controlapi.ControllerPeer(created.ControllerID))
 	return enrollment.Token{
 		Authority: c.credentials.AuthorityFingerprint(), Secret: created.Secret, ControllerAddress: address,
 	}, created.Status, nil
@@ -94,7 +96,34 @@ func (h *Host) Join(ctx context.Context, token enrollment.Token) (*JoinResult, e
 	if err != nil {
 		return nil, err
 	}
+	if err := h.checkControllerAddress(membership); err != nil {
+		return nil, err
+	}
 	return h.writeFiles(membership)
+}
+
+// checkControllerAddress refuses the ID of a controller whose address leads elsewhere. This host would never vote.
+func (h *Host) checkControllerAddress(membership *enrollment.Membership) error {
+	if h.ControllerID == 0 {
+		return nil
+	}
+	address := membership.Controllers[h.ControllerID-1]
+	host, port, _ := net.SplitHostPort(address)
+	listener, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
+	if err == nil {
+		err = listener.Close()
+	}
+	if listenAddress := h.File.(*config.Controller).RPCAddress; listenAddress != defaultControllerAddress {
+		if _, listenPort, _ := net.SplitHostPort(listenAddress); listenPort != port {
+			err = fmt.Errorf("rpc_address=%q has another port", listenAddress)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("controller_id=%d has address=%q, which is not that of this process (%w); with a new token, "+
+			"pass --address in place of the ID: that same address if it is forwarded here, or a new one to add a controller",
+			h.ControllerID, address, err)
+	}
+	return nil
 }
 
 func loadOrCreateJoinID(path string) (string, error) {
@@ -173,7 +202,8 @@ func (h *Host) writeFiles(membership *enrollment.Membership) (*JoinResult, error
 		}
 		prefix := filepath.Join(h.Directory, role.String())
 		file.SetCluster(config.Cluster{CredentialsPath: role.String() + ".pem", Controllers: membership.Controllers})
-		err := credentials.Save(prefix + ".pem")
+		set := catalog.ControllerSet{Version: membership.ControllerVersion, Addresses: membership.Controllers}
+		err := cmp.Or(controlapi.WriteDirectory(prefix+".pem", first.ClusterID(), set), credentials.Save(prefix+".pem"))
 		if _, statErr := os.Stat(prefix + ".toml"); err == nil && statErr != nil {
 			err = saveNewConfiguration(prefix+".toml", file, membership)
 		}
@@ -223,6 +253,6 @@ func (h *Host) CreateCluster(controllers []string) (adminPath, controllerPath st
 	if err != nil {
 		return "", "", err
 	}
-	adminPath, err = (&Issuer{authority, controllers, h.Directory}).WriteAdminFiles()
+	adminPath, err = (&Issuer{Authority: authority, Controllers: controllers, Directory: h.Directory}).WriteAdminFiles()
 	return adminPath, result.Files[0], err
 }

@@ -51,8 +51,8 @@ func makeTemplate(role rpc.Role) config.File {
 // WriteControllerFiles writes controller-ID/controller.toml with its credentials and the authority, and
 // returns its path.
 func (i *Issuer) WriteControllerFiles(id int) (string, error) {
-	if id < 1 || id > len(i.Controllers) {
-		return "", rpc.Errorf(rpc.CodeInvalid, "controller_id=%d is not from 1 to %d", id, len(i.Controllers))
+	if id < 1 || id > len(i.Controllers) || i.Controllers[id-1] == "" {
+		return "", rpc.Errorf(rpc.CodeInvalid, "controller_id=%d is not from 1 to %d, or was removed", id, len(i.Controllers))
 	}
 	peer, file := controlapi.ControllerPeer(uint32(id)), makeTemplate(rpc.RoleController).(*config.Controller)
 	file.RPCAddress, file.AuthorityPath = getListenAddress(i.Controllers[id-1]), AuthorityFileName

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -61,11 +62,11 @@ func (a *admission) advance(own *probeReply, peers map[uint32]*probeReply) error
 		if err := a.store.JoinGroup(a.leaderGroupID); err != nil {
 			return err
 		}
-	case own.Log.Index == 0 && !own.HasLostData && len(peers) == a.controllerCount()-1:
+	case own.Log.Index == 0 && !own.HasLostData && haveAllAnswered(a.listControllerIDs(), a.id, peers):
 		return a.bootstrap(peers)
 	default:
 		mayOmit := time.Since(a.startedAt) >= omissionDelayFactor*a.options.ElectionTimeout
-		next.minLog, next.mayVote = decideElection(own, peers, a.controllerCount(), mayOmit)
+		next.minLog, next.mayVote = decideElection(own, peers, a.listVoterIDs(), mayOmit)
 		if !next.mayVote {
 			next.minTerm = a.transport.gate.Load().minTerm
 		}
@@ -84,21 +85,32 @@ func hasLostData(own *probeReply, peers map[uint32]*probeReply) bool {
 }
 
 // decideElection returns whether a controller that has not caught up may vote, and for which logs.
-func decideElection(own *probeReply, peers map[uint32]*probeReply, controllerCount int, mayOmit bool) (minLog logPosition, mayVote bool) {
+func decideElection(own *probeReply, peers map[uint32]*probeReply, voterIDs []uint32, mayOmit bool) (minLog logPosition, mayVote bool) {
 	isIntact := func(probe *probeReply) bool { return probe.Log.Index > 0 && !probe.HasLostData }
-	intactCount := 1
-	for _, peer := range peers {
+	intactCount, answerCount := 1, 1
+	if own.IsNonvoter {
+		intactCount, answerCount = 0, 0
+	}
+	for id, peer := range peers {
 		if peer.IsLeader {
 			return logPosition{}, false
 		}
-		if isIntact(peer) {
-			intactCount++
-			if peer.Log.compare(minLog) > 0 {
-				minLog = peer.Log
+		if slices.Contains(voterIDs, id) {
+			answerCount++
+			if isIntact(peer) {
+				intactCount++
 			}
 		}
+		// A non-voter can hold an uncommitted entry that no candidate has.
+		if isIntact(peer) && !peer.IsNonvoter && peer.Log.compare(minLog) > 0 {
+			minLog = peer.Log
+		}
 	}
-	return minLog, isIntact(own) && intactCount > controllerCount/2 && (mayOmit || len(peers) == controllerCount-1)
+	return minLog, isIntact(own) && intactCount > len(voterIDs)/2 && (mayOmit || answerCount == len(voterIDs))
+}
+
+func haveAllAnswered(ids []uint32, ownID uint32, peers map[uint32]*probeReply) bool {
+	return !slices.ContainsFunc(ids, func(id uint32) bool { return id != ownID && peers[id] == nil })
 }
 
 func (a *admission) confirmLeader(peers map[uint32]*probeReply, next *gate) bool {
@@ -119,17 +131,17 @@ func (a *admission) confirmLeader(peers map[uint32]*probeReply, next *gate) bool
 // bootstrap requires that every controller has answered, and that none has more than the first entry.
 // The first controller chooses the identity of the group, unless another one has it already.
 func (a *admission) bootstrap(peers map[uint32]*probeReply) error {
-	groupID := a.store.GroupID()
+	groupID, ids := a.store.GroupID(), a.listControllerIDs()
 	for _, peer := range peers {
 		groupID = cmp.Or(groupID, peer.GroupID)
 	}
-	if groupID == 0 && a.id != 1 {
+	if groupID == 0 && a.id != ids[0] {
 		return nil
 	}
 	if err := a.store.JoinGroup(cmp.Or(groupID, generateGroupID())); err != nil {
 		return err
 	}
-	if err := a.raft.BootstrapCluster(raftstore.MakeConfiguration(a.controllerCount())).Error(); !errors.Is(err, raft.ErrCantBootstrap) {
+	if err := a.raft.BootstrapCluster(raftstore.MakeVoterConfiguration(ids)).Error(); !errors.Is(err, raft.ErrCantBootstrap) {
 		return err
 	}
 	// An earlier attempt stored a term but no entry. The entry arrives from the first leader.

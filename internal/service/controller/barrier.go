@@ -22,7 +22,7 @@ func (c *controller) resolveAddress(peer rpc.Peer) (string, bool) {
 			return node.Address, true
 		}
 	}
-	return controlapi.ResolveController(c.options.ControllerAddresses, peer)
+	return c.directory.ResolveAddress(peer)
 }
 
 func (c *controller) newBarrier() *register.Barrier {

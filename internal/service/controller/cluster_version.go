@@ -20,8 +20,8 @@ const activationInterval = 2 * controlapi.MaxPollWait
 // controller and each needed node that is not: it may return with its earlier release.
 func (l *leader) listPeerVersions(m *catalog.Map) map[rpc.Peer]rpc.ClusterVersion {
 	versions := map[rpc.Peer]rpc.ClusterVersion{}
-	for index := range l.controllerCount() {
-		versions[controlapi.ControllerPeer(uint32(index+1))] = m.ClusterVersion
+	for _, id := range l.listControllerIDs() {
+		versions[controlapi.ControllerPeer(id)] = m.ClusterVersion
 	}
 	for device := range m.AllDevices() {
 		peer, hasLeft := m.DevicePeer(device.ID), device.IsRemoved && device.IsDrained
@@ -78,7 +78,7 @@ func (l *leader) listOutdatedProcesses() (names []string) {
 }
 
 func (c *controller) formatPeer(m *catalog.Map, peer rpc.Peer) string {
-	if address, found := controlapi.ResolveController(c.options.ControllerAddresses, peer); found {
+	if address, found := c.directory.ResolveAddress(peer); found {
 		return "controller " + address
 	}
 	if node := m.FindNode(ring.NodeID(peer.ID)); node != nil && peer.Role&(rpc.RoleNode|rpc.RoleDaemon) != 0 {

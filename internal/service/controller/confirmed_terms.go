@@ -17,9 +17,6 @@ var completeLogMark = []byte("complete")
 // Raft's guarantee holds for a leader that a majority of complete logs has elected, so its term is confirmed at once.
 // Any other leader needs the witnesses.
 type confirmedTerms struct {
-	// controllerCount is set before Raft starts.
-	controllerCount int
-
 	mutex         sync.Mutex
 	confirmedTerm uint64
 	// completeVoteCount counts the other controllers with complete logs that have voted for this one in electionTerm.
@@ -49,7 +46,7 @@ func (c *confirmedTerms) followLeader(own *probeReply, peers map[uint32]*probeRe
 }
 
 // countVote takes the response of another controller to the request of this one. Raft asks each once in a term.
-func (c *confirmedTerms) countVote(request *raft.RequestVoteRequest, response *raft.RequestVoteResponse) {
+func (c *confirmedTerms) countVote(request *raft.RequestVoteRequest, response *raft.RequestVoteResponse, voterCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	areBothComplete := request.LastLogTerm == c.confirmedTerm && bytes.Equal(response.Peers, completeLogMark)
@@ -60,7 +57,7 @@ func (c *confirmedTerms) countVote(request *raft.RequestVoteRequest, response *r
 		c.electionTerm, c.completeVoteCount = request.Term, 0
 	}
 	c.completeVoteCount++
-	if c.completeVoteCount >= c.controllerCount/2 {
+	if c.completeVoteCount >= voterCount/2 {
 		c.confirmedTerm = request.Term
 	}
 }

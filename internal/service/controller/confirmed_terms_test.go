@@ -20,9 +20,9 @@ func TestOnlyAMajorityOfCompleteLogsConfirmsATerm(t *testing.T) {
 		"vote of an earlier election":  {confirmedTerm, electionTerm - 1, complete, false},
 		"log of an unconfirmed leader": {confirmedTerm + 1, electionTerm, complete, false},
 	} {
-		terms := confirmedTerms{controllerCount: 5, confirmedTerm: confirmedTerm}
-		terms.countVote(&raft.RequestVoteRequest{Term: testCase.firstVoteTerm, LastLogTerm: testCase.lastLogTerm}, &complete)
-		terms.countVote(&raft.RequestVoteRequest{Term: electionTerm, LastLogTerm: testCase.lastLogTerm}, &testCase.secondVote)
+		terms := confirmedTerms{confirmedTerm: confirmedTerm}
+		terms.countVote(&raft.RequestVoteRequest{Term: testCase.firstVoteTerm, LastLogTerm: testCase.lastLogTerm}, &complete, 5)
+		terms.countVote(&raft.RequestVoteRequest{Term: electionTerm, LastLogTerm: testCase.lastLogTerm}, &testCase.secondVote, 5)
 		if actual := terms.isConfirmed(electionTerm); actual != testCase.expectedIsConfirmed {
 			t.Errorf("%s: is_confirmed=%t", name, actual)
 		}

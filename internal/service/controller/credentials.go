@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/enrollment"
 	"ringstore/internal/service/controller/state"
@@ -18,10 +19,11 @@ const identityCheckTimeout = 1500 * time.Millisecond
 
 // serveCredentials registers the handlers that need the authority. Every controller serves them.
 func (c *controller) serveCredentials(mux *rpc.Mux) {
-	authority, leaderClient := c.options.Authority, controlapi.NewClient(sched.System{}, c.endpoint, c.controllerCount())
+	authority, leaderClient := c.options.Authority, controlapi.NewDirectoryClient(sched.System{}, c.endpoint, c.directory)
 	server := &enrollment.Server{
-		Authority: authority, Controllers: c.options.ControllerAddresses, AdmitNode: leaderClient.AdmitNode, Logger: c.logger,
-		CheckCreator: func(creator rpc.Peer) error { return c.checkIdentity(leaderClient.CheckIdentity, creator) },
+		Authority: authority, Controllers: c.directory, AdmitNode: leaderClient.AdmitNode, Logger: c.logger,
+		AdmitController: func(address string) (catalog.ControllerSet, error) { return c.admitController(leaderClient, address) },
+		CheckCreator:    func(creator rpc.Peer) error { return c.checkIdentity(leaderClient.CheckIdentity, creator) },
 	}
 	// The leader waits for its own confirmation without a timeout, because a client extends its attempts for a slow leader.
 	queryLeader := func(peer rpc.Peer) error {

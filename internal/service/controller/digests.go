@@ -72,14 +72,18 @@ func (t *digestTable) set(id uint32, digests []stateDigest) {
 }
 
 // findVerdict returns the newest known verdict on controller ownID, and its log index.
-func (t *digestTable) findVerdict(ownID uint32, controllerCount int) (digestVerdict, uint64) {
+func (t *digestTable) findVerdict(ownID uint32, voterIDs []uint32) (digestVerdict, uint64) {
+	controllerCount := len(voterIDs)
+	if !slices.Contains(voterIDs, ownID) {
+		controllerCount++
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, own := range slices.Backward(t.digests[ownID]) {
 		var others []uint64
 		for id, digests := range t.digests {
 			for _, other := range digests {
-				if id != ownID && other.Index == own.Index {
+				if id != ownID && slices.Contains(voterIDs, id) && other.Index == own.Index {
 					others = append(others, other.Value)
 				}
 			}
@@ -111,7 +115,7 @@ func (c *controller) listDigests(rpc.Peer, *rpc.Empty) (*digestList, error) {
 
 // requestDigests does not wait for the replies, so a paused controller delays no verdict.
 func (c *controller) requestDigests() {
-	for id := uint32(1); int(id) <= c.controllerCount(); id++ {
+	for _, id := range c.listVoterIDs() {
 		if id == c.id {
 			continue
 		}
@@ -126,7 +130,7 @@ func (c *controller) requestDigests() {
 
 // checkNotOutvoted returns an raftstore.ErrLostDisk if a majority agrees on another state.
 func (c *controller) checkNotOutvoted() error {
-	if verdict, index := c.digests.findVerdict(c.id, c.controllerCount()); verdict == verdictOutvoted {
+	if verdict, index := c.digests.findVerdict(c.id, c.listVoterIDs()); verdict == verdictOutvoted {
 		return fmt.Errorf("%w: a majority of the controllers have another state at log_index=%d", raftstore.ErrLostDisk, index)
 	}
 	return nil
@@ -134,7 +138,7 @@ func (c *controller) checkNotOutvoted() error {
 
 // isStateDisputed reports whether the state of this controller may be the wrong one of several.
 func (c *controller) isStateDisputed() bool {
-	verdict, _ := c.digests.findVerdict(c.id, c.controllerCount())
+	verdict, _ := c.digests.findVerdict(c.id, c.listVoterIDs())
 	return verdict == verdictDisputed || verdict == verdictOutvoted
 }
 
@@ -152,7 +156,7 @@ func (l *leader) compareStates() bool {
 		}
 		hasVerdict := func() bool {
 			l.requestDigests()
-			_, index := l.digests.findVerdict(l.id, l.controllerCount())
+			_, index := l.digests.findVerdict(l.id, l.listVoterIDs())
 			return index >= firstIndex
 		}
 		// A controller that installs a later snapshot skips the index, so a long wait starts again.

@@ -76,7 +76,7 @@ func (c *controller) watchSlowDisk(ctx context.Context) {
 		if c.raft.State() != raft.Leader || !c.writes.fast.isReachedRepeatedly() {
 			continue
 		}
-		if ids := c.listFastVoters(); len(ids) > c.controllerCount()/2 {
+		if ids := c.listFastVoters(); len(ids) > c.countVoters()/2 {
 			id := ids[attemptCount%len(ids)]
 			attemptCount++
 			c.logger.Error("transferring the leadership, because writes to the Raft log are slow",
@@ -89,7 +89,7 @@ func (c *controller) watchSlowDisk(ctx context.Context) {
 
 // listFastVoters probes the other controllers itself, because the periodic probes wait for this controller's disk.
 func (c *controller) listFastVoters() (ids []raft.ServerID) {
-	for id := uint32(1); int(id) <= c.controllerCount(); id++ {
+	for _, id := range c.listVoterIDs() {
 		if id == c.id {
 			continue
 		}

@@ -3,6 +3,7 @@ package controller
 import (
 	"golang.org/x/sync/semaphore"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/transport/rpc"
@@ -16,6 +17,10 @@ func (c *controller) newMux() *rpc.Mux {
 	probeMethod.Handle(mux, c.answerProbe)
 	listDigestsMethod.Handle(mux, c.listDigests)
 	c.serveMasterKey(mux)
+	controlapi.ListControllersMethod.Handle(mux, func(rpc.Peer, *rpc.Empty) (*catalog.ControllerSet, error) {
+		return new(c.directory.Current()), nil
+	})
+	handleOnLeader(c, mux, controlapi.ChangeControllersMethod, (*leader).changeControllers)
 	handleOnLeader(c, mux, controlapi.CheckIdentityMethod, (*leader).answerIdentityQuery)
 	handleOnLeader(c, mux, confirmLeaderMethod, (*leader).confirmPosition)
 

@@ -130,6 +130,7 @@ func (l *leader) describeCluster() *controlapi.Status {
 	if err := l.restoration.checkNoOffers(); err != nil && status.Revision == 0 {
 		status.ForkEvidence = "they are empty, and nodes hold a catalog"
 	}
+	status.ControllerSet = l.getChangedSet()
 	l.describeEncryption(status, l.machine.getMap())
 	counts := l.progress.Load().counts
 	status.MovingPartitionCount, status.HeldPartitionCount = max(status.JointPartitionCount, counts.MovingCount), counts.HeldCount

@@ -51,10 +51,13 @@ type leader struct {
 	// membershipMutex orders the changes that add nodes, so that each is judged with those before it.
 	membershipMutex sync.Mutex
 
+	// reconfigurationMutex orders the changes of the controllers, so that each is judged with those before it.
+	reconfigurationMutex sync.Mutex
+
 	// sealingMutex keeps a rotation from missing an access key whose creation is in progress.
 	sealingMutex sync.RWMutex
-	// keyExchangeErrors holds the outcome of the latest exchange with the controller with ID i at index i-1.
-	keyExchangeErrors atomic.Pointer[[]error]
+	// keyExchangeErrors holds the outcome of the latest exchange with each controller that has failed.
+	keyExchangeErrors atomic.Pointer[[]keyExchangeError]
 
 	quorumMutex  sync.Mutex
 	quorumFinder monitor.QuorumFinder
@@ -123,6 +126,7 @@ func (c *controller) runLeader(ctx context.Context) {
 	go l.runComparisons()
 	go l.runActivation()
 	go l.runKeyExchanges()
+	go l.runPromotions()
 	go l.runBackgroundBarriers()
 	go l.runCreationConfirmations()
 	l.servePolls()
@@ -132,7 +136,7 @@ func (c *controller) runLeader(ctx context.Context) {
 
 func (c *controller) makeRedirect() error {
 	_, leaderID := c.raft.LeaderWithID()
-	return controlapi.MakeRedirect(c.id, parseServerID(string(leaderID)))
+	return controlapi.MakeVersionedRedirect(c.id, parseServerID(string(leaderID)), c.directory.Current())
 }
 
 // appendEntry waits until a quorum has stored data and this controller has applied it. After an
@@ -141,17 +145,11 @@ func (l *leader) appendEntry(data []byte) (*outcome, error) {
 	if l.lifetime.Err() != nil {
 		return nil, l.makeRedirect()
 	}
-	// A future that is queued when Raft shuts down never completes, so it is awaited separately.
-	future, done := l.raft.Apply(data, enqueueTimeout), make(chan error, 1)
-	go func() { done <- future.Error() }()
-	select {
-	case err := <-done:
-		if err == nil {
-			return future.Response().(*outcome), nil
-		}
-	case <-l.lifetime.Done():
+	future := l.raft.Apply(data, enqueueTimeout)
+	if err := l.waitForRaft(future); err != nil {
+		return nil, err
 	}
-	return nil, l.makeRedirect()
+	return future.Response().(*outcome), nil
 }
 
 func (l *leader) appendCommand(command state.Command) (*outcome, error) {

@@ -49,9 +49,10 @@ func (c *controller) transferLeadership(ctx context.Context, isEligible func(id 
 // listCandidates probes all other controllers again, because the periodic probe may have timed out or precede an admission.
 func (c *controller) listCandidates(isEligible func(id uint32) bool) (ids []raft.ServerID) {
 	previous := c.describeControllers()
-	probed := slices.Clone(previous)
+	probed, voterIDs := slices.Clone(previous), c.listVoterIDs()
 	for index := range probed {
-		probed[index].IsVoter = probed[index].ID != c.id && !probed[index].IsForeign && isEligible(probed[index].ID)
+		id := probed[index].ID
+		probed[index].IsVoter = id != c.id && slices.Contains(voterIDs, id) && !probed[index].IsForeign && isEligible(id)
 	}
 	c.verifyVoters(probed)
 	// A controller that has missed both probes may be down, so it comes last.
@@ -82,11 +83,11 @@ func (e peerEntry) isSynchronized(median int64) bool {
 
 // listSynchronizedControllers returns the IDs of the controllers within maxLeaderClockSkew of the median.
 func (c *controller) listSynchronizedControllers() (ids []uint32) {
-	median := c.getMedianTime()
+	median, voterIDs := c.getMedianTime(), c.listVoterIDs()
 	c.peers.mutex.Lock()
 	defer c.peers.mutex.Unlock()
 	for id, entry := range c.peers.entries {
-		if entry.isSynchronized(median) {
+		if slices.Contains(voterIDs, id) && entry.isSynchronized(median) {
 			ids = append(ids, id)
 		}
 	}
@@ -100,7 +101,7 @@ func (c *controller) watchClockSkew(ctx context.Context) {
 		if c.leader.Load() == nil {
 			continue
 		}
-		if ids := c.listSynchronizedControllers(); len(ids) > c.controllerCount()/2 && !slices.Contains(ids, c.id) {
+		if ids := c.listSynchronizedControllers(); len(ids) > c.countVoters()/2 && !slices.Contains(ids, c.id) {
 			c.logger.Warn("transferring leadership because the clock differs from the controllers' median",
 				"median_time", time.UnixMilli(c.getMedianTime()), "max_skew", maxLeaderClockSkew)
 			c.transferLeadership(ctx, func(id uint32) bool { return slices.Contains(ids, id) })

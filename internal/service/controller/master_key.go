@@ -49,28 +49,43 @@ func (c *controller) mergeMasterKey(encoded *controlapi.EncodedMasterKey) error 
 	return nil
 }
 
-// exchangeMasterKeys sends the key to every controller, and merges theirs into it. It returns the key that it has sent, and
-// an error for each controller that may not have stored that.
-func (l *leader) exchangeMasterKeys() (sent keyring.MasterKey, failures []error) {
-	sent = l.masterKey.Key()
-	request := l.encodeMasterKey(sent)
-	errs := make([]error, l.controllerCount())
-	sched.ForEach(sched.System{}, len(errs), len(errs), func(index int) {
-		reply := request
-		if peer := controlapi.ControllerPeer(uint32(index + 1)); peer.ID != l.id {
-			reply, errs[index] = exchangeMasterKeyMethod.Call(sched.System{}, l.endpoint, peer, request, time.Now().Add(keyExchangeTimeout))
-		}
-		if errs[index] == nil {
-			errs[index] = l.mergeMasterKey(reply)
-		}
-	})
-	for index, err := range errs {
-		if err != nil {
-			failures = append(failures, fmt.Errorf("controller %s: %w", l.options.ControllerAddresses[index], err))
-		}
+// exchangeMasterKey sends request to the controller with id, and merges its key into that of the leader.
+func (l *leader) exchangeMasterKey(id uint32, request *controlapi.EncodedMasterKey) (err error) {
+	reply := request
+	if id != l.id {
+		reply, err = exchangeMasterKeyMethod.Call(sched.System{}, l.endpoint, controlapi.ControllerPeer(id), request,
+			time.Now().Add(keyExchangeTimeout))
 	}
-	l.keyExchangeErrors.Store(&errs)
-	return sent, failures
+	if err != nil {
+		return err
+	}
+	return l.mergeMasterKey(reply)
+}
+
+type keyExchangeError struct {
+	address string
+	err     error
+}
+
+// exchangeMasterKeys sends the key to every controller, and merges theirs into it. It returns the key that it has sent,
+// the controllers that have stored that, and an error for each other one.
+func (l *leader) exchangeMasterKeys() (sent keyring.MasterKey, holderIDs []uint32, failures []error) {
+	sent = l.masterKey.Key()
+	request, set := l.encodeMasterKey(sent), l.directory.Current()
+	ids := set.ListIDs()
+	errs := make([]error, len(ids))
+	sched.ForEach(sched.System{}, len(ids), len(ids), func(index int) { errs[index] = l.exchangeMasterKey(ids[index], request) })
+	var exchangeErrors []keyExchangeError
+	for index, id := range ids {
+		if errs[index] == nil {
+			holderIDs = append(holderIDs, id)
+			continue
+		}
+		exchangeErrors = append(exchangeErrors, keyExchangeError{set.FindAddress(id), errs[index]})
+		failures = append(failures, fmt.Errorf("controller %s: %w", set.FindAddress(id), errs[index]))
+	}
+	l.keyExchangeErrors.Store(&exchangeErrors)
+	return sent, holderIDs, failures
 }
 
 // collectMasterKey returns the key for a new or restored catalog. Only all controllers together can show that there is none.
@@ -78,7 +93,7 @@ func (l *leader) collectMasterKey() (keyring.MasterKey, error) {
 	if l.options.MasterKeyPath == "" || l.masterKey.Key().ID() == 0 && l.hasOutdatedController() {
 		return keyring.MasterKey{}, nil
 	}
-	_, failures := l.exchangeMasterKeys()
+	_, _, failures := l.exchangeMasterKeys()
 	key := l.masterKey.Key()
 	if key.ID() == 0 && len(failures) > 0 {
 		return key, rpc.Errorf(rpc.CodeConflict, "start every controller, because one may hold the master key: %v", errors.Join(failures...))
@@ -107,8 +122,8 @@ func (l *leader) runKeyExchanges() {
 
 // publishMasterKey makes the latest generation current, once a majority of the controllers has stored it.
 func (l *leader) publishMasterKey() error {
-	key, failures := l.exchangeMasterKeys()
-	if len(failures) > l.controllerCount()/2 {
+	key, holderIDs, failures := l.exchangeMasterKeys()
+	if !isVoterMajority(holderIDs, l.listVoterIDs()) {
 		return rpc.Errorf(rpc.CodeConflict, "most controllers have not stored master_key_id=%v, which takes effect when they have: %v",
 			key.ID(), errors.Join(failures...))
 	}
@@ -225,9 +240,9 @@ func (l *leader) describeEncryption(status *controlapi.Status, m *catalog.Map) {
 		status.MissingKeyID = id.String()
 	}
 	if errs := l.keyExchangeErrors.Load(); errs != nil {
-		for index, err := range *errs {
-			if rpc.GetCode(err) == rpc.CodeInvalid {
-				status.MasterKeyErrors = append(status.MasterKeyErrors, fmt.Sprintf("%s (%v)", l.options.ControllerAddresses[index], err))
+		for _, failure := range *errs {
+			if rpc.GetCode(failure.err) == rpc.CodeInvalid {
+				status.MasterKeyErrors = append(status.MasterKeyErrors, fmt.Sprintf("%s (%v)", failure.address, failure.err))
 			}
 		}
 	}

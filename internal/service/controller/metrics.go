@@ -2,6 +2,7 @@ package controller
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 
 	"ringstore/internal/base/telemetry"
@@ -15,6 +16,9 @@ func (c *controller) checkReadiness() error {
 	}
 	if !c.isAdmitted.Load() {
 		return errors.New("catching up with the leader")
+	}
+	if !slices.Contains(c.listVoterIDs(), c.id) {
+		return errors.New("waiting for the leader to grant a vote")
 	}
 	if _, leaderID := c.raft.LeaderWithID(); leaderID == "" {
 		return errors.New("no leader")

@@ -54,13 +54,16 @@ func (p *peerTable) record(id uint32, reply *probeReply) bool {
 // getMedianTime returns the controllers' median wall clock in Unix milliseconds, or 0 if too few are
 // known. Each clock is extrapolated from its last probe, so it still counts while its controller is down.
 func (c *controller) getMedianTime() int64 {
+	voterIDs := c.listVoterIDs()
 	c.peers.mutex.Lock()
 	defer c.peers.mutex.Unlock()
 	wallClocks := make([]int64, 0, len(c.peers.entries))
-	for _, entry := range c.peers.entries {
-		wallClocks = append(wallClocks, entry.estimateWallClock())
+	for id, entry := range c.peers.entries {
+		if slices.Contains(voterIDs, id) {
+			wallClocks = append(wallClocks, entry.estimateWallClock())
+		}
 	}
-	median, _ := monitor.GetMedianTime(wallClocks, c.controllerCount())
+	median, _ := monitor.GetMedianTime(wallClocks, len(voterIDs))
 	return median
 }
 
@@ -81,15 +84,15 @@ func (c *controller) verifyVoters(controllers []controlapi.ControllerStatus) {
 }
 
 func (c *controller) describeControllers() (controllers []controlapi.ControllerStatus) {
-	median := c.getMedianTime()
+	median, set, voterIDs := c.getMedianTime(), c.directory.Current(), c.listVoterIDs()
 	c.peers.mutex.Lock()
 	defer c.peers.mutex.Unlock()
-	for index, address := range c.options.ControllerAddresses {
-		id := uint32(index + 1)
+	for _, id := range set.ListIDs() {
 		entry := c.peers.entries[id]
 		isForeign := entry.isReachable && entry.reply.GroupID != 0 && entry.reply.GroupID != c.store.GroupID()
 		controllers = append(controllers, controlapi.ControllerStatus{
-			ID: id, Address: address, IsReachable: entry.isReachable, IsVoter: entry.isReachable && entry.reply.IsAdmitted && !isForeign,
+			ID: id, Address: set.FindAddress(id), IsReachable: entry.isReachable,
+			IsVoter:      entry.isReachable && entry.reply.IsAdmitted && !isForeign && slices.Contains(voterIDs, id),
 			HasClockSkew: entry.isReachable && median != 0 && !entry.isSynchronized(median), IsForeign: isForeign,
 		})
 	}
@@ -124,15 +127,18 @@ func (c *controller) answerProbe(caller rpc.Peer, _ *rpc.Empty) (*probeReply, er
 		HasLostData: c.store.HasLostData(), GroupID: c.store.GroupID(),
 		IsFollowed:  l != nil && l.followers.isMajority(c.machine.getMap()) && l.checkTrusted() == nil,
 		HasFastDisk: c.writes.isFast(), HasVeryFastDisk: c.writes.isVeryFast(),
+		IsNonvoter: !slices.Contains(c.listVoterIDs(), c.id), Controllers: c.getChangedSet(),
 	}, nil
 }
 
 // probePeers returns the replies of the other controllers by ID, and records how far the logs of the group reach.
 func (c *controller) probePeers() (map[uint32]*probeReply, error) {
-	results, failures := make([]*probeReply, c.controllerCount()), make([]error, c.controllerCount())
+	set := c.directory.Current()
+	ids := set.ListIDs()
+	results, failures := make([]*probeReply, len(ids)), make([]error, len(ids))
 	deadline := time.Now().Add(probeTimeout)
 	sched.ForEach(sched.System{}, len(results), len(results), func(index int) {
-		id := uint32(index + 1)
+		id := ids[index]
 		if id == c.id {
 			return
 		}
@@ -144,7 +150,7 @@ func (c *controller) probePeers() (map[uint32]*probeReply, error) {
 		failures[index] = err
 		if c.peers.record(id, results[index]) {
 			c.logger.Warn("the reachability of a controller changed",
-				"address", c.options.ControllerAddresses[index], "is_reachable", results[index] != nil, "error", err)
+				"address", set.FindAddress(id), "is_reachable", results[index] != nil, "error", err)
 		}
 	})
 	replies, groupID := map[uint32]*probeReply{}, c.store.GroupID()
@@ -156,7 +162,7 @@ func (c *controller) probePeers() (map[uint32]*probeReply, error) {
 		if reply == nil {
 			continue
 		}
-		id := uint32(index + 1)
+		id := ids[index]
 		replies[id] = reply
 		if reply.GroupID == groupID {
 			if err := c.store.RaisePeerAppliedIndex(id, reply.AppliedIndex); err != nil {
@@ -178,6 +184,9 @@ func (c *controller) watchPeers(ctx context.Context) error {
 		peers, probeErr := c.probePeers()
 		own, err := c.answerProbe(c.endpoint.Peer(), nil)
 		if err := cmp.Or(probeErr, err, c.store.CheckIntact(), c.machine.checkVersion(), c.checkNotOutvoted()); err != nil {
+			return err
+		}
+		if err := c.updateDirectory(peers); err != nil {
 			return err
 		}
 		c.peers.record(c.id, own)

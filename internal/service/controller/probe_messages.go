@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/transport/rpc"
 )
@@ -38,6 +39,10 @@ type probeReply struct {
 	ConfirmedLeaderTerm uint64 `msg:",omitempty"`
 	// HasFastDisk and HasVeryFastDisk describe all recent writes to the Raft log. An earlier release omits them.
 	HasFastDisk, HasVeryFastDisk bool
+	// IsNonvoter means that the latest Raft configuration in the controller's log gives it no vote.
+	IsNonvoter bool `msg:",omitempty"`
+	// Controllers is nil until the first change of the controllers.
+	Controllers *catalog.ControllerSet `msg:",omitempty"`
 }
 
 // confirmLeaderMethod returns the position of an entry that the leader committed after the call began.

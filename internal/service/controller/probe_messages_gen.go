@@ -3,6 +3,8 @@
 package controller
 
 import (
+	"ringstore/internal/cluster/catalog"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -183,12 +185,20 @@ func (z logPosition) Msgsize() (s int) {
 func (z *probeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.ConfirmedLeaderTerm == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.IsNonvoter == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000
+	}
+	if z.Controllers == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -242,6 +252,24 @@ func (z *probeReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "HasVeryFastDisk"
 		o = append(o, 0xaf, 0x48, 0x61, 0x73, 0x56, 0x65, 0x72, 0x79, 0x46, 0x61, 0x73, 0x74, 0x44, 0x69, 0x73, 0x6b)
 		o = msgp.AppendBool(o, z.HasVeryFastDisk)
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "IsNonvoter"
+			o = append(o, 0xaa, 0x49, 0x73, 0x4e, 0x6f, 0x6e, 0x76, 0x6f, 0x74, 0x65, 0x72)
+			o = msgp.AppendBool(o, z.IsNonvoter)
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "Controllers"
+			o = append(o, 0xab, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72, 0x73)
+			if z.Controllers == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Controllers.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Controllers")
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -371,6 +399,29 @@ func (z *probeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasVeryFastDisk")
 				return
 			}
+		case "IsNonvoter":
+			z.IsNonvoter, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsNonvoter")
+				return
+			}
+		case "Controllers":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Controllers = nil
+			} else {
+				if z.Controllers == nil {
+					z.Controllers = new(catalog.ControllerSet)
+				}
+				bts, err = z.Controllers.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Controllers")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -385,7 +436,12 @@ func (z *probeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *probeReply) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Int64Size + 5 + msgp.Uint64Size + 4 + 1 + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 13 + msgp.Uint64Size + 19 + msgp.Uint64Size + 9 + msgp.BoolSize + 11 + msgp.BoolSize + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 11 + msgp.BoolSize + 20 + msgp.Uint64Size + 12 + msgp.BoolSize + 16 + msgp.BoolSize
+	s = 1 + 10 + msgp.Int64Size + 5 + msgp.Uint64Size + 4 + 1 + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 13 + msgp.Uint64Size + 19 + msgp.Uint64Size + 9 + msgp.BoolSize + 11 + msgp.BoolSize + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 11 + msgp.BoolSize + 20 + msgp.Uint64Size + 12 + msgp.BoolSize + 16 + msgp.BoolSize + 11 + msgp.BoolSize + 12
+	if z.Controllers == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Controllers.Msgsize()
+	}
 	return
 }
 

@@ -176,8 +176,8 @@ func TestDecideElection(t *testing.T) {
 		},
 	}
 	for _, testCase := range testCases {
-		if minLog, mayVote := decideElection(testCase.own, testCase.peers, 3, testCase.mayOmit); mayVote != testCase.expectedMayVote ||
-			minLog != testCase.expectedMinLog {
+		minLog, mayVote := decideElection(testCase.own, testCase.peers, []uint32{1, 2, 3}, testCase.mayOmit)
+		if mayVote != testCase.expectedMayVote || minLog != testCase.expectedMinLog {
 			t.Errorf("%s: decideElection = %v, %t, expected %v, %t", testCase.name, minLog, mayVote, testCase.expectedMinLog,
 				testCase.expectedMayVote)
 		}

@@ -317,9 +317,11 @@ func (l *leader) restoreBackup(caller rpc.Peer, request *controlapi.RestoreReque
 	} else if err != nil {
 		return nil, err
 	}
-	result, err := l.proposeCatalog(state.Command{
-		ID: request.ID, Restore: encoded, ActivateVersion: uint8(version), Participants: l.restoration.listParticipants(),
-	})
+	command := state.Command{ID: request.ID, Restore: encoded, ActivateVersion: uint8(version), Participants: l.restoration.listParticipants()}
+	if version.Permits(rpc.GateControllerMembership) {
+		command.Controllers = new(l.directory.Current())
+	}
+	result, err := l.proposeCatalog(command)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/base/telemetry"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/keyring"
 	"ringstore/internal/service/controller/raftstore"
@@ -30,6 +31,7 @@ type controller struct {
 	id        uint32
 	logger    *slog.Logger
 	endpoint  *rpc.Endpoint
+	directory *controlapi.Directory
 	store     *raftstore.Store
 	writes    writeTimer
 	transport *gatedTransport
@@ -57,23 +59,27 @@ func Run(ctx context.Context, options Options) error {
 	if options.readBootClock == nil {
 		options.readBootClock = sched.System{}.BootNow
 	}
+	directory := controlapi.OpenDirectory(options.Credentials, options.ControllerAddresses)
 	for {
-		listener, err := options.listen()
+		listener, err := options.listen(directory.Current())
 		if err != nil {
 			return err
 		}
 		options.Listener, options.ListenAddress = nil, listener.Addr().String()
-		if isQuarantined, err := serveDirectory(ctx, options, listener); err != nil || !isQuarantined {
+		if isQuarantined, err := serveDirectory(ctx, options, directory, listener); err != nil || !isQuarantined {
 			return err
 		}
 	}
 }
 
 // serveDirectory returns early, after it has emptied the data directory, if the state there proves unusable.
-func serveDirectory(ctx context.Context, options Options, listener net.Listener) (isQuarantined bool, err error) {
+func serveDirectory(
+	ctx context.Context, options Options, directory *controlapi.Directory, listener net.Listener,
+) (isQuarantined bool, err error) {
 	defer listener.Close()
 	c := &controller{
 		options: options, id: options.Credentials.Peer().ID, logger: options.Logger, machine: newStateMachine(options.supportedVersion),
+		directory: directory,
 	}
 	c.masterKey, err = keyring.OpenFile(options.MasterKeyPath, options.Credentials.ClusterID())
 	if err != nil {
@@ -141,11 +147,13 @@ func (o *Options) openStore(writes *writeTimer) (*raftstore.Store, error) {
 	}, o.Logger)
 }
 
-func (o *Options) listen() (net.Listener, error) {
-	peer, count := o.Credentials.Peer(), len(o.ControllerAddresses)
-	address, found := controlapi.ResolveController(o.ControllerAddresses, peer)
-	switch {
-	case count%2 == 0:
+func (o *Options) listen(set catalog.ControllerSet) (net.Listener, error) {
+	peer, count := o.Credentials.Peer(), len(set.ListIDs())
+	address, found := controlapi.ResolveController(set.Addresses, peer)
+	switch err := checkNotRemoved(set, peer.ID); {
+	case err != nil:
+		return nil, err
+	case count%2 == 0 && set.Version == 0:
 		return nil, fmt.Errorf("controller_count=%d: expected an odd number, normally 3 or 5", count)
 	case !found:
 		return nil, fmt.Errorf("the credentials were issued to %v, expected one of controller_count=%d controllers", peer, count)
@@ -154,8 +162,6 @@ func (o *Options) listen() (net.Listener, error) {
 	}
 	return net.Listen("tcp", cmp.Or(o.ListenAddress, address))
 }
-
-func (c *controller) controllerCount() int { return len(c.options.ControllerAddresses) }
 
 func (c *controller) startRaft(ctx context.Context, address net.Addr) (err error) {
 	config := raft.DefaultConfig()
@@ -167,7 +173,7 @@ func (c *controller) startRaft(ctx context.Context, address net.Addr) (err error
 	config.TrailingLogs = config.SnapshotThreshold / 2
 	config.BatchApplyCh = true
 	c.transport = newGatedTransport(ctx, c.endpoint, address, c.store.GroupID, config.Logger)
-	c.transport.isDiskStalled, c.transport.terms.controllerCount = c.isDiskStalled, c.controllerCount()
+	c.transport.isDiskStalled = c.isDiskStalled
 	c.raft, err = raft.NewRaft(config, c.machine, c.store, c.store, c.store.Snapshots(), c.transport)
 	c.transport.owner.Store(c.raft)
 	return err
@@ -181,8 +187,8 @@ type Options struct {
 	Authority *pki.Authority
 	// MasterKeyPath is where the controller keeps the master key. The file need not exist.
 	MasterKeyPath string
-	// ControllerAddresses holds the address of the controller with ID i at index i-1. Its length
-	// never changes; an address may.
+	// ControllerAddresses holds the address of the controller with ID i at index i-1, until the
+	// controlapi.Directory of Credentials holds a later set.
 	ControllerAddresses []string
 	// ListenAddress defaults to the controller's entry of ControllerAddresses. One port serves both
 	// RPC and Raft.

@@ -23,9 +23,7 @@ const (
 
 var errNotVoter = errors.New("the controller has not caught up since it started")
 
-// raftstore.FormatServerID returns both the Raft ID and the Raft address of a controller. Network addresses
-// come from the configuration file, so that the Raft membership never changes.
-// parseServerID returns 0 for the empty ID.
+// parseServerID is the inverse of raftstore.FormatServerID. It returns 0 for the empty ID.
 func parseServerID(text string) uint32 {
 	id, _ := strconv.ParseUint(text, 10, 32)
 	return uint32(id)
@@ -198,8 +196,8 @@ func (t *gatedTransport) RequestVote(
 		return errNotVoter
 	}
 	err := t.NetworkTransport.RequestVote(id, target, request, response)
-	if err == nil {
-		t.terms.countVote(request, response)
+	if owner := t.owner.Load(); err == nil && owner != nil {
+		t.terms.countVote(request, response, len(listVoterIDs(owner)))
 	}
 	return err
 }
@@ -221,7 +219,7 @@ func (t *gatedTransport) AppendEntries(
 		}
 		owner := t.owner.Load()
 		if err == nil || owner == nil || owner.State() != raft.Leader || owner.CurrentTerm() != request.Term ||
-			!sched.SleepContext(t.lifetime, replicationRetryDelay) {
+			!isServer(owner, id) || !sched.SleepContext(t.lifetime, replicationRetryDelay) {
 			return err
 		}
 	}

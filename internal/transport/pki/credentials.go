@@ -92,6 +92,9 @@ func LoadCredentials(path string) (*Credentials, error) {
 	return credentials, nil
 }
 
+// Path returns the file from which the credentials were loaded, or "".
+func (c *Credentials) Path() string { return c.path }
+
 // Save durably writes the private key, the certificate and the trusted authorities' certificates to one PEM file
 // with mode 0600.
 func (c *Credentials) Save(path string) error { return saveKeyPair(path, c.getChain()) }

@@ -53,6 +53,9 @@ const (
 	// GateMemberIdentity binds certificates and disks to an identity that no restore issues again.
 	GateMemberIdentity = Gate(ClusterVersion4)
 
+	// GateControllerMembership puts the controllers' addresses into the catalog, and permits changes of the Raft membership.
+	GateControllerMembership = Gate(ClusterVersion4)
+
 	// GateDeviceClasses adds the class of a device, and the limit of a policy to one class.
 	GateDeviceClasses = Gate(ClusterVersion4)
 

@@ -13,10 +13,14 @@ import (
 	"syscall"
 
 	"github.com/hashicorp/raft"
+
+	"ringstore/internal/transport/pki"
 )
 
 const (
 	snapshotDirectoryName = "snapshots"
+	// membershipFileName repeats the Raft membership of a snapshot's metadata. Earlier releases do not write it.
+	membershipFileName = "membership"
 	// RetainedSnapshotCount is the number of snapshots that a data directory keeps.
 	RetainedSnapshotCount = 2
 )
@@ -86,10 +90,24 @@ func (s *snapshotStore) Create(
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkDirectory(); err != nil {
+	err = s.checkDirectory()
+	if err == nil {
+		// The sink renames this directory when it is complete.
+		err = pki.WriteSecretFile(filepath.Join(s.directory, sink.ID()+".tmp", membershipFileName),
+			[]byte(formatMembership(configuration, configurationIndex)))
+	}
+	if err != nil {
 		return nil, errors.Join(err, sink.Cancel())
 	}
 	return sink, nil
+}
+
+func formatMembership(configuration raft.Configuration, index uint64) string {
+	text := fmt.Sprintf("index=%d\n", index)
+	for _, server := range configuration.Servers {
+		text += fmt.Sprintf("id=%q address=%q suffrage=%d\n", server.ID, server.Address, server.Suffrage)
+	}
+	return text
 }
 
 // Open implements raft.SnapshotStore.
@@ -104,11 +122,15 @@ func (s *snapshotStore) openVerified(id string) (*raft.SnapshotMeta, io.ReadClos
 	if err != nil {
 		return nil, nil, err
 	}
+	membership, err := os.ReadFile(filepath.Join(s.directory, id, membershipFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, err
+	}
 	meta, reader, err := s.FileSnapshotStore.Open(id)
 	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
 		return nil, nil, err
 	}
-	if err == nil && !isMetadataConsistent(meta, id, info.Size()) {
+	if err == nil && (!isMetadataConsistent(meta, id, info.Size()) || !isMembershipConsistent(meta, membership)) {
 		err = errors.Join(errors.New("the metadata is inconsistent"), reader.Close())
 	}
 	if err != nil {
@@ -117,10 +139,18 @@ func (s *snapshotStore) openVerified(id string) (*raft.SnapshotMeta, io.ReadClos
 	return meta, reader, nil
 }
 
-// isMetadataConsistent checks every field that Raft uses against a second source. The membership never changes.
+// isMetadataConsistent and isMembershipConsistent check every field that Raft uses against a second source.
 func isMetadataConsistent(meta *raft.SnapshotMeta, id string, size int64) bool {
-	serverCount := len(meta.Configuration.Servers)
 	return meta.Version == raft.SnapshotVersionMax && meta.ID == id && strings.HasPrefix(id, fmt.Sprintf("%d-%d-", meta.Term, meta.Index)) &&
-		meta.Size == size && meta.ConfigurationIndex == BootstrapIndex &&
-		serverCount%2 == 1 && reflect.DeepEqual(meta.Configuration, MakeConfiguration(serverCount))
+		meta.Size == size
+}
+
+// isMembershipConsistent takes nil for the snapshot of an earlier release, whose membership is the initial one.
+func isMembershipConsistent(meta *raft.SnapshotMeta, membership []byte) bool {
+	if membership != nil {
+		return string(membership) == formatMembership(meta.Configuration, meta.ConfigurationIndex)
+	}
+	serverCount := len(meta.Configuration.Servers)
+	return meta.ConfigurationIndex == BootstrapIndex && serverCount%2 == 1 &&
+		reflect.DeepEqual(meta.Configuration, MakeConfiguration(serverCount))
 }

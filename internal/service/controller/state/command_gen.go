@@ -14,8 +14,8 @@ import (
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(28)
-	var zb0001Mask uint32 /* 28 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.Administrator == "" {
 		zb0001Len--
@@ -77,41 +77,45 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Rotate == nil {
+	if z.Controllers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Fork == nil {
+	if z.Rotate == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.SeenClusterTime == 0 {
+	if z.Fork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.ActivateVersion == 0 {
+	if z.SeenClusterTime == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.BarrierRevision == 0 {
+	if z.ActivateVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.ResumeHistory == false {
+	if z.BarrierRevision == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.ComputeDigest == false {
+	if z.ResumeHistory == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Restore == nil {
+	if z.ComputeDigest == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Participants == nil {
+	if z.Restore == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
+	}
+	if z.Participants == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -309,6 +313,19 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "Controllers"
+			o = append(o, 0xab, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72, 0x73)
+			if z.Controllers == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Controllers.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Controllers")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Rotate"
 			o = append(o, 0xa6, 0x52, 0x6f, 0x74, 0x61, 0x74, 0x65)
 			if z.Rotate == nil {
@@ -321,7 +338,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Fork"
 			o = append(o, 0xa4, 0x46, 0x6f, 0x72, 0x6b)
 			if z.Fork == nil {
@@ -340,37 +357,37 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Fork.Hash)
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "SeenClusterTime"
 			o = append(o, 0xaf, 0x53, 0x65, 0x65, 0x6e, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
 			o = msgp.AppendInt64(o, z.SeenClusterTime)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "ActivateVersion"
 			o = append(o, 0xaf, 0x41, 0x63, 0x74, 0x69, 0x76, 0x61, 0x74, 0x65, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint8(o, z.ActivateVersion)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "BarrierRevision"
 			o = append(o, 0xaf, 0x42, 0x61, 0x72, 0x72, 0x69, 0x65, 0x72, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint64(o, z.BarrierRevision)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "ResumeHistory"
 			o = append(o, 0xad, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x48, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79)
 			o = msgp.AppendBool(o, z.ResumeHistory)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "ComputeDigest"
 			o = append(o, 0xad, 0x43, 0x6f, 0x6d, 0x70, 0x75, 0x74, 0x65, 0x44, 0x69, 0x67, 0x65, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.ComputeDigest)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Restore"
 			o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
 			o = msgp.AppendBytes(o, z.Restore)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Participants"
 			o = append(o, 0xac, 0x50, 0x61, 0x72, 0x74, 0x69, 0x63, 0x69, 0x70, 0x61, 0x6e, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Participants)))
@@ -652,6 +669,23 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Controllers":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Controllers = nil
+			} else {
+				if z.Controllers == nil {
+					z.Controllers = new(catalog.ControllerSet)
+				}
+				bts, err = z.Controllers.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Controllers")
+					return
+				}
+			}
 		case "Rotate":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -853,6 +887,12 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Epoch.Msgsize()
+	}
+	s += 12
+	if z.Controllers == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Controllers.Msgsize()
 	}
 	s += 7
 	if z.Rotate == nil {

@@ -94,6 +94,7 @@ func (t *transaction) restore(encoded []byte) error {
 		t.migrateFormat1()
 	}
 	t.activateVersion(t.command.ActivateVersion)
+	t.restoreControllers(t.command.Controllers)
 	t.resetWitnesses(t.command.Participants)
 	return nil
 }

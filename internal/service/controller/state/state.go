@@ -235,6 +235,8 @@ func (t *transaction) execute() error {
 	case c.BarrierRevision != 0:
 		t.recordBarrierRevision(c.BarrierRevision)
 		return nil
+	case c.Controllers != nil:
+		return t.changeControllers(c.Controllers)
 	case c.Rotate != nil:
 		return t.rotateMasterKey(c.Rotate)
 	case c.Administer != nil:

@@ -1,0 +1,30 @@
+package mutation_test
+
+var reconfigurationGroups = []mutationGroup{
+	{[]string{"internal/service/controller/state"}, []mutation{
+		{"controller-removal-keeps-majority", "service/controller/state", "checkRemoval", "workingCount <= remainingCount/2", "false"},
+		{"controller-removal-takes-failed-first", "service/controller/state", "checkRemoval", "workingCount < remainingCount:", "false:"},
+		{"controller-removal-keeps-three", "service/controller/state", "checkRemoval", "remainingCount < minVoterCount", "false"},
+		{"controller-move-keeps-majority", "service/controller/state", "checkMove", "workingCount <= len(h.VoterIDs)/2", "false"},
+		{"controller-promotion-keeps-majority", "service/controller/state", "MayPromote", "> (len(h.VoterIDs)+1)/2", "> 0"},
+		{"controller-change-needs-version", "service/controller/state", "CheckControllerGate",
+			"!m.ClusterVersion.Permits(rpc.GateControllerMembership)", "false"},
+		{"restore-takes-controllers-of-group", "service/controller/state", "restoreControllers", "set != nil", "false"},
+	}},
+	{[]string{"internal/cluster/controlapi"}, []mutation{
+		{"directory-keeps-newer-set", "cluster/controlapi", "replace", "set.Version > held.set.Version", "set.Version != held.set.Version"},
+		{"directory-keeps-edit", "cluster/controlapi", "replace", "supersedesEdit && ", ""},
+		{"directory-belongs-to-cluster", "cluster/controlapi", "OpenDirectory", "file.ClusterID != d.clusterID || ", ""},
+	}},
+	{[]string{"internal/service/controller"}, []mutation{
+		{"election-counts-voters", "service/controller", "decideElection", "slices.Contains(voterIDs, id)", "id > 0"},
+		{"election-omits-own-nonvote", "service/controller", "decideElection", "if own.IsNonvoter", "if false"},
+		{"promotion-needs-master-key", "service/controller", "inspectControllers", "l.masterKey.Key())) == nil",
+			"l.masterKey.Key())) != errNotVoter"},
+		{"master-key-needs-voters", "service/controller", "isVoterMajority", "> len(voterIDs)/2", ">= len(voterIDs)/2"},
+	}},
+	{[]string{"internal/service/controller/raftstore"}, []mutation{
+		{"snapshot-membership-is-checked", "service/controller/raftstore", "isMembershipConsistent",
+			"string(membership) == formatMembership(meta.Configuration, meta.ConfigurationIndex)", "true"},
+	}},
+}
