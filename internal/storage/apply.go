@@ -38,7 +38,7 @@ type applier struct {
 // getLiveBytes returns the log bytes that relocating a blob takes. Counting the operation as well
 // as the data keeps a segment of tiny relocated blobs from looking sparse again.
 func getLiveBytes(key []byte, address location) int64 {
-	return int64(address.size) + int64(len(key)) + maxOperationOverhead + locationBytes
+	return int64(address.size) + int64(len(key)) + int64(address.loggedHeaderBytes) + maxOperationOverhead + locationBytes
 }
 
 // applyFrame makes a durable frame visible. The caller holds applyMutex.

@@ -376,6 +376,9 @@ func (c *committer) writeGroup(group []queuedBatch, buffer *frameBuffer, header 
 				address = *prepared
 			} else if hasLocation(operation.Kind) {
 				address = c.locateLoggedBlob(dataOffset, len(operation.Blob.Data))
+				if operation.Kind == operationRelocateBlob && address.isInSegment() {
+					address.loggedHeaderBytes = uint32(len(operation.Value) - locationBytes)
+				}
 				dataOffset += copy(frame[dataOffset:], operation.Blob.Data)
 			}
 			frame = appendOperation(frame, operation, address)

@@ -167,7 +167,7 @@ func (c *compactor) relocateLoggedBlobs(segmentID uint64) error {
 			if indexed == nil || decodeLocation(indexed) != operation.location {
 				return c.index.handleError(err)
 			}
-			return c.relocateBlob(operation.key, operation.location)
+			return c.relocateBlob(operation.key, indexed)
 		})
 		if err != nil {
 			return err
@@ -184,7 +184,7 @@ func (c *compactor) relocateIndexedBlobs(segmentID uint64) error {
 		if c.life.isStopped() {
 			relocateErr = ErrOffline
 		} else if address := decodeLocation(entry); address.fileName == (fileName{id: segmentID}) {
-			relocateErr = c.relocateBlob(key[len(blobKeyPrefix):], address)
+			relocateErr = c.relocateBlob(key[len(blobKeyPrefix):], entry)
 		}
 		return relocateErr == nil
 	})
@@ -192,7 +192,12 @@ func (c *compactor) relocateIndexedBlobs(segmentID uint64) error {
 }
 
 // relocateBlob skips a blob that cannot be read. Its segment stays until the blob is replaced.
-func (c *compactor) relocateBlob(key []byte, address location) error {
+func (c *compactor) relocateBlob(key, entry []byte) error {
+	address, value := decodeLocation(entry), entry[:locationBytes]
+	// The segment that has logged the header is about to be removed, and the index can be lost without the segments.
+	if c.hasFormat5() && c.space.hasSeparateIndex() {
+		value = entry
+	}
 	switch data, err := c.readRange(logPosition{segmentID: address.id, offset: int64(address.offset)}, int(address.size)); {
 	case isResourceExhausted(err):
 		return ErrOverloaded
@@ -200,8 +205,9 @@ func (c *compactor) relocateBlob(key []byte, address location) error {
 		c.relocationData = append(c.relocationData, data...)
 		data = c.relocationData[len(c.relocationData)-len(data):]
 		c.relocations = append(c.relocations, Operation{
-			Kind: operationRelocateBlob, Key: bytes.Clone(key), Value: appendLocation(nil, address), Blob: PreparedBlob{Data: data},
+			Kind: operationRelocateBlob, Key: bytes.Clone(key), Value: bytes.Clone(value), Blob: PreparedBlob{Data: data},
 		})
+		address.loggedHeaderBytes = uint32(len(value) - locationBytes)
 		c.relocationBytes += int(getLiveBytes(key, address))
 	default:
 		c.suspects.addKey(key)

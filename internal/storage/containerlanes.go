@@ -71,18 +71,21 @@ func (s laneSet) selectLane(operation *Operation) *lane {
 
 // addRecord adds the record of operation to l.pieces, and returns the location of its blob.
 func (l *lane) addRecord(operation *Operation, salt uint64) location {
-	if !l.continuesRun(operation) {
-		l.runKey, l.runOffset = bytes.Clone(operation.getRunKey()), l.end
-	}
 	label, data := encodeRecordLabel(operation, salt, l.containerID, l.end), operation.Blob.Data
-	address := location{
-		fileName: makeContainerName(l.containerID), offset: uint32(l.end) + uint32(len(label)), size: uint32(len(data)),
-		runOffset: uint32(l.runOffset),
-	}
-	l.end = address.getRecordRange().end
+	address := location{fileName: makeContainerName(l.containerID), offset: uint32(l.end) + uint32(len(label)), size: uint32(len(data))}
+	l.assignRun(operation, &address)
 	l.pieces = append(l.pieces, label, data, zeroBlock[:l.end-address.getEnd()])
-	if operation.Blob.Successor == SuccessorNone || len(data) >= minRunBytes || l.end-l.runOffset >= maxRunBytes {
+	return address
+}
+
+// assignRun sets address.runOffset for the record of operation, and moves l.end past that record.
+func (l *lane) assignRun(operation *Operation, address *location) {
+	record := address.getRecordRange()
+	if !l.continuesRun(operation) || record.start != l.end {
+		l.runKey, l.runOffset = bytes.Clone(operation.getRunKey()), record.start
+	}
+	address.runOffset, l.end = uint32(l.runOffset), record.end
+	if operation.Blob.Successor == SuccessorNone || address.size >= minRunBytes || l.end-l.runOffset >= maxRunBytes {
 		l.runKey = nil
 	}
-	return address
 }

@@ -22,7 +22,8 @@ const (
 	// maxOperationOverhead bounds the encoded bytes of an operation apart from its key and value.
 	maxOperationOverhead = 1 + 2*binary.MaxVarintLen32 + locationBytes + stampBytes
 
-	// operationRelocateBlob moves a blob if it is still at the location that Value encodes.
+	// operationRelocateBlob moves a blob if it is still at the location that Value encodes. The header of the blob may follow
+	// that location, for RecoverIndex.
 	operationRelocateBlob OperationKind = 128
 )
 
@@ -71,6 +72,8 @@ type location struct {
 	offset, size uint32
 	// runOffset is the start of the blob's run in its container. It is encoded as the upper half of the ID.
 	runOffset uint32
+	// loggedHeaderBytes is the size of the header that the relocation to a segment has logged. It is encoded like runOffset.
+	loggedHeaderBytes uint32
 }
 
 const (
@@ -94,7 +97,7 @@ func appendLocation(encoded []byte, address location) []byte {
 	case address.isContainer:
 		kind = locationKindContainer
 	}
-	encoded = byteOrder.AppendUint64(append(encoded, kind), uint64(address.runOffset)<<32|address.id)
+	encoded = byteOrder.AppendUint64(append(encoded, kind), uint64(address.runOffset|address.loggedHeaderBytes)<<32|address.id)
 	return byteOrder.AppendUint32(byteOrder.AppendUint32(encoded, address.offset), address.size)
 }
 
@@ -106,8 +109,11 @@ func decodeLocation(encoded []byte) location {
 		offset:   byteOrder.Uint32(encoded[9:]),
 		size:     byteOrder.Uint32(encoded[13:]),
 	}
-	if encoded[0] == locationKindContainer {
+	switch encoded[0] {
+	case locationKindContainer:
 		address.fileName, address.runOffset = makeContainerName(address.id&math.MaxUint32), uint32(address.id>>32)
+	case locationKindSegment:
+		address.id, address.loggedHeaderBytes = address.id&math.MaxUint32, uint32(address.id>>32)
 	}
 	return address
 }
@@ -202,6 +208,8 @@ type loggedOperation struct {
 	key, value []byte
 	location   location
 	stamp      uint64
+	// relocatedHeader is what follows the location in the Value of a relocation.
+	relocatedHeader []byte
 	// inlineData is set by the applier if location.isInline.
 	inlineData []byte
 }
@@ -239,13 +247,16 @@ func decodeOperations(encoded []byte, visit func(loggedOperation) error) error {
 		operation.key, encoded, hasKey = cutField(encoded[1:])
 		operation.value, encoded, hasValue = cutField(encoded)
 		isValid := hasKey && hasValue && (isValidClientOperation(operation.kind, operation.key) ||
-			operation.kind == operationRelocateBlob && len(operation.value) == locationBytes)
+			operation.kind == operationRelocateBlob && len(operation.value) >= locationBytes)
 		if !isValid || hasLocation(operation.kind) && len(encoded) < locationBytes+stampBytes {
 			return fmt.Errorf("%w: malformed operation of kind=%d", ErrCorrupt, operation.kind)
 		}
 		if hasLocation(operation.kind) {
 			operation.location, operation.stamp = decodeLocation(encoded), byteOrder.Uint64(encoded[locationBytes:])
 			encoded = encoded[locationBytes+stampBytes:]
+		}
+		if operation.kind == operationRelocateBlob {
+			operation.value, operation.relocatedHeader = operation.value[:locationBytes], operation.value[locationBytes:]
 		}
 		if err := visit(operation); err != nil {
 			return err

@@ -26,6 +26,8 @@ type identity struct {
 	DeviceID      uint32 `json:"device_id"`
 	DeviceNonce   uint64 `json:"device_nonce,string,omitempty"`
 	Salt          uint64 `json:"salt,string"`
+	// MinIndexSegmentID is the first segment of the latest RecoverIndex. An index from before it is refused.
+	MinIndexSegmentID uint64 `json:"min_index_segment_id,omitempty"`
 }
 
 // encode pads the result to a sector, which covers any previous contents of the file.

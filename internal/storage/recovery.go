@@ -39,6 +39,9 @@ type logRecovery struct {
 
 // run also upgrades a device whose stored identity has an earlier format.
 func (r *logRecovery) run(stored identity) error {
+	if err := r.applier.checkIndexIsUsable(stored); err != nil {
+		return err
+	}
 	if err := r.loadSegmentSizes(); err != nil {
 		return err
 	}

@@ -62,7 +62,7 @@ func newNodeCommand() *cobra.Command {
 			}})
 		})
 	addAllowEmptyFlag(command, &allowEmpty)
-	command.AddCommand(append(listNodeSubcommands(), newNodeReloadCommand())...)
+	command.AddCommand(append(listNodeSubcommands(), newNodeReloadCommand(), newRecoverIndexCommand())...)
 	return command
 }
 

@@ -45,7 +45,10 @@ func (b *copyBatch) prepareCopy(partition ring.PartitionID, owner catalog.Key, h
 
 // joinRun asks the store to keep the last copy of b next to the other extents and parts of its object, if there are any.
 func (b *copyBatch) joinRun(header *Header, isLastExtent bool) {
-	put := &b.batch.Operations[len(b.batch.Operations)-1]
+	describeRun(&b.batch.Operations[len(b.batch.Operations)-1], header, isLastExtent)
+}
+
+func describeRun(put *storage.Operation, header *Header, isLastExtent bool) {
 	switch {
 	case !isLastExtent:
 		put.Blob.Successor = storage.SuccessorExpected

@@ -1,0 +1,23 @@
+package mutation_test
+
+var indexRecoveryGroups = []mutationGroup{
+	{[]string{"internal/storage"}, []mutation{
+		{"unfinished-recovery-is-refused", "storage", "checkIndexIsUsable", " || cursor != nil", ""},
+		{"replaced-index-is-refused", "storage", "checkIndexIsUsable", "position.segmentID < stored.MinIndexSegmentID", "false"},
+		{"recovery-reports-lost-batches", "storage", "writeRecoveryState", "Store(lostBatchesFlag)", "Store(lostBlobsFlag)"},
+		{"recovery-keeps-existing-index", "storage", "createIndexIfMissing", " || hasIndex && !hasMarker", " || false && hasIndex && !hasMarker"},
+		{"recovery-needs-format-5", "storage", "lockDevice", "stored.FormatVersion < formatVersion", "false"},
+		{"recovery-scans-each-file-once", "storage", "scanFiles", "compareFiles(name, cursor) <= 0", "false"},
+		{"recovered-blob-is-verified", "storage", "verifyBlob", "!r.hooks.VerifyBlob(put)", "r.hooks.VerifyBlob(put) && false"},
+		{"recovery-applies-deletes", "storage", "appendRecovered", "logged.kind == OperationDeleteBlob", "false"},
+		{"recovery-stops-at-failed-disk", "storage", "readBlocks", "s.unreadableCount > maxUnreadableBlockCount", "false"},
+		{"relocation-logs-header", "storage", "relocateBlob", "c.hasFormat5() && ", "false && "},
+		{"relocated-header-is-live", "storage", "getLiveBytes", " + int64(address.loggedHeaderBytes)", ""},
+	}},
+	{[]string{"internal/replication/blob"}, []mutation{
+		{"recovered-copy-matches-digest", "replication/blob", "VerifyRecoveredCopy", "verifyCopy(policy, &header, stored) != nil", "stored == nil"},
+		{"recovered-copy-leaves-trash", "replication/blob", "VerifyRecoveredCopy", "header.TrashedAt = 0", ""},
+	}},
+}
+
+func init() { groups = append(groups, indexRecoveryGroups...) }
