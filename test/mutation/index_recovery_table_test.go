@@ -2,7 +2,7 @@ package mutation_test
 
 var indexRecoveryGroups = []mutationGroup{
 	{[]string{"internal/storage"}, []mutation{
-		{"unfinished-recovery-is-refused", "storage", "checkIndexIsUsable", " || cursor != nil", ""},
+		{"unfinished-recovery-is-refused", "storage", "checkIndexIsUsable", "cursor != nil", "cursor != nil && false"},
 		{"replaced-index-is-refused", "storage", "checkIndexIsUsable", "position.segmentID < stored.MinIndexSegmentID", "false"},
 		{"recovery-reports-lost-batches", "storage", "writeRecoveryState", "Store(lostBatchesFlag)", "Store(lostBlobsFlag)"},
 		{"recovery-keeps-existing-index", "storage", "createIndexIfMissing", " || hasIndex && !hasMarker", " || false && hasIndex && !hasMarker"},
