@@ -479,6 +479,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A hung read stopped its node's heartbeat](storage/hung-read-heartbeat.md)
 - [A disk whose reads hung kept its coordinators](storage/hung-reads-coordinator.md)
 - [An index compaction took all free space](storage/index-compaction-took-all-space.md)
+- [Recovery of a lost index](storage/index-recovery.md)
 - [Disks that opened late multiplied the memory for plain copies](storage/late-disks-exceeded-cache-budget.md)
 - [A lazily unmounted device wrote into the bare mount point](storage/lazily-unmounted-device.md)
 - [The write-ahead log moves to the index's disk](storage/log-on-flash.md)
