@@ -57,8 +57,9 @@ func (r *bodyReader) Read(destination []byte) (byteCount int, err error) {
 	if err != nil {
 		r.err = r.finish(err)
 		size := r.request.exchange.ReceivedBytes
-		if r.request.operation.streamsBody && errors.Is(r.err, io.EOF) && size <= admission.MaxSlotBytes {
-			r.permit.AcquireSlots(activity.ClassWrite, size)
+		needsSlots := r.request.operation.streamsBody && errors.Is(r.err, io.EOF) && size <= admission.MaxSlotBytes
+		if needsSlots && !r.permit.AcquireSlots(activity.ClassWrite, size) {
+			r.err = errSlowDown
 		}
 	}
 	return byteCount, r.err

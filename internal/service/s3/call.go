@@ -128,7 +128,9 @@ func (c *call) run() error {
 		if err := c.request.readDocument(&c.permit, c.target.estimateResponseMemory); err != nil {
 			return err
 		}
-		c.permit.AcquireSlots(classifyOperation(c.request.operation.name), int64(len(c.request.document)))
+		if !c.permit.AcquireSlots(classifyOperation(c.request.operation.name), int64(len(c.request.document))) {
+			return errSlowDown
+		}
 	}
 	err := c.target.authorizer.repeatComparison(c.handleOperation())
 	c.permit.ReleaseSlots(object.GetCode(err) == object.CodeNoSuchKey)

@@ -20,6 +20,7 @@ const (
 	sizeClassCount     = 3
 	decayIntervalCount = 512
 	updateInterval     = 100 * time.Millisecond
+	throughputInterval = time.Second
 	// The limit is minConcurrency for the first probeDuration of each probePeriod of Unix time. All gateways
 	// therefore drain the queues of the nodes together, and none takes the load of another for the unloaded latency.
 	probePeriod   = 5 * time.Second
@@ -33,7 +34,9 @@ type concurrencyLimit struct {
 	// histories is indexed by class, and by the binary logarithm of the number of slots.
 	histories [activity.ClassCount][sizeClassCount]latencyHistory
 	estimate  float64
-	updatedAt time.Time
+	// throughput is the mean of about throughputInterval, in slots per second.
+	throughput float64
+	updatedAt  time.Time
 	// finishedCount and targetSum cover the slots whose claims have finished since updatedAt.
 	finishedCount int64
 	targetSum     time.Duration
@@ -100,6 +103,7 @@ func (l *concurrencyLimit) recordCompletion(history *latencyHistory, slotCount i
 			weight = min(weight*float64(elapsed)/float64(updateInterval), 1)
 		}
 		l.estimate += weight * (sample - l.estimate)
+		l.throughput += min(float64(elapsed)/float64(throughputInterval), 1) * (float64(l.finishedCount)/elapsed.Seconds() - l.throughput)
 		l.updatedAt, l.finishedCount, l.targetSum = now, 0, 0
 	}
 }

@@ -2,8 +2,8 @@
 //
 // A request counts as a request in progress, and reserves the memory that it buffers. While it waits for nodes it holds slots or, if it
 // is a large transfer, the bytes of its pieces. Each of these is a pool. A tenant that finds one exhausted waits in its own queue, and
-// the tenant that uses least is served first. A request that would join a long and delayed queue is refused at once. Only Admit and
-// ReserveMemory refuse, and callers use both before a request has any effect.
+// the tenant that uses least is served first. A request that would join a long and delayed queue is refused at once. Only Admit,
+// ReserveMemory and AcquireSlots refuse, and callers use them before a request has any effect.
 package admission
 
 import (
@@ -135,7 +135,7 @@ func (c *Controller) Admit(permit *Permit, id catalog.TenantID, connection Conne
 	switch {
 	case !c.requests.fitsShare(&t.requests, t.requests.used, 1):
 		return t.refuseAndUnlock(&c.requests.refusalCount)
-	case c.slots.isOverloadedBy(&t.slots, now):
+	case c.slots.decideRefusal(&t.slots, now):
 		return t.refuseAndUnlock(&c.slots.refusalCount)
 	}
 	c.requests.addUsage(&t.requests, 1, now)

@@ -33,7 +33,7 @@ func TestBacklogOfLongStallBelowCapacity(t *testing.T) {
 		if limit := maxSlotWait + timerInterval; report.successCount == 0 || report.maxAdmissionWait > limit {
 			t.Errorf("success_count=%d max_admission_wait=%v, expected successes and at most %v", report.successCount, report.maxAdmissionWait, limit)
 		}
-		testutil.ExpectFailure(t, "a stall of over 1 s causes refusals at 70% of the capacity", report.refusalCount > 0)
+		checkEqual(t, "refusal count", report.refusalCount, 0)
 	})
 }
 
@@ -46,5 +46,18 @@ func TestLatencyOfAdmittedRequestsInOverload(t *testing.T) {
 			t.Errorf("refusal_count=%d max_admission_wait=%v, expected refusals and at most %v", report.refusalCount, report.maxAdmissionWait, limit)
 		}
 		testutil.ExpectFailure(t, "an admitted request takes over 5 s instead of being refused", report.maxLatency > 5*time.Second)
+	})
+}
+
+func TestSustainedOverloadOfSlowNodesIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newModelCluster(1, 4, 50*time.Millisecond, 2*probePeriod)
+		busy, quiet := c.startClosedLoop(busyTenant, 2*overloadWaiterCount), c.startClosedLoop(quietTenant, 1)
+		c.clients.Wait()
+		c.checkUtilization(t, &modelReport{successCount: busy.successCount + quiet.successCount}, 4)
+		if busy.maxLatency > maxSlotWait || quiet.maxLatency > time.Second || quiet.refusalCount > 0 {
+			t.Errorf("busy_max_latency=%v quiet_max_latency=%v quiet_refusal_count=%d, expected at most %v, 1s and 0",
+				busy.maxLatency, quiet.maxLatency, quiet.refusalCount, maxSlotWait)
+		}
 	})
 }

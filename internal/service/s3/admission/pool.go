@@ -188,5 +188,9 @@ func (a *account) getQueueDelay(now time.Time) time.Duration {
 // isOverloadedBy reports whether the pool is overloaded, and the queue of a is delayed and has at least the mean length.
 func (p *pool) isOverloadedBy(a *account, now time.Time) bool {
 	isOverloaded := p.waiterCount >= overloadWaiterCount && now.Sub(p.halfFullAt) >= overloadDuration
-	return isOverloaded && len(a.queue) >= p.waiterCount/len(p.backlogged) && a.getQueueDelay(now) >= maxQueueDelay
+	return isOverloaded && p.hasLongQueue(a, now)
+}
+
+func (p *pool) hasLongQueue(a *account, now time.Time) bool {
+	return a.getQueueDelay(now) >= maxQueueDelay && len(a.queue) >= p.waiterCount/len(p.backlogged)
 }

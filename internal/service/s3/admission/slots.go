@@ -18,7 +18,7 @@ const (
 	burstDuration = 300 * time.Millisecond
 	// contentionTimeout is how long the limit outlasts its conditions, so that a dip in the demand does not lift it.
 	contentionTimeout = 10 * time.Second
-	// maxSlotWait is the wait after which a request starts in excess of the limit, so no write is applied much later than it was sent.
+	// maxSlotWait is the wait after which a request is refused or starts in excess of the limit.
 	maxSlotWait = 5 * time.Second
 	// slotTimeout frees the slots of a request that is still running, such as one that waits for a failed node.
 	// Slower work keeps them for timeoutFactor times its unloaded latency.
@@ -40,6 +40,10 @@ type slotPool struct {
 	isDrained bool
 	// loadedStartCount counts the starts at which the gateway was not unloaded.
 	loadedStartCount uint64
+
+	backlog backlog
+	// refusedAt is the time of the last refusal.
+	refusedAt time.Time
 
 	lastTenant *Tenant
 	// contendedAt is the time of the last change of tenant or overload.
@@ -68,8 +72,9 @@ func canGrantSlots(p *pool, entry *claim) bool {
 	return p.used < p.capacity || entry.account.used < max(privateSlotCount, p.getFairShare())
 }
 
-// AcquireSlots waits until the nodes may get the request, with its body of byteCount bytes. class is one of package activity.
-func (p *Permit) AcquireSlots(class int, byteCount int64) {
+// AcquireSlots waits until the nodes may get the request, with its body of byteCount bytes, or reports that it is refused.
+// class is one of package activity.
+func (p *Permit) AcquireSlots(class int, byteCount int64) (isAdmitted bool) {
 	t, c, now, entry := p.tenant, p.tenant.controller, time.Now(), &p.slots
 	p.hasSlots, *entry = true, claim{account: &t.slots, amount: countSlots(byteCount), sample: latencySample{class: class}}
 	c.mutex.Lock()
@@ -78,11 +83,14 @@ func (p *Permit) AcquireSlots(class int, byteCount int64) {
 	c.slots.recordDemand(now)
 	c.slots.startWaiters(now)
 	if !c.slots.mayBypassQueue(entry) {
-		c.waitAndUnlock(&c.slots.pool, entry, now)
-		return
+		c.slots.recordWaiter(now)
+		p.hasSlots = c.waitAndUnlock(&c.slots.pool, entry, now)
+		p.client.wasRefused = !p.hasSlots
+		return p.hasSlots
 	}
 	c.slots.startClaim(entry, now)
 	c.mutex.Unlock()
+	return true
 }
 
 // ReleaseSlots precedes the first write to the client. isSample means that the nodes have executed the request, so
@@ -163,6 +171,7 @@ func (s *slotPool) finishClaim(entry *claim, isSample bool, now time.Time) {
 		history.recordUnloadedLatency(now.Sub(entry.since), entry.sample.bound)
 	}
 	s.limit.recordCompletion(history, entry.amount, now)
+	s.backlog.finishedAmount += entry.amount
 	if entry.isHeld {
 		s.release(entry, now)
 	} else {
@@ -188,9 +197,7 @@ func (s *slotPool) applyTimeouts(now time.Time) {
 		}
 	}
 	for entry := s.dequeueExpired(maxSlotWait, now); entry != nil; entry = s.dequeueExpired(maxSlotWait, now) {
-		entry.sample.isOverdue, s.isDrained = true, false
-		s.startClaim(entry, now)
-		entry.decided <- true
+		s.decideOverdueClaim(entry, now)
 	}
 	s.limit.decayUnloadedLatencies()
 	s.startWaiters(now)

@@ -61,15 +61,16 @@ func (c *modelCluster) startClosedLoop(tenant catalog.TenantID, connectionCount 
 
 func (c *modelCluster) sendRequest(gateway *Controller, tenant catalog.TenantID, report *modelReport) (isAdmitted bool) {
 	startedAt, permit := time.Now(), new(Permit)
-	isAdmitted = gateway.Admit(permit, tenant, nil, startedAt)
+	hasPermit := gateway.Admit(permit, tenant, nil, startedAt)
+	isAdmitted = hasPermit && permit.AcquireSlots(activity.ClassRead, 0)
 	admissionWait := time.Since(startedAt)
 	if isAdmitted {
-		permit.AcquireSlots(activity.ClassRead, 0)
-		admissionWait = time.Since(startedAt)
 		c.servers <- struct{}{}
 		time.Sleep(c.serviceTime)
 		<-c.servers
 		permit.ReleaseSlots(true)
+	}
+	if hasPermit {
 		permit.Release()
 	}
 	report.mutex.Lock()
