@@ -25,3 +25,14 @@ func transferBytes(trap, descriptor uintptr, data []byte) (int, error) {
 	}
 	return int(count), nil
 }
+
+// ReadTCPInfo is unix.GetsockoptTCPInfo without an allocation. Its error is a syscall.Errno.
+func ReadTCPInfo(descriptor uintptr, info *unix.TCPInfo) error {
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := syscall.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(info)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
+		return errno
+	}
+	return nil
+}

@@ -2,6 +2,7 @@ package http1
 
 import (
 	"errors"
+	"syscall"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -24,6 +25,14 @@ type peerState struct {
 	idleDuration time.Duration
 	// inputIdleDuration is the time since the last data from the client.
 	inputIdleDuration time.Duration
+}
+
+func readPeerState(raw syscall.RawConn) (state peerState) {
+	// Control fails only for a closed socket.
+	if raw.Control(func(descriptor uintptr) { state = queryPeerState(descriptor) }) != nil {
+		return peerState{isClosed: true}
+	}
+	return state
 }
 
 // CheckAbandoned returns an error if the client may no longer wait for the response. Later data does not renew an expired request.

@@ -2,7 +2,5 @@
 
 package http1
 
-import "syscall"
-
-// readPeerState reports an open, active connection.
-func readPeerState(syscall.RawConn) peerState { return peerState{} }
+// queryPeerState reports an open, active connection.
+func queryPeerState(uintptr) peerState { return peerState{} }

@@ -49,10 +49,10 @@ func (p *outputProgress) computeRequestAge(waitDuration time.Duration, now time.
 }
 
 // sampleOutput precedes each attempt to write to the socket.
-func (c *connection) sampleOutput() {
+func (c *connection) sampleOutput(descriptor uintptr) {
 	if now := time.Now(); now.Sub(c.progress.latest.takenAt) >= c.socket.output.attemptInterval {
 		sample := outputSample{now, readDelivery(c.socket.credit.raw).acknowledgedBytes, c.server.measurePauses()}
-		inputAge, suspendedDuration := readPeerState(c.socket.credit.raw).inputIdleDuration, c.server.pauses.measureSuspensions()
+		inputAge, suspendedDuration := queryPeerState(descriptor).inputIdleDuration, c.server.pauses.measureSuspensions()
 		if now.Add(-inputAge).After(c.progress.suspensionSeenAt.Add(maxKernelTick)) {
 			c.progress.initialSuspendedDuration = max(c.progress.initialSuspendedDuration, c.progress.latestSuspendedDuration)
 		}

@@ -53,13 +53,13 @@ func (s *socket) readReceiptTime() time.Time {
 }
 
 // sampleInput precedes each attempt to read, which can open the receive window and so renew the kernel's time of receipt.
-func (s *socket) sampleInput() {
+func (s *socket) sampleInput(descriptor uintptr) {
 	if s.input.waitingSince.IsZero() {
 		return
 	}
 	s.clock.waitEndedAt = time.Now()
 	if s.clock.waitEndedAt.Sub(s.input.waitingSince) >= minSampledWait {
-		s.clock.waitEndedAt = s.readReceiptTime()
+		s.clock.waitEndedAt = s.clock.waitEndedAt.Add(-queryPeerState(descriptor).inputIdleDuration)
 	}
 }
 

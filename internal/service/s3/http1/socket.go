@@ -45,7 +45,7 @@ type direction struct {
 	// isCanceled, if not nil, reports whether a deadline ends the wait although budget remains.
 	isCanceled func() bool
 	// onAttempt, if not nil, precedes each system call, which a wait repeats after each attemptInterval unless that is 0.
-	onAttempt       func()
+	onAttempt       func(descriptor uintptr)
 	attemptInterval time.Duration
 
 	// budget is the remaining time to wait. If renewal is not zero, it replaces budget after each minProgressBytes.
@@ -175,7 +175,7 @@ func (d *direction) extendBudget() bool {
 // attemptTransfer returns false to wait until the descriptor is ready.
 func (d *direction) attemptTransfer(descriptor uintptr) bool {
 	if d.onAttempt != nil {
-		d.onAttempt()
+		d.onAttempt(descriptor)
 	}
 	for d.err = syscall.EINTR; d.err == syscall.EINTR; { //nolint:errorlint // It is never wrapped.
 		d.byteCount, d.err = d.transfer(descriptor, d.data)
