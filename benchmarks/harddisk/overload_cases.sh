@@ -34,6 +34,22 @@ case_burst() {
 		"$case_directory/ranges.json"
 }
 
+case_quiet-tenant() {
+	local load_pid quiet=(--tenants-file "$case_directory/quiet.json" --bucket quiet --state "$case_directory/quiet.state" --keys 5000
+		--cold-share "$COLD_SHARE" --size "$OBJECT_SIZE" --workload get)
+	preload_small_objects
+	"$ringstore" tenant create quiet --json >"$case_directory/quiet.json"
+	run_bench "${quiet[@]}" --operations 1 --connections 64 >/dev/null
+	restart_uncached
+	quiet+=(--rate $((10 * disk_count)) --connections $((20 * disk_count)))
+	measure_bench alone "${quiet[@]}" --duration 5s
+	measure_bench busy "${small_key_flags[@]}" --workload get --connections $((${BUSY_CONNECTIONS:-100} * disk_count)) \
+		--duration "$((DURATION + 3))s" &
+	load_pid=$!
+	measure_bench quiet "${quiet[@]}" --warmup 3s --duration "${DURATION}s" --seed 2
+	wait "$load_pid"
+}
+
 # start_mix sets load_pid.
 start_mix() {
 	run_bench "${small_key_flags[@]}" --no-preload --workload mix --rate $((40 * disk_count)) --connections $((20 * disk_count)) \

@@ -152,21 +152,17 @@ func (d *Device) waitForRemovals(runtime sched.Runtime) error {
 
 // ReadSmallCopy returns a verified local copy of a blob whose copies are one block long. It returns
 // nil if the device has none, or only a corrupt one. The caller must not modify the result.
-// On a busy disk, the read waits in the queue of the tenant that m has for owner.
-func (d *Device) ReadSmallCopy(m *catalog.Map, partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
-	view := storage.WithRequest(d.Store, storage.Request{Tenant: findQueueTenant(m, owner)})
+func (d *Device) ReadSmallCopy(partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
+	return d.ProbeSmallCopy(0, partition, owner, id)
+}
+
+// ProbeSmallCopy is ReadSmallCopy for a client. On a busy disk, it waits in the queue of tenant.
+func (d *Device) ProbeSmallCopy(tenant catalog.TenantID, partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
+	view := storage.WithRequest(d.Store, storage.Request{Tenant: uint64(tenant)})
 	if partition.Policy() == ring.Cold {
 		return d.readSmallColdCopy(view, partition, owner, id)
 	}
 	return d.readOneBlockCopy(view, ring.Hot, Address{Partition: partition, Owner: owner, CopyID: CopyID{Blob: id}}.StorageKey())
-}
-
-// findQueueTenant returns the storage.Request.Tenant of a read of owner, which is 0 if m lacks its bucket.
-func findQueueTenant(m *catalog.Map, owner catalog.Key) uint64 {
-	if bucket := m.FindBucket(owner.Bucket()); bucket != nil {
-		return uint64(bucket.Tenant)
-	}
-	return 0
 }
 
 // EvictSmallCopy tells the store that probes will no longer read a blob. The probes of a cold one rarely do.

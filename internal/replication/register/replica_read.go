@@ -108,15 +108,18 @@ func (r *replica) readKeys(request *readRequest) (reply *readReply, err error) {
 		r.markChosen(key, &reply.Records[index], reply.Markers)
 	}
 	if request.WithBlob && len(request.Keys) == 1 && probeBlob != (blob.ID{}) && probeBlob != request.KnownBlob {
-		reply.Copy = r.readProbeBlob(request.Keys[0], probeBlob)
+		reply.Copy = r.probeBlob(request.Access.Tenant, request.Keys[0], probeBlob)
 	}
 	return reply, nil
 }
 
 // readProbeBlob returns the local copy, if there is one, of the State.ProbeBlob of key.
-func (r *replica) readProbeBlob(key catalog.Key, id blob.ID) probedCopy {
+func (r *replica) readProbeBlob(key catalog.Key, id blob.ID) probedCopy { return r.probeBlob(0, key, id) }
+
+// probeBlob is readProbeBlob in the disk queue of tenant.
+func (r *replica) probeBlob(tenant catalog.TenantID, key catalog.Key, id blob.ID) probedCopy {
 	// A reader that gets no copy fetches the blob by itself, and meets the error there.
-	found, _ := r.device.Blobs.ReadSmallCopy(r.partition, key.Owner(), id)
+	found, _ := r.device.Blobs.ProbeSmallCopy(tenant, r.partition, key.Owner(), id)
 	if found == nil || found.IsPlain {
 		stripped, payload := detachPayload(found)
 		return probedCopy{Copy: stripped, Payload: payload}
