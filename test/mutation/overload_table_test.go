@@ -15,4 +15,9 @@ var overloadGroups = []mutationGroup{
 	{[]string{"internal/storage"}, []mutation{
 		{"overload-cancellation-is-no-damage", "storage", "wrapBlobReadError", "errors.Is(err, errReadCancelled)", "false"},
 	}},
+	{packages: []string{"internal/service/s3/admission"}, mutations: []mutation{
+		{"stall-is-no-overload", "service/s3/admission", "isBacklogTransient", "return isStalled || ", "return isStalled && "},
+		{"slow-nodes-bound-wait", "service/s3/admission", "decideRefusal", "sinceRefusal <= contentionTimeout", "false"},
+		{"overdue-claim-is-refused", "service/s3/admission", "decideOverdueClaim", "now.Sub(s.refusedAt) <= contentionTimeout", "false"},
+	}},
 }
