@@ -40,3 +40,15 @@ Four runs could all miss the trigger, so the simulation kills the coordinator of
 | Cold | 1.8; 1.9 | 8.9; 9.4 | 5.8; 7.3 | 15 |
 
 **Open.** A new session still waits 5 s for a paused primary, also for one that has never coordinated the shard. Skipping only those needs a list of former coordinators in the header.
+
+## A paused primary, again
+
+The target of 1 s for the first page also covers a pause. **It is missed**, and nothing was built. A paused coordinator holds the only index copy of the last 200 ms
+of acknowledged writes, so a page either waits or gets them from another holder.
+
+| Other holder | Why not yet |
+|---|---|
+| None: skip the primary after 0.7 s of silence towards every voter | A stall of 0.7 to 5 s would then cost a right answer, and not only time |
+| A second primary, which gets each hint | Up to one more call for each PUT, where CPU time is the scarcer resource |
+| Every Feeder, asked once to make its changes of the bucket durable, and to refuse the replies of the old ballot | The best candidate: no cost without a fault. It needs a second holder for the 1/N of the writes whose Feeder is the paused node, one call for each node and session, and still waits 5 s beside a second silent node |
+| The voters, from their change indexes | It tolerates two silent nodes, but their fed position lags by seconds, so each session would read tens of thousands of records |

@@ -45,7 +45,7 @@ func TestLatencyOfAdmittedRequestsInOverload(t *testing.T) {
 		if limit := maxSlotWait + timerInterval; report.refusalCount == 0 || report.maxAdmissionWait > limit {
 			t.Errorf("refusal_count=%d max_admission_wait=%v, expected refusals and at most %v", report.refusalCount, report.maxAdmissionWait, limit)
 		}
-		testutil.ExpectFailure(t, "an admitted request takes over 5 s instead of being refused", report.maxLatency > 5*time.Second)
+		testutil.ExpectFailure(t, "a request of the first burst takes over 5 s instead of being refused", report.maxLatency > 5*time.Second)
 	})
 }
 
