@@ -114,7 +114,9 @@ func (r *replica) readKeys(request *readRequest) (reply *readReply, err error) {
 }
 
 // readProbeBlob returns the local copy, if there is one, of the State.ProbeBlob of key.
-func (r *replica) readProbeBlob(key catalog.Key, id blob.ID) probedCopy { return r.probeBlob(0, key, id) }
+func (r *replica) readProbeBlob(key catalog.Key, id blob.ID) probedCopy {
+	return r.probeBlob(0, key, id)
+}
 
 // probeBlob is readProbeBlob in the disk queue of tenant.
 func (r *replica) probeBlob(tenant catalog.TenantID, key catalog.Key, id blob.ID) probedCopy {
