@@ -123,6 +123,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A DeleteBucket of over 25 s never succeeded](gateway/long-work-counted-as-pause.md)
 - [Thousands of headers made one request expensive](gateway/many-headers.md)
 - [Overload: the test bed, the pieces, and what remains](gateway/overload-isolation.md)
+- [An overload of slow nodes, and the tenant of a small read](gateway/overload-of-slow-nodes.md)
 - [Recovery from overload on 1,000 nodes](gateway/overload-recovery.md)
 - [An overtaken write is applied before the next overwrite of its key](gateway/overtaken-writes-wait.md)
 - [One policy or CORS rule starved a node's processors](gateway/pattern-matching-cost.md)

@@ -11,7 +11,7 @@ var accessGroups = []mutationGroup{
 		{"tenant-leaves-capacity-free", "service/s3/admission", "fitsShare", "usage < shareFactor*free", "true"},
 		{"share-includes-reservation", "service/s3/admission", "fitsShare", "fitsMaximumShare := ", "fitsMaximumShare := true || "},
 		{"reserve-includes-reservation", "service/s3/admission", "fitsShare", " || usage > 0 && amount > aboveReserve", ""},
-		{"overload-is-refused", "service/s3/admission", "Admit", "c.slots.isOverloadedBy(&t.slots, now)", "false"},
+		{"overload-is-refused", "service/s3/admission", "Admit", "c.slots.decideRefusal(&t.slots, now)", "false"},
 		{"pieces-are-limited", "service/s3/admission", "startPiecesLocked", "p.capacity = p.getLimit(now)", ""},
 		{"displaced-claims-are-no-overload", "service/s3/admission", "isMemoryDelayedLocked", "-c.countDisplacedClaimsLocked(a)", ""},
 		{"only-stalled-transfer-is-aborted", "service/s3/admission", "findStalledClaimLocked",
