@@ -23,7 +23,7 @@ var groups = slices.Concat(confirmationGroups, siteGroups,
 	reconfigurationGroups,
 	proposalGroups, barrierGroups, registerGroups, startGroups, removalGroups, requestGroups, accessGroups,
 	controllerGroups, controlPlaneGroups, breakerGroups, verdictGroups, storageGroups, gatewayGroups, healthGroups, hangGroups,
-	overloadGroups, writeGroups, restoreGroups, witnessGroups, continuityGroups, keyringGroups, eventGroups,
+	overloadGroups, writeGroups, restoreGroups, witnessGroups, continuityGroups, keyringGroups, eventGroups, importGroups,
 	storageClassGroups, encryptionGroups)
 
 func runForMutations(t *testing.T, test func(t *testing.T, m mutation, packages []string)) {

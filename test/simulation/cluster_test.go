@@ -59,6 +59,9 @@ func (o *clusterOptions) getStreamingThreshold() int {
 
 // cluster holds all processes and checkers of one run. Node i serves only device i, unless nodes have a second disk.
 type cluster struct {
+	// importSource is nil unless the run imports a bucket.
+	importSource *importSource
+
 	*sim.Injector
 	options     clusterOptions
 	world       *sim.World

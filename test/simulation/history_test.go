@@ -177,6 +177,9 @@ type observedMachine struct {
 
 func (m *observedMachine) Apply(input register.Input) (register.Outcome, error) {
 	outcome, err := m.Machine.Apply(input)
+	if input.Map.FindBucket(input.Key.Bucket()).Import != nil {
+		return outcome, err
+	}
 	if input.Key.Kind() != catalog.KindAnchor {
 		m.history.observeEvaluation(m.history.commands[string(input.Command)], input)
 	}

@@ -256,6 +256,7 @@ func (h *host) runNode(f *follower, attached []*disk) {
 	if count := h.options.maxPendingEventCount; count > 0 {
 		h.services.Events.MaxPendingCount = count
 	}
+	imports := h.newImportServer(c, mux)
 	controlapi.PollMethod.Handle(mux, f.answerPeer)
 	disks.Register(mux)
 	f.endpoint.Serve(mux)
@@ -263,6 +264,7 @@ func (h *host) runNode(f *follower, attached []*disk) {
 	var clock controlapi.LeaderClock
 	for ; ; f.Sleep(controlapi.HeartbeatInterval) {
 		h.restartIfDeclaredLost(f)
+		imports.Supervise()
 		heartbeat := new(h.services.MakeHeartbeat(disks))
 		heartbeat.Revision, heartbeat.CollectedAt = f.current.Revision, clock.ComputeTime(f.Now())
 		sentAt := f.Now()

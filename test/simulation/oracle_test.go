@@ -221,7 +221,10 @@ func (o *diskOracle) chooseRecord(k *storedKey, record *register.Record) {
 		return
 	}
 	if k.key.Kind() != catalog.KindAnchor {
-		o.history.observeChosenRecord(record)
+		// An import has a model of its own.
+		if o.getMap().FindBucket(k.key.Bucket()).Import == nil {
+			o.history.observeChosenRecord(record)
+		}
 		o.updateReferences(o.getKey(k.key.Owner()))
 	}
 	o.checkAnchors(o.getKey(k.key.ObjectKey()))

@@ -30,7 +30,10 @@ func newProgressBar() *progressBar {
 }
 
 func (b *progressBar) update(doneCount, totalCount int) {
-	line := formatProgress(doneCount, totalCount, time.Since(b.startedAt))
+	b.showLine(formatProgress(doneCount, totalCount, time.Since(b.startedAt)))
+}
+
+func (b *progressBar) showLine(line string) {
 	if b.isTerminal {
 		fmt.Fprint(os.Stderr, eraseLine+line)
 	} else if time.Since(b.loggedAt) >= progressLogInterval {

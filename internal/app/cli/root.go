@@ -67,6 +67,7 @@ func newRootCommand() *cobra.Command {
 		newVerifyCommand(),
 	)
 	addSection("Tenants:", newTenantCommand(), newKeyCommand(), newBucketCommand(), newQuotaCommand(), newUsageCommand(), newTargetCommand())
+	addSection("Migration:", newImportCommand(), newImportsCommand())
 	addSection("Cluster:",
 		newClusterCommand(), newTokenCommand(), newJoinCommand(), newCredentialsCommand(), newDeviceCommand(), newRingCommand(),
 		newPartitionCommand(), newEncryptionCommand(),

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"time"
 
@@ -38,9 +39,16 @@ func newTenantCommand() *cobra.Command {
 
 func newKeyCommand() *cobra.Command {
 	var scope admin.KeyScope
+	var accessKey, secretPath string
 	create := newAdminCommand("create TENANT", "Create an access key", func(in *invocation) error {
-		return in.printNewKey(in.client.CreateKey(in.Context(), in.arguments[0], scope))
+		secret, err := readExistingSecret(accessKey, secretPath)
+		if err != nil {
+			return err
+		}
+		return in.printNewKey(in.client.CreateKey(in.Context(), in.arguments[0], admin.Key{AccessKey: accessKey, SecretKey: secret, KeyScope: scope}))
 	})
+	create.Flags().StringVar(&accessKey, "access-key", "", "`ID` of an existing key, such as that of another store (default: generate one)")
+	create.Flags().StringVar(&secretPath, "secret-file", "", "with --access-key, `file` with its secret key, such as /dev/stdin")
 	create.Flags().BoolVar(&scope.IsReadOnly, "read-only", false, "permit only operations that change nothing")
 	create.Flags().BoolVar(&scope.IsAppendOnly, "append-only", false, "permit only reads and the creation of objects that do not exist")
 	create.Flags().StringArrayVar(&scope.BucketNames, "bucket", nil, "permit only the objects of the bucket with this `name`; repeatable")
@@ -60,6 +68,18 @@ func newKeyCommand() *cobra.Command {
 		}),
 		addDryRunFlag(newAdminCommand("revoke ACCESS_KEY", "Revoke an access key; no request succeeds with it afterwards", revokeKey)),
 	)
+}
+
+// readExistingSecret returns "" if neither flag is passed.
+func readExistingSecret(accessKey, path string) (string, error) {
+	if (accessKey == "") != (path == "") {
+		return "", newUsageError("pass both --access-key and --secret-file, or neither")
+	}
+	if path == "" {
+		return "", nil
+	}
+	secret, err := os.ReadFile(path)
+	return strings.TrimRight(string(secret), "\r\n"), err
 }
 
 func listKeyCells(key admin.Key) []any {
@@ -108,8 +128,10 @@ func (in *invocation) printNewKey(key admin.Key, err error) error {
 		writeRow(writer, "tenant", key.TenantName)
 		writeRow(writer, "tenant_id", key.TenantID)
 		writeRow(writer, "access_key", key.AccessKey)
-		writeRow(writer, "secret_key", key.SecretKey)
-		fmt.Fprintln(writer, "\nStore the secret key now: no command shows it again.")
+		if key.SecretKey != "" {
+			writeRow(writer, "secret_key", key.SecretKey)
+			fmt.Fprintln(writer, "\nStore the secret key now: no command shows it again.")
+		}
 	})
 }
 

@@ -120,7 +120,7 @@ func decodeSettings(encodedDelta []byte) (*Settings, error) {
 func (d *Delta) WithoutAccessKeys() *Delta {
 	redacted := *d
 	redacted.AccessKeys = nil
-	redacted.Targets = omitCredentials(d.Targets)
+	redacted.Targets, redacted.Buckets = omitCredentials(d.Targets), omitImportCredentials(d.Buckets)
 	return &redacted
 }
 

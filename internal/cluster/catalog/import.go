@@ -56,3 +56,13 @@ func (b *Bucket) WithImport(updated *Import) *Bucket {
 	bucket.Import = updated
 	return &bucket
 }
+
+func omitImportCredentials(buckets []*Bucket) (redacted []*Bucket) {
+	for _, bucket := range buckets {
+		if bucket.Import.IsOpen() {
+			bucket = bucket.WithImport(bucket.Import.WithCredential(nil))
+		}
+		redacted = append(redacted, bucket)
+	}
+	return redacted
+}

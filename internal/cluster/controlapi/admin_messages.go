@@ -53,6 +53,8 @@ type AdminChange struct {
 	// PutTarget adds a target whose ID is 0, or replaces one. RemoveTarget holds a name. Both need rpc.GateEvents.
 	PutTarget    *catalog.Target `msg:",omitempty"`
 	RemoveTarget string          `msg:",omitempty"`
+
+	ChangeImport *ImportChange `msg:",omitempty"`
 }
 
 // ClusterSpec describes a new cluster.

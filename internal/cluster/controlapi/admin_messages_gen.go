@@ -19,8 +19,8 @@ const (
 func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(22)
-	var zb0001Mask uint32 /* 22 bits */
+	zb0001Len := uint32(23)
+	var zb0001Mask uint32 /* 23 bits */
 	_ = zb0001Mask
 	if z.AuthorityProof == nil {
 		zb0001Len--
@@ -105,6 +105,10 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.RemoveTarget == "" {
 		zb0001Len--
 		zb0001Mask |= 0x200000
+	}
+	if z.ChangeImport == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -403,6 +407,19 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "RemoveTarget"
 			o = append(o, 0xac, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
 			o = msgp.AppendString(o, z.RemoveTarget)
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "ChangeImport"
+			o = append(o, 0xac, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74)
+			if z.ChangeImport == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.ChangeImport.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ChangeImport")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -1060,6 +1077,23 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RemoveTarget")
 				return
 			}
+		case "ChangeImport":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ChangeImport = nil
+			} else {
+				if z.ChangeImport == nil {
+					z.ChangeImport = new(ImportChange)
+				}
+				bts, err = z.ChangeImport.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ChangeImport")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1161,7 +1195,12 @@ func (z *AdminChange) Msgsize() (s int) {
 	} else {
 		s += z.PutTarget.Msgsize()
 	}
-	s += 13 + msgp.StringPrefixSize + len(z.RemoveTarget)
+	s += 13 + msgp.StringPrefixSize + len(z.RemoveTarget) + 13
+	if z.ChangeImport == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ChangeImport.Msgsize()
+	}
 	return
 }
 

@@ -125,13 +125,20 @@ func describeKey(m *catalog.Map, key *catalog.AccessKey) Key {
 	return Key{TenantID: key.Tenant.String(), TenantName: m.FindTenant(key.Tenant).Name, AccessKey: key.ID, KeyScope: scope}
 }
 
-// CreateKey adds an access key to a tenant.
-func (c *Client) CreateKey(ctx context.Context, tenantName string, scope KeyScope) (Key, error) {
+// CreateKey adds an access key to a tenant. It generates and returns credentials unless requested has some.
+func (c *Client) CreateKey(ctx context.Context, tenantName string, requested Key) (Key, error) {
 	m, tenant, err := c.fetchTenantFilter(ctx, tenantName)
 	if err != nil {
 		return Key{}, err
 	}
-	key := controlapi.GenerateAccessKey(tenant)
+	key, scope := controlapi.GenerateAccessKey(tenant), requested.KeyScope
+	generatedSecret := key.Secret
+	if requested.AccessKey != "" {
+		if !m.ClusterVersion.Permits(rpc.GateImport) {
+			return Key{}, rpc.Errorf(rpc.CodeConflict, "existing credentials need cluster_version=%d, and %d is active", rpc.GateImport, m.ClusterVersion)
+		}
+		key.ID, key.Secret, generatedSecret = requested.AccessKey, requested.SecretKey, ""
+	}
 	key.IsRoot, key.IsReadOnly, key.IsAppendOnly = scope.IsRoot, scope.IsReadOnly, scope.IsAppendOnly
 	key.MayConfigure, key.MayBypassLocks, key.Prefixes = scope.MayConfigure, scope.MayBypassLocks, scope.Prefixes
 	for _, name := range scope.BucketNames {
@@ -142,7 +149,7 @@ func (c *Client) CreateKey(ctx context.Context, tenantName string, scope KeyScop
 		key.Buckets = append(key.Buckets, bucket.ID)
 	}
 	_, err = c.Administer(controlapi.AdminChange{CreateAccessKey: &key})
-	return Key{tenant.String(), tenantName, key.ID, key.Secret, scope}, err
+	return Key{tenant.String(), tenantName, key.ID, generatedSecret, scope}, err
 }
 
 // FetchKey returns an access key without its secret.

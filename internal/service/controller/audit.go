@@ -26,6 +26,10 @@ func logAdminChange(logger *slog.Logger, caller rpc.Peer, change *controlapi.Adm
 	if target := change.PutTarget; target != nil {
 		redacted.PutTarget = target.WithCredential(nil)
 	}
+	if imported := change.ChangeImport; imported != nil && imported.Start != nil {
+		redacted.ChangeImport = new(*imported)
+		redacted.ChangeImport.Start = imported.Start.WithCredential(nil)
+	}
 	// Neither step can fail for a message that was decoded before; a failure would only shorten the text.
 	var text strings.Builder
 	encoded, _ := redacted.MarshalMsg(nil)

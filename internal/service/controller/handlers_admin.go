@@ -55,7 +55,8 @@ func (l *leader) administer(caller rpc.Peer, change *controlapi.AdminChange) (*c
 			command.MemberNonce = l.drawMemberNonce()
 		}
 		propose = l.proposeCatalog
-	} else if change.CreateTenant != nil || change.CreateAccessKey != nil || change.PutTarget != nil && change.PutTarget.Credential != nil {
+	} else if change.CreateTenant != nil || change.CreateAccessKey != nil || change.PutTarget != nil && change.PutTarget.Credential != nil ||
+		change.ChangeImport.StartsWithCredential() {
 		propose = l.proposeAccessKey
 	}
 	if change.ChangeMembership != nil {

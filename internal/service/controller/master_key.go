@@ -193,13 +193,15 @@ func (l *leader) fetchMasterKey(caller rpc.Peer, _ *rpc.Empty) (*controlapi.Enco
 	return keyring.AnswerFetch(l.masterKey.Key(), l.machine.getMap(), caller)
 }
 
-// proposeAccessKey is propose for the creation of a tenant, an access key or a target. It seals the secret first.
+// proposeAccessKey is propose for the creation of a tenant, an access key, a target or an import. It seals the secret first.
 func (l *leader) proposeAccessKey(command state.Command) (state.Result, error) {
 	l.sealingMutex.RLock()
 	defer l.sealingMutex.RUnlock()
 	accessKey, checkSecret := command.Administer.CreateAccessKey, state.CheckSecret
 	if creation := command.Administer.CreateTenant; creation != nil {
 		accessKey = &creation.AccessKey
+	} else if change := command.Administer.ChangeImport; accessKey == nil && change.StartsWithCredential() {
+		accessKey, checkSecret = change.Start.Credential, state.CheckTargetCredential
 	} else if target := command.Administer.PutTarget; accessKey == nil {
 		accessKey, checkSecret = target.Credential, state.CheckTargetCredential
 	}

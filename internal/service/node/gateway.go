@@ -32,11 +32,20 @@ type clients struct {
 	keys       *keyring.Cache
 }
 
-func newClients(connection *member.Connection, settings config.S3) *clients {
+func newClients(connection *member.Connection, settings config.S3) (*clients, error) {
 	c := &clients{Stack: client.NewStack(connection.Environment), connection: connection}
 	c.Blobs.EnableReadCache(cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes))
 	c.keys = keyring.NewCache(connection.Environment, connection.Client)
-	return c
+	// A node without a gateway encrypts what it imports.
+	c.Objects.SetKeyring(c.keys)
+	if settings.VaultURL != "" {
+		transit, err := vault.NewTransit(settings)
+		if err != nil {
+			return nil, err
+		}
+		c.Objects.SetKeyService(transit)
+	}
+	return c, nil
 }
 
 func (c *clients) collectCacheMetrics(samples telemetry.Samples) {
@@ -54,7 +63,10 @@ func RunGateway(ctx context.Context, settings config.Gateway) error {
 	}
 	defer connection.Close()
 	defer telemetry.RegisterSource(connection.CollectMetrics)()
-	c := newClients(connection, settings.S3)
+	c, err := newClients(connection, settings.S3)
+	if err != nil {
+		return err
+	}
 	checkReadiness := func() error { return cmp.Or(connection.CheckAccepted(), c.keys.CheckCurrentKey()) }
 	telemetry.SetReadinessCheck(ctx, checkReadiness)
 	go activity.ForwardTraffic(ctx, connection.Environment, s3.SumTraffic)
@@ -72,14 +84,6 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 			return err
 		}
 		defer accessLog.Close()
-	}
-	c.Objects.SetKeyring(c.keys)
-	if settings.VaultURL != "" {
-		transit, err := vault.NewTransit(settings)
-		if err != nil {
-			return err
-		}
-		c.Objects.SetKeyService(transit)
 	}
 	// The checks fetch each key while the controllers are likely to be up. Requests and the readiness report a missing one.
 	c.connection.Follower.Subscribe(func(_, _ *catalog.Map) { _ = c.keys.CheckCurrentKey() })

@@ -16,10 +16,13 @@ import (
 	"ringstore/internal/cluster/member"
 	"ringstore/internal/cluster/ratelimit"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/importer"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/service/notification"
+	"ringstore/internal/service/s3"
+	"ringstore/internal/service/s3source"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -77,7 +80,11 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 		}
 	}()
 
-	c, mux := newClients(connection, settings.S3), rpc.NewMux()
+	c, err := newClients(connection, settings.S3)
+	if err != nil {
+		return err
+	}
+	mux := rpc.NewMux()
 	c.Blobs.LocalNode = ring.NodeID(connection.Credentials.Peer().ID)
 	services, err := devices.loadInitialServices(ctx, func() (*Services, error) {
 		return disks.loadServices(Dependencies{
@@ -90,6 +97,10 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 		return err
 	}
 	defer services.Close()
+	imports := importer.NewServer(connection.Environment, c.Blobs.LocalNode, services.Records, c.Records, importer.Dependencies{
+		Objects: c.Objects, Listings: c.Listings, OpenSource: s3source.NewOpener(c.keys.OpenSecret), SelectEncryption: s3.SelectDefaultEncryption,
+	}, mux)
+	defer imports.Close()
 	devices.closeOmittedDevices()
 	records := services.Records
 	records.CheckCatalog = connection.Follower.CheckStateDirectory
@@ -126,6 +137,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 		go devices.serveReloads(reloadListener)
 	}
 	go connection.Follower.RunHeartbeat(func() controlapi.Heartbeat {
+		imports.Supervise()
 		heartbeat := services.MakeHeartbeat(disks)
 		heartbeat.Probes = prober.Probe(ctx)
 		return heartbeat

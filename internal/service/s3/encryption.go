@@ -114,7 +114,7 @@ func (t *target) selectEncryption() object.Encryption {
 	selected, document := t.request.encryption, t.bucket.Configurations[encryptionDocument]
 	switch {
 	case selected == object.Encryption{} && document != nil:
-		selected.KeyName = readKeyName(document)
+		selected = SelectDefaultEncryption(t.bucket)
 	case selected.IsRequired && t.request.header(encryptionHeader) == kmsAlgorithm:
 		selected.KeyName = strings.Clone(cmp.Or(t.request.header(kmsKeyHeader), readKeyName(document), defaultKeyName))
 	}

@@ -68,6 +68,9 @@ const (
 	// GateEvents adds targets, their queues, and the outbox of a record.
 	GateEvents = Gate(ClusterVersion4)
 
+	// GateImport adds the import of a bucket, the identities of imported versions, and access keys with given credentials.
+	GateImport = Gate(ClusterVersion4)
+
 	// GateStorageClasses adds the cold storage classes, anchor keys and transitions.
 	GateStorageClasses = Gate(ClusterVersion4)
 

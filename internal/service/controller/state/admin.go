@@ -60,6 +60,7 @@ func (t *transaction) administer(change *controlapi.AdminChange) error {
 		bindOperation(change.DeclareLost, t.declareLost),
 		bindOperation(change.PutTarget, t.putTarget),
 		bindOperation(change.RemoveTarget, t.removeTarget),
+		bindOperation(change.ChangeImport, t.changeImport),
 	)
 }
 

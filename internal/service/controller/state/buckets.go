@@ -88,6 +88,9 @@ func (t *transaction) putBucket(bucket *catalog.Bucket) {
 
 // setBucketState stores a copy of bucket in state.
 func (t *transaction) setBucketState(bucket *catalog.Bucket, state catalog.BucketState) {
+	if bucket.Import.IsOpen() && state != catalog.BucketActive && state != catalog.BucketDeleting {
+		bucket = endImport(bucket, catalog.ImportAborted)
+	}
 	updated := *bucket
 	updated.State, updated.StateSince, updated.PurgeAfter = state, t.persistent.ClusterTime, 0
 	if state == catalog.BucketPurging {

@@ -88,6 +88,8 @@ type Rotation struct {
 	MasterKey  catalog.MasterKeyID
 	AccessKeys []*catalog.AccessKey
 	Targets    []*catalog.Target `msg:",omitempty"`
+	// Imports holds buckets of which only the credential of the import counts.
+	Imports []*catalog.Bucket `msg:",omitempty"`
 }
 
 // Start issues incarnations.

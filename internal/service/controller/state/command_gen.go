@@ -1553,12 +1553,16 @@ func (z *Report) Msgsize() (s int) {
 func (z *Rotation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Targets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.Imports == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1597,6 +1601,22 @@ func (z *Rotation) MarshalMsg(b []byte) (o []byte, err error) {
 					o, err = z.Targets[za0002].MarshalMsg(o)
 					if err != nil {
 						err = msgp.WrapError(err, "Targets", za0002)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Imports"
+			o = append(o, 0xa7, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Imports)))
+			for za0003 := range z.Imports {
+				if z.Imports[za0003] == nil {
+					o = msgp.AppendNil(o)
+				} else {
+					o, err = z.Imports[za0003].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Imports", za0003)
 						return
 					}
 				}
@@ -1690,6 +1710,36 @@ func (z *Rotation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Imports":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Imports")
+				return
+			}
+			if cap(z.Imports) >= int(zb0004) {
+				z.Imports = (z.Imports)[:zb0004]
+			} else {
+				z.Imports = make([]*catalog.Bucket, zb0004)
+			}
+			for za0003 := range z.Imports {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Imports[za0003] = nil
+				} else {
+					if z.Imports[za0003] == nil {
+						z.Imports[za0003] = new(catalog.Bucket)
+					}
+					bts, err = z.Imports[za0003].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Imports", za0003)
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1718,6 +1768,14 @@ func (z *Rotation) Msgsize() (s int) {
 			s += msgp.NilSize
 		} else {
 			s += z.Targets[za0002].Msgsize()
+		}
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.Imports {
+		if z.Imports[za0003] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Imports[za0003].Msgsize()
 		}
 	}
 	return

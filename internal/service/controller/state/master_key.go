@@ -27,8 +27,8 @@ func PlanRotation(m *catalog.Map, key keyring.MasterKey, maxSecretCount int) *Ro
 			rotation.AccessKeys = append(rotation.AccessKeys, sealed)
 		}
 	}
-	rotation.Targets = sealTargets(m, key)
-	if rotation.MasterKey == m.MasterKey && len(rotation.AccessKeys)+len(rotation.Targets) == 0 {
+	rotation.Targets, rotation.Imports = sealTargets(m, key), sealImports(m, key)
+	if rotation.MasterKey == m.MasterKey && len(rotation.AccessKeys)+len(rotation.Targets)+len(rotation.Imports) == 0 {
 		return nil
 	}
 	return rotation
@@ -50,6 +50,7 @@ func (t *transaction) rotateMasterKey(rotation *Rotation) error {
 		}
 	}
 	t.adoptSealedTargets(rotation.Targets)
+	t.adoptSealedImports(rotation.Imports)
 	for _, sealed := range rotation.AccessKeys {
 		// The key may have been revoked since the plan.
 		if accessKey := t.current.FindAccessKey(sealed.ID); accessKey != nil {
@@ -72,7 +73,7 @@ func SealRestore(encoded []byte, key keyring.MasterKey) ([]byte, error) {
 	}
 	snapshot := restored.current.Snapshot()
 	snapshot.MasterKey, snapshot.AccessKeys = uint64(rotation.MasterKey), append(snapshot.AccessKeys, rotation.AccessKeys...)
-	snapshot.Targets = slices.Concat(snapshot.Targets, rotation.Targets)
+	snapshot.Targets, snapshot.Buckets = slices.Concat(snapshot.Targets, rotation.Targets), append(snapshot.Buckets, rotation.Imports...)
 	if restored.current, err = catalog.NewMapFromSnapshot(snapshot); err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ const (
 // CheckTargetCredential checks the size of a credential that is not sealed.
 func CheckTargetCredential(credential *catalog.AccessKey) error {
 	if size := len(credential.Secret); size > maxTargetCredentialSize {
-		return rpc.Errorf(rpc.CodeInvalid, "the URL and certificates of the target have size=%d, above %d bytes", size, maxTargetCredentialSize)
+		return rpc.Errorf(rpc.CodeInvalid, "the URL, secrets and certificates have size=%d, above %d bytes", size, maxTargetCredentialSize)
 	}
 	return nil
 }

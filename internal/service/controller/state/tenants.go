@@ -84,6 +84,9 @@ func (t *transaction) addAccessKey(accessKey *catalog.AccessKey) error {
 	if t.current.FindAccessKey(accessKey.ID) != nil {
 		return rpc.Errorf(rpc.CodeConflict, "access_key=%q already exists", accessKey.ID)
 	}
+	if t.persistent.RevokedKeys[accessKey.ID] && t.current.ClusterVersion.Permits(rpc.GateImport) {
+		return rpc.Errorf(rpc.CodeConflict, "access_key=%q was revoked, and its signed requests must stay invalid", accessKey.ID)
+	}
 	if err := accessKey.CheckScope(); err != nil {
 		return err
 	}

@@ -1,0 +1,232 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"ringstore/internal/base/checksum"
+	"ringstore/internal/domain/object"
+)
+
+// maxAttemptCount bounds the attempts at one version within one attempt at its batch.
+const maxAttemptCount = 6
+
+var (
+	errMissing   = errors.New("the bucket lacks the version")
+	errDifferent = errors.New("the source has other properties")
+)
+
+// keyTransfer brings one key up to date with history, its versions at the source.
+type keyTransfer struct {
+	*worker
+	name    string
+	history []object.SourceVersion
+	// key is nil until it has been read, and after each failure.
+	key *object.KeyImport
+}
+
+// importKey stops at a version that a later run may succeed with, so that the order of the versions stays complete.
+// It fails during an outage of either side.
+func (w *worker) importKey(name string, history []object.SourceVersion) error {
+	t := keyTransfer{worker: w, name: name, history: history}
+	for index, version := range history {
+		step := func() error { return t.importVersion(index) }
+		err := t.retryStep(step)
+		if t.isVersionFailure(err) {
+			// An outage may have ended just before that check.
+			err = t.retryStep(step)
+		}
+		switch code := object.GetCode(err); {
+		case err == nil:
+		case code == object.CodeImportDeleted:
+			w.addReport(Report{Counts: Counts{Deleted: 1}})
+		case t.isVersionFailure(err):
+			w.addFinding(kindFailed, name, version.ID, err)
+			w.addReport(Report{Counts: Counts{KeyCount: 1, Failed: int64(len(history) - index - 1)}})
+			return nil
+		case isTransient(err) || code == object.CodeImportFenced:
+			return err
+		default:
+			w.addFinding(classifyFailure(err), name, version.ID, err)
+		}
+	}
+	if len(history) > 0 {
+		w.addReport(Report{Counts: Counts{KeyCount: 1}})
+	}
+	err := t.retryStep(t.finishKey)
+	if err != nil && !isTransient(err) && object.GetCode(err) != object.CodeImportFenced {
+		// Each version of a key that no bucket can hold has failed above.
+		return nil
+	}
+	return err
+}
+
+// isTransient reports whether another attempt may succeed.
+func isTransient(err error) bool {
+	switch code := object.GetCode(err); code {
+	case "":
+		return !slices.ContainsFunc([]error{ErrVanished, ErrUnreadable, errMissing, errDifferent}, func(final error) bool {
+			return errors.Is(err, final)
+		})
+	case object.CodeImportStale, object.CodeBadDigest, object.CodeIncompleteBody, object.CodeNoSuchUpload, object.CodeNoSuchVersion:
+		return true
+	default:
+		return code.HTTPStatus() >= 500
+	}
+}
+
+func classifyFailure(err error) string {
+	switch code := object.GetCode(err); {
+	case code == object.CodeImportConflict || code == object.CodeAccessDenied:
+		return kindConflicting
+	case errors.Is(err, ErrVanished):
+		return kindVanished
+	case errors.Is(err, errMissing):
+		return kindMissing
+	case errors.Is(err, errDifferent):
+		return kindDifferent
+	}
+	return kindFailed
+}
+
+// isVersionFailure reports whether err is a transient failure of the source, although the source answers.
+func (t *keyTransfer) isVersionFailure(err error) bool {
+	code := object.GetCode(err)
+	if err == nil || !isTransient(err) || code != "" && code != object.CodeBadDigest && code != object.CodeIncompleteBody {
+		return false
+	}
+	_, listErr := t.source.ListVersions(t.name, Marker{})
+	return listErr == nil
+}
+
+func (t *keyTransfer) openKey() (err error) {
+	if t.key == nil {
+		// The default encryption may change during a run.
+		bucket := t.environment.Maps.Current().FindBucket(t.bucket.ID)
+		t.key, err = t.Objects.OpenImport(object.Target{Bucket: bucket.ID, Name: t.name, Encryption: t.SelectEncryption(bucket)}, t.bucket.Import.Run)
+	}
+	if err != nil {
+		t.key = nil
+	}
+	return err
+}
+
+func (t *keyTransfer) retryStep(step func() error) error {
+	for attempt := 1; ; attempt++ {
+		err := t.checkActive()
+		if err == nil {
+			err = t.openKey()
+		}
+		if err == nil {
+			err = step()
+		}
+		if err == nil || !isTransient(err) {
+			return err
+		}
+		// The write may have taken effect.
+		t.key = nil
+		if attempt == maxAttemptCount {
+			return err
+		}
+		retryBackoff.Sleep(t.environment.Runtime, attempt)
+	}
+}
+
+func (t *keyTransfer) finishKey() error {
+	for _, id := range t.key.ListOtherVersions(t.history) {
+		t.addFinding(kindExtra, t.name, id, nil)
+	}
+	if !t.bucket.Import.IsDryRun {
+		t.key.AbortStaleUploads()
+	}
+	return nil
+}
+
+func (t *keyTransfer) importVersion(index int) error {
+	version := t.history[index]
+	if stored := t.key.FindVersion(version); stored != nil {
+		return t.compareVersion(version, stored)
+	}
+	pending, err := t.key.PlanVersion(t.history, index)
+	if err != nil || t.bucket.Import.IsDryRun {
+		return cmp.Or(err, errMissing)
+	}
+	counts := Counts{Imported: 1}
+	var contents *object.SourceContents
+	if !version.IsDeleteMarker {
+		var release func()
+		if contents, release, err = t.source.OpenVersion(t.name, version); err != nil {
+			return err
+		}
+		defer release()
+		if contents.IsETagOpaque && contents.Checksum.Algorithm == checksum.None {
+			counts.Unverified = 1
+		}
+		t.prepareContents(contents)
+	}
+	if err := t.key.PutVersion(pending, contents); err != nil {
+		// The next read shows any upload that the attempt has left.
+		t.key = nil
+		return err
+	}
+	t.addReport(Report{Counts: counts})
+	return nil
+}
+
+// prepareContents resolves the storage class, and makes each range count towards the progress.
+func (t *keyTransfer) prepareContents(contents *object.SourceContents) {
+	contents.Attributes.StorageClass = t.Objects.ResolveStorageClass(contents.Attributes.StorageClass.String())
+	openRange := contents.OpenRange
+	contents.OpenRange = func(offset, length int64) (io.ReadCloser, error) {
+		if err := t.checkActive(); err != nil {
+			return nil, err
+		}
+		body, err := openRange(offset, length)
+		return &countingReader{body, t.worker}, err
+	}
+}
+
+type countingReader struct {
+	io.ReadCloser
+	worker *worker
+}
+
+func (r *countingReader) Read(destination []byte) (int, error) {
+	byteCount, err := r.ReadCloser.Read(destination)
+	r.worker.addReport(Report{Counts: Counts{ByteCount: int64(byteCount)}})
+	return byteCount, err
+}
+
+// compareVersion also adopts the tags and the lock of the source, unless a client has changed them here.
+func (t *keyTransfer) compareVersion(version object.SourceVersion, stored *object.Info) error {
+	if !object.MatchesListing(stored, version) {
+		return fmt.Errorf("%w: size=%d etag=%s last_modified_ms=%d", errDifferent, version.Size, version.ETag, version.ModifiedAt)
+	}
+	counts := Counts{Unchanged: 1}
+	if !version.IsDeleteMarker {
+		source, err := t.source.ReadMetadata(t.name, version)
+		if err != nil {
+			return err
+		}
+		expected := source.Attributes
+		hasOtherChecksum := source.Checksum.Algorithm == stored.Checksum.Algorithm && !bytes.Equal(source.Checksum.Digest, stored.Checksum.Digest)
+		switch {
+		case hasOtherChecksum || !slices.Equal(stored.Headers, expected.Headers):
+			return fmt.Errorf("%w: checksum=%v headers=%v", errDifferent, source.Checksum, expected.Headers)
+		case stored.Source.IsEdited || slices.Equal(stored.Tags, expected.Tags) && stored.Lock == expected.Lock:
+		case t.bucket.Import.IsDryRun:
+			return fmt.Errorf("%w: tags=%v lock=%+v", errDifferent, expected.Tags, expected.Lock)
+		default:
+			if err := t.key.UpdateVersion(version, expected); err != nil {
+				return err
+			}
+			counts = Counts{Updated: 1}
+		}
+	}
+	t.addReport(Report{Counts: counts})
+	return nil
+}

@@ -1,0 +1,93 @@
+package importer
+
+import (
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/machine"
+)
+
+//go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
+//msgp:vartuple keyHistory batch batchRequest batchReply progressRequest Progress Report Counts Finding
+//msgp:limit arrays:65536 maps:16
+
+// keyHistory holds the versions of a key, oldest first.
+type keyHistory struct {
+	Name string
+	// Versions is empty if there are more than maxBatchVersionCount. The worker then lists them.
+	Versions []machine.SourceVersion
+}
+
+// batch holds all keys of the source in the range (After, Through].
+type batch struct {
+	Keys []keyHistory
+	// Through is empty in the last batch.
+	After, Through string
+}
+
+// batchRequest starts a batch, or asks for its result if Batch is nil.
+type batchRequest struct {
+	// ID is random for each attempt.
+	ID     uint64
+	Bucket catalog.BucketID
+	Run    catalog.Revision
+	Batch  *batch
+}
+
+type batchReply struct {
+	Report Report
+	IsDone bool
+}
+
+type progressRequest struct {
+	Route  catalog.Route
+	Bucket catalog.BucketID
+}
+
+// Progress is the state of the latest run of an import that has begun.
+type Progress struct {
+	Run catalog.Revision `json:"-"`
+	// Marker is the name through which all keys are done, and Committed covers those. Another coordinator continues there.
+	Marker    string `json:"done_through,omitempty"`
+	Committed Report `json:"-"`
+	// Report also covers the work beyond Marker.
+	Report Report `json:"report"`
+	// StartedAt and UpdatedAt are reference times in Unix milliseconds.
+	StartedAt int64 `json:"started_at_ms"`
+	UpdatedAt int64 `json:"updated_at_ms"`
+	IsDone    bool  `json:"done"`
+	// LastError is the cause of a recent retry.
+	LastError string `json:"last_error,omitempty"`
+}
+
+// Report is the outcome of a range of keys.
+type Report struct {
+	Counts Counts `json:"counts"`
+	// Findings holds up to maxFindingCount, the most severe first.
+	Findings []Finding `json:"findings,omitempty"`
+}
+
+// Counts has the number of versions with each outcome.
+type Counts struct {
+	KeyCount  int64 `json:"keys"`
+	ByteCount int64 `json:"transferred_bytes"`
+	Imported  int64 `json:"imported"`
+	// Unverified is the share of Imported for which the source has neither an MD5 nor a checksum.
+	Unverified int64 `json:"imported_without_digest"`
+	Unchanged  int64 `json:"unchanged"`
+	Updated    int64 `json:"updated"`
+	Deleted    int64 `json:"deleted_here"`
+	// Each of the remaining outcomes is a Finding.
+	Failed      int64 `json:"failed"`
+	Conflicting int64 `json:"conflicting"`
+	Missing     int64 `json:"missing"`
+	Different   int64 `json:"different"`
+	Vanished    int64 `json:"changed_during_run"`
+	Extra       int64 `json:"absent_at_source"`
+}
+
+// Finding describes a version that differs between the buckets.
+type Finding struct {
+	Kind      string `json:"kind"`
+	Name      string `json:"key"`
+	VersionID string `json:"version_id"`
+	Message   string `json:"message,omitempty"`
+}

@@ -1,0 +1,101 @@
+// Package s3source reads a bucket of any S3 store for an import.
+package s3source
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/importer"
+)
+
+const (
+	// readTimeout bounds the silence of a connection, not the duration of a transfer.
+	readTimeout            = time.Minute
+	maxIdleConnectionCount = 512
+)
+
+// Address is the secret of catalog.Import.Credential.
+type Address struct {
+	Endpoint     string `json:"endpoint"`
+	Bucket       string `json:"bucket"`
+	Region       string `json:"region"`
+	AccessKey    string `json:"access_key"`
+	SecretKey    string `json:"secret_key"`
+	SessionToken string `json:"session_token,omitempty"`
+	// AuthorityPEM, unless it is empty, replaces the system's root certificates.
+	AuthorityPEM string `json:"authority_pem,omitempty"`
+	// IsVirtualHosted puts the bucket in the host name.
+	IsVirtualHosted bool `json:"virtual_hosted,omitempty"`
+	// IsUnversioned is Properties.IsUnversioned.
+	IsUnversioned bool `json:"unversioned,omitempty"`
+}
+
+// MakeCredential returns the catalog.Import.Credential of a. No access key can have its ID.
+func (a *Address) MakeCredential() *catalog.AccessKey {
+	// Strings and booleans always encode.
+	encoded, _ := json.Marshal(a)
+	return &catalog.AccessKey{ID: "import/" + rand.Text(), Secret: string(encoded)}
+}
+
+// NewOpener returns the importer.SourceOpener of a node. openSecret takes a sealed credential.
+func NewOpener(openSecret func(*catalog.AccessKey) (string, error)) importer.SourceOpener {
+	return func(imported *catalog.Import) (_ importer.Source, err error) {
+		secret := imported.Credential.Secret
+		if imported.Credential.SealedSecret != nil {
+			if secret, err = openSecret(imported.Credential); err != nil {
+				return nil, err
+			}
+		}
+		var address Address
+		if err := json.Unmarshal([]byte(secret), &address); err != nil {
+			return nil, fmt.Errorf("decode the address of source_bucket=%q: %w", imported.SourceBucket, err)
+		}
+		return Open(address)
+	}
+}
+
+// Source implements importer.Source. It never writes to its bucket.
+type Source struct {
+	client        *s3.Client
+	bucket        *string
+	isUnversioned bool
+}
+
+// Open validates address, and sends no request. The client takes nothing from the configuration of its host, and repeats no request.
+func Open(address Address) (*Source, error) {
+	endpoint, err := url.Parse(address.Endpoint)
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Hostname() == "" || endpoint.User != nil ||
+		endpoint.RawQuery != "" {
+		return nil, errors.New("the endpoint is malformed: expected http://HOST or https://HOST, without a user or a query")
+	}
+	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	if address.AuthorityPEM != "" {
+		config.RootCAs = x509.NewCertPool()
+		if isValid := config.RootCAs.AppendCertsFromPEM([]byte(address.AuthorityPEM)); !isValid {
+			return nil, errors.New("the file of the certificate authority has no PEM certificate")
+		}
+	}
+	httpClient := awshttp.NewBuildableClient().WithReadTimeout(readTimeout).WithTransportOptions(func(transport *http.Transport) {
+		transport.TLSClientConfig, transport.DisableCompression, transport.MaxConnsPerHost = config, true, 0
+		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
+	})
+	return &Source{bucket: &address.Bucket, isUnversioned: address.IsUnversioned, client: s3.New(s3.Options{
+		BaseEndpoint: &address.Endpoint, Region: address.Region, UsePathStyle: !address.IsVirtualHosted, HTTPClient: httpClient,
+		Credentials: credentials.NewStaticCredentialsProvider(address.AccessKey, address.SecretKey, address.SessionToken),
+		Retryer:     aws.NopRetryer{}, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
+		DisableLogOutputChecksumValidationSkipped: true,
+	})}, nil
+}

@@ -1,0 +1,282 @@
+package s3source
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"ringstore/internal/base/checksum"
+	"ringstore/internal/base/sched"
+	"ringstore/internal/domain/importer"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/domain/object/lifecycle"
+	gateway "ringstore/internal/service/s3"
+)
+
+const (
+	partQueryConcurrency = 8
+	// defaultPartSize applies to a large version whose own parts are unknown.
+	defaultPartSize = 64 << 20
+)
+
+// etagPattern matches the MD5 of an object, or that of its parts with their number.
+var etagPattern = regexp.MustCompile(`^[0-9a-f]{32}(?:-([1-9][0-9]{0,4}))?$`)
+
+func (s *Source) formatVersionID(version object.SourceVersion) *string {
+	if s.isUnversioned {
+		return nil
+	}
+	return aws.String(string(version.ID))
+}
+
+// classifyError applies to the requests for one version. Other errors, such as those of expired credentials, count as transient.
+func classifyError(err error) error {
+	var code string
+	if failure, found := errors.AsType[smithy.APIError](err); found {
+		code = failure.ErrorCode()
+	}
+	switch status := getStatusCode(err); {
+	case code == "NoSuchBucket":
+	case status == http.StatusNotFound || status == http.StatusPreconditionFailed || status == http.StatusMethodNotAllowed:
+		return fmt.Errorf("%w: %w", importer.ErrVanished, err)
+	case status == http.StatusBadRequest && code == "InvalidRequest", code == "InvalidObjectState":
+		return fmt.Errorf("%w: %w", importer.ErrUnreadable, err)
+	}
+	return err
+}
+
+// getHeaders fails unless the response describes version. Not every store evaluates If-Match.
+func getHeaders(metadata middleware.Metadata, version object.SourceVersion) (http.Header, error) {
+	headers := awsmiddleware.GetRawResponse(metadata).(*smithyhttp.Response).Header
+	if etag := strings.Trim(headers.Get("etag"), `"`); etag != version.ETag {
+		return nil, fmt.Errorf("%w: it has etag=%.64q, and the listing has %.64q", importer.ErrVanished, etag, version.ETag)
+	}
+	return headers, nil
+}
+
+// headVersion describes the whole version if partNumber is nil.
+func (s *Source) headVersion(name string, version object.SourceVersion, partNumber *int32) (http.Header, error) {
+	output, err := s.client.HeadObject(context.Background(), &s3.HeadObjectInput{
+		Bucket: s.bucket, Key: &name, VersionId: s.formatVersionID(version), PartNumber: partNumber, ChecksumMode: types.ChecksumModeEnabled,
+	})
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	return getHeaders(output.ResultMetadata, version)
+}
+
+// getRange omits the checksum unless the range is the whole version.
+func (s *Source) getRange(name string, version object.SourceVersion, offset, length int64) (io.ReadCloser, http.Header, error) {
+	input := &s3.GetObjectInput{Bucket: s.bucket, Key: &name, VersionId: s.formatVersionID(version)}
+	var options []func(*s3.Options)
+	var expectedRange string
+	if length == version.Size {
+		// With ChecksumMode, the SDK would compute each checksum a second time.
+		options = append(options, s3.WithAPIOptions(smithyhttp.SetHeaderValue("x-amz-checksum-mode", "ENABLED")))
+	} else {
+		input.Range = aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
+		expectedRange = fmt.Sprintf("bytes %d-%d/%d", offset, offset+length-1, version.Size)
+	}
+	output, err := s.client.GetObject(context.Background(), input, options...)
+	if err != nil {
+		return nil, nil, classifyError(err)
+	}
+	headers, err := getHeaders(output.ResultMetadata, version)
+	if actual := aws.ToString(output.ContentRange); err == nil && expectedRange != "" && actual != expectedRange {
+		err = fmt.Errorf("the source returned content_range=%.64q, expected %q", actual, expectedRange)
+	}
+	if err != nil {
+		output.Body.Close()
+		return nil, nil, err
+	}
+	return output.Body, headers, nil
+}
+
+// ReadMetadata implements importer.Source.
+func (s *Source) ReadMetadata(name string, version object.SourceVersion) (*object.SourceContents, error) {
+	headers, err := s.headVersion(name, version, nil)
+	if getStatusCode(err) == http.StatusBadRequest {
+		// Only the response to a GET has an error code.
+		var body io.ReadCloser
+		if body, headers, err = s.getRange(name, version, 0, version.Size); err == nil {
+			body.Close()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Amazon's GET states the number of tags, but the HEAD of older stores does not.
+	return s.parseMetadata(name, version, headers, headers.Get("x-amz-tagging-count") != "0")
+}
+
+// OpenVersion implements importer.Source. A version without parts and tags takes one request.
+func (s *Source) OpenVersion(name string, version object.SourceVersion) (*object.SourceContents, func(), error) {
+	var partCount int
+	if match := etagPattern.FindStringSubmatch(version.ETag); match != nil {
+		partCount, _ = strconv.Atoi(match[1]) // The count is empty for an object without parts.
+	}
+	if partCount > 0 || version.Size > object.MaxPutSize {
+		contents, err := s.openParts(name, version, partCount)
+		return contents, func() {}, err
+	}
+	body, headers, err := s.getRange(name, version, 0, version.Size)
+	if err != nil {
+		return nil, nil, err
+	}
+	contents, err := s.parseMetadata(name, version, headers, cmp.Or(headers.Get("x-amz-tagging-count"), "0") != "0")
+	if err != nil {
+		body.Close()
+		return nil, nil, err
+	}
+	if contents.Checksum.Type() == checksum.Composite {
+		contents.Checksum = checksum.Value{}
+	}
+	contents.OpenRange = func(_, _ int64) (io.ReadCloser, error) { return body, nil }
+	return contents, func() { body.Close() }, nil
+}
+
+func (s *Source) openParts(name string, version object.SourceVersion, partCount int) (*object.SourceContents, error) {
+	contents, err := s.ReadMetadata(name, version)
+	if err != nil {
+		return nil, err
+	}
+	if contents.PartSizes, err = s.queryPartSizes(name, version, partCount); err != nil {
+		return nil, err
+	}
+	if contents.PartSizes == nil {
+		contents.IsETagOpaque, contents.PartSizes = true, splitEvenly(version.Size)
+		if !contents.Checksum.Algorithm.SupportsType(checksum.FullObject) || contents.Checksum.Type() == checksum.Composite {
+			contents.Checksum = checksum.Value{}
+		}
+	} else if algorithm := contents.Checksum.Algorithm; algorithm != checksum.None && !algorithm.SupportsType(checksum.FullObject) {
+		contents.Checksum.PartCount = partCount
+	}
+	contents.OpenRange = func(offset, length int64) (io.ReadCloser, error) {
+		if length == 0 {
+			return http.NoBody, nil
+		}
+		body, _, err := s.getRange(name, version, offset, length)
+		return body, err
+	}
+	return contents, nil
+}
+
+// queryPartSizes returns nil if the store does not reveal them, or if a bucket cannot hold such parts.
+func (s *Source) queryPartSizes(name string, version object.SourceVersion, partCount int) ([]int64, error) {
+	if partCount == 0 || partCount > object.MaxPartNumber {
+		return nil, nil
+	}
+	sizes := make([]int64, partCount)
+	sizes[0] = version.Size
+	err := sched.TryEach(sched.System{}, partCount, partQueryConcurrency, func(index int) error {
+		if partCount == 1 {
+			return nil
+		}
+		headers, err := s.headVersion(name, version, aws.Int32(int32(index+1)))
+		if err == nil {
+			sizes[index], err = strconv.ParseInt(headers.Get("content-length"), 10, 64)
+		}
+		return err
+	})
+	if status := getStatusCode(err); status == http.StatusRequestedRangeNotSatisfiable || err != nil && ignoreAbsence(err) == nil {
+		return nil, nil
+	}
+	var sum int64
+	for _, size := range sizes {
+		sum += size
+	}
+	if err != nil || sum != version.Size || slices.Min(sizes) < 0 || slices.Max(sizes) > object.MaxPutSize {
+		return nil, err
+	}
+	return sizes, nil
+}
+
+func splitEvenly(size int64) []int64 {
+	partSize := max(defaultPartSize, size/object.MaxPartNumber+1)
+	fullCount := max(size-1, 0) / partSize
+	return append(slices.Repeat([]int64{partSize}, int(fullCount)), size-fullCount*partSize)
+}
+
+func (s *Source) parseMetadata(name string, version object.SourceVersion, headers http.Header, mayHaveTags bool) (*object.SourceContents, error) {
+	// The ETag of an object under SSE-KMS is no MD5, and some stores treat SSE-S3 alike.
+	contents := &object.SourceContents{IsETagOpaque: !etagPattern.MatchString(version.ETag)}
+	if mode := headers.Get("x-amz-server-side-encryption"); mode != "" {
+		contents.IsETagOpaque = contents.IsETagOpaque || mode != string(types.ServerSideEncryptionAes256) || headers.Get("server") == "MinIO"
+	}
+	attributes := &contents.Attributes
+	attributes.Headers, attributes.StorageClass = gateway.SelectStoredHeaders(headers), lifecycle.ParseStorageClass(headers.Get("x-amz-storage-class"))
+	var err error
+	if attributes.Lock, err = parseLock(headers); err != nil {
+		return nil, err
+	}
+	for _, algorithm := range checksum.Algorithms {
+		if text := headers.Get(algorithm.HeaderName()); text != "" {
+			if contents.Checksum, err = checksum.Parse(algorithm, text); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if mayHaveTags {
+		attributes.Tags, err = s.readTags(name, version)
+	}
+	return contents, err
+}
+
+func parseLock(headers http.Header) (lock object.Lock, _ error) {
+	switch status := headers.Get("x-amz-object-lock-legal-hold"); status {
+	case "":
+	case "ON":
+		lock.LegalHold = object.LegalHoldOn
+	case "OFF":
+		lock.LegalHold = object.LegalHoldOff
+	default:
+		return lock, fmt.Errorf("legal_hold=%.32q is unknown", status)
+	}
+	switch mode := headers.Get("x-amz-object-lock-mode"); mode {
+	case "":
+		return lock, nil
+	case "GOVERNANCE":
+		lock.Retention.Mode = object.Governance
+	case "COMPLIANCE":
+		lock.Retention.Mode = object.Compliance
+	default:
+		return lock, fmt.Errorf("lock_mode=%.32q is unknown", mode)
+	}
+	until, err := time.Parse(time.RFC3339, headers.Get("x-amz-object-lock-retain-until-date"))
+	lock.Retention.RetainUntil = until.UnixMilli()
+	return lock, err
+}
+
+// readTags returns them in order of key, because some stores vary their order.
+func (s *Source) readTags(name string, version object.SourceVersion) (tags []object.Tag, _ error) {
+	output, err := s.client.GetObjectTagging(context.Background(), &s3.GetObjectTaggingInput{
+		Bucket: s.bucket, Key: &name, VersionId: s.formatVersionID(version),
+	})
+	if getStatusCode(err) == http.StatusNotImplemented {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	for _, tag := range output.TagSet {
+		tags = append(tags, object.Tag{Key: aws.ToString(tag.Key), Value: aws.ToString(tag.Value)})
+	}
+	slices.SortFunc(tags, func(a, b object.Tag) int { return cmp.Compare(a.Key, b.Key) })
+	return tags, nil
+}

@@ -1,0 +1,196 @@
+package s3source
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"ringstore/internal/domain/importer"
+	"ringstore/internal/domain/object"
+)
+
+const (
+	pageSize = 1000
+	// maxListingSize is several times the size of a page with the longest names and IDs.
+	maxListingSize = 32 << 20
+)
+
+// ListVersions implements importer.Source.
+func (s *Source) ListVersions(prefix string, marker importer.Marker) (importer.Page, error) {
+	return s.listPage(context.Background(), prefix, marker)
+}
+
+func (s *Source) listPage(ctx context.Context, prefix string, marker importer.Marker) (page importer.Page, err error) {
+	var isTruncated bool
+	if s.isUnversioned {
+		page, isTruncated, err = s.listObjects(ctx, prefix, marker)
+	} else {
+		page, isTruncated, err = s.listVersions(ctx, prefix, marker)
+	}
+	switch {
+	case err != nil:
+		return importer.Page{}, err
+	case !isTruncated:
+		page.Next = importer.Marker{}
+	case page.Next == importer.Marker{} || page.Next == marker:
+		return importer.Page{}, errors.New("the listing is truncated, and has no new marker")
+	}
+	return page, nil
+}
+
+func omitEmpty(text string) *string {
+	if text == "" {
+		return nil
+	}
+	return &text
+}
+
+// decodeName accepts the plain names of a store that ignores the requested encoding.
+func decodeName(name *string, encoding types.EncodingType) (string, error) {
+	if encoding != types.EncodingTypeUrl {
+		return aws.ToString(name), nil
+	}
+	return url.QueryUnescape(aws.ToString(name))
+}
+
+func makeVersion(id *string, modifiedAt *time.Time, size *int64, etag *string) object.SourceVersion {
+	return object.SourceVersion{
+		ID: cmp.Or(object.VersionID(aws.ToString(id)), object.NullVersion), ModifiedAt: aws.ToTime(modifiedAt).UnixMilli(),
+		Size: aws.ToInt64(size), ETag: strings.Trim(aws.ToString(etag), `"`),
+	}
+}
+
+func (s *Source) listObjects(ctx context.Context, prefix string, marker importer.Marker) (page importer.Page, isTruncated bool, _ error) {
+	output, err := s.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{
+		Bucket: s.bucket, Prefix: omitEmpty(prefix), StartAfter: omitEmpty(marker.Name), ContinuationToken: omitEmpty(marker.Token),
+		EncodingType: types.EncodingTypeUrl, MaxKeys: aws.Int32(pageSize),
+	})
+	if err != nil {
+		return page, false, err
+	}
+	for _, listed := range output.Contents {
+		name, err := decodeName(listed.Key, output.EncodingType)
+		if err != nil {
+			return page, false, err
+		}
+		page.Entries = append(page.Entries, importer.Entry{Name: name, Version: makeVersion(nil, listed.LastModified, listed.Size, listed.ETag)})
+	}
+	page.Next.Token = aws.ToString(output.NextContinuationToken)
+	return page, aws.ToBool(output.IsTruncated), nil
+}
+
+// recordingClient keeps the body of the response.
+type recordingClient struct {
+	s3.HTTPClient
+	body []byte
+}
+
+func (c *recordingClient) Do(request *http.Request) (*http.Response, error) {
+	response, err := c.HTTPClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if c.body, err = io.ReadAll(io.LimitReader(response.Body, maxListingSize)); err != nil {
+		return nil, err
+	}
+	recorded := *response
+	recorded.Body = io.NopCloser(bytes.NewReader(c.body))
+	return &recorded, nil
+}
+
+// listedEntry is a version or a delete marker of a page.
+type listedEntry struct {
+	importer.Entry
+	isLatest bool
+	// position is the index of its XML element.
+	position int
+}
+
+// listVersions also reads the XML itself, because the SDK separates versions from delete markers, and dates do not always order them.
+func (s *Source) listVersions(ctx context.Context, prefix string, marker importer.Marker) (page importer.Page, isTruncated bool, _ error) {
+	var recorder recordingClient
+	output, err := s.client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{
+		Bucket: s.bucket, Prefix: omitEmpty(prefix), KeyMarker: omitEmpty(marker.Name), VersionIdMarker: omitEmpty(marker.Token),
+		EncodingType: types.EncodingTypeUrl, MaxKeys: aws.Int32(pageSize),
+	}, func(options *s3.Options) { recorder.HTTPClient, options.HTTPClient = options.HTTPClient, &recorder })
+	if err != nil {
+		return page, false, err
+	}
+	var document struct {
+		Elements []struct{ XMLName xml.Name } `xml:",any"`
+	}
+	if err := xml.Unmarshal(recorder.body, &document); err != nil {
+		return page, false, fmt.Errorf("parse the listing: %w", err)
+	}
+	var versions, markers []listedEntry
+	for position, element := range document.Elements {
+		var name *string
+		entry := listedEntry{position: position}
+		switch kind := element.XMLName.Local; {
+		case kind == "Version" && len(versions) < len(output.Versions):
+			listed := &output.Versions[len(versions)]
+			name, entry.isLatest = listed.Key, aws.ToBool(listed.IsLatest)
+			entry.Version = makeVersion(listed.VersionId, listed.LastModified, listed.Size, listed.ETag)
+		case kind == "DeleteMarker" && len(markers) < len(output.DeleteMarkers):
+			listed := &output.DeleteMarkers[len(markers)]
+			name, entry.isLatest = listed.Key, aws.ToBool(listed.IsLatest)
+			entry.Version = makeVersion(listed.VersionId, listed.LastModified, nil, nil)
+			entry.Version.IsDeleteMarker = true
+		default:
+			continue
+		}
+		if entry.Name, err = decodeName(name, output.EncodingType); err != nil {
+			return page, false, err
+		}
+		if entry.Version.IsDeleteMarker {
+			markers = append(markers, entry)
+		} else {
+			versions = append(versions, entry)
+		}
+	}
+	page.Entries, page.Next.Token = mergeEntries(versions, markers), aws.ToString(output.NextVersionIdMarker)
+	page.Next.Name, err = decodeName(output.NextKeyMarker, output.EncodingType)
+	return page, aws.ToBool(output.IsTruncated), err
+}
+
+// mergeEntries follows the order of the document. If that has all entries of one kind first, it uses names and dates.
+func mergeEntries(versions, markers []listedEntry) (merged []importer.Entry) {
+	isGrouped := len(versions) == 0 || len(markers) == 0 ||
+		versions[len(versions)-1].position < markers[0].position || markers[len(markers)-1].position < versions[0].position
+	precedes := func(a, b listedEntry) bool {
+		switch {
+		case isGrouped && a.Name != b.Name:
+			return a.Name < b.Name
+		case isGrouped && a.isLatest != b.isLatest:
+			return a.isLatest
+		case isGrouped && a.Version.ModifiedAt != b.Version.ModifiedAt:
+			return a.Version.ModifiedAt > b.Version.ModifiedAt
+		}
+		return a.position < b.position
+	}
+	for len(versions) > 0 && len(markers) > 0 {
+		if precedes(versions[0], markers[0]) {
+			merged, versions = append(merged, versions[0].Entry), versions[1:]
+		} else {
+			merged, markers = append(merged, markers[0].Entry), markers[1:]
+		}
+	}
+	for _, entry := range slices.Concat(versions, markers) {
+		merged = append(merged, entry.Entry)
+	}
+	return merged
+}
