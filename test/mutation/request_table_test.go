@@ -122,7 +122,7 @@ var requestGroups = []mutationGroup{
 		{"drain-flushes-ended-session", "domain/listing", "drainUpdates", "s.needsFlush()", "false"},
 	}},
 	{[]string{"test/simulation"}, []mutation{
-		{"move-flushes-listings", "domain/repair", "verifyPage", "s.FlushListings != nil", "false"},
+		{"move-flushes-listings", "domain/repair", "flushListings", "s.FlushListings != nil", "false"},
 	}},
 	{[]string{"internal/replication/register"}, []mutation{
 		{"unchosen-tombstone-rules-out-no-bucket", "replication/register", "findBucketPartitions",

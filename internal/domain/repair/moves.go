@@ -22,6 +22,7 @@ type moveState struct {
 	verification
 	scope          evidenceScope
 	isSynchronized bool
+	isFlushed      bool
 	// copyCursor is that of the pass that adds copies while the records cannot be synchronized. It proves nothing.
 	copyCursor catalog.Key
 	// hasIncompleteObjects means that some verified object is lost, or has a copy only on a handoff.
@@ -74,11 +75,13 @@ func (s *Server) finishMoves(states map[ring.PartitionID]*moveState, request *mo
 	}
 	errs := make([]error, len(due))
 	sched.ForEach(runtime, len(due), StepConcurrency, func(index int) { errs[index] = s.verifyMove(due[index], now.Add(workTimeout)) })
+	sched.ForEach(runtime, len(due), len(due), func(index int) { errs[index] = cmp.Or(errs[index], s.flushListings(due[index])) })
 
+	var verified []*moveState
 	var finished []*verification
-	for _, state := range due {
-		if state.cursor == "" {
-			finished = append(finished, &state.verification)
+	for index, state := range due {
+		if state.cursor == "" && errs[index] == nil {
+			verified, finished = append(verified, state), append(finished, &state.verification)
 		}
 	}
 	hasAnswered := s.probeHolders(finished)
@@ -86,8 +89,8 @@ func (s *Server) finishMoves(states map[ring.PartitionID]*moveState, request *mo
 	var report controlapi.Report
 	var exchange controlapi.SurveyExchange
 	m = s.environment.Maps.Current()
-	for _, state := range due {
-		if state.cursor == "" && state.scope == makeEvidenceScope(m, state.placement.Partition) {
+	for _, state := range verified {
+		if state.scope == makeEvidenceScope(m, state.placement.Partition) {
 			if err := state.confirmHolders(hasAnswered, runtime.Now()); err != nil {
 				errs = append(errs, err)
 				continue
@@ -140,12 +143,18 @@ func (s *Server) verifyPage(state *moveState) error {
 		isComplete = isComplete && !slices.ContainsFunc(objects, func(inspected Object) bool { return inspected.ComputeHealth(m) != Complete })
 	})
 	err = cmp.Or(err, blockingErr)
-	// The flush follows the last page, so that it delays no copy.
-	if err == nil && next == "" && s.FlushListings != nil {
-		err = s.FlushListings(state.placement)
-	}
 	if err == nil {
 		state.cursor, state.hasIncompleteObjects = next, !isComplete
+	}
+	return err
+}
+
+// flushListings follows the verification of all moves of a request. It waits for a primary that has just died, so within
+// a step it would lengthen the pauses of all others.
+func (s *Server) flushListings(state *moveState) (err error) {
+	if state.cursor == "" && !state.isFlushed && s.FlushListings != nil {
+		err = s.FlushListings(state.placement)
+		state.isFlushed = err == nil
 	}
 	return err
 }
