@@ -8,6 +8,8 @@ const (
 	stopRequestRate  = 1100
 	// Large transfers use several processors each, and every tick would stall their pipelines.
 	maxBulkByteRate = 32 << 20
+	// A request of a repair runs for milliseconds, and would delay every request of its round.
+	maxRepairItemRate = 1000
 	// maxCoreCount leaves the two processors some slack.
 	maxCoreCount = 1.7
 	// A poller that is suspended this often needs more processors, also if it waits in system calls and uses no CPU.
@@ -46,7 +48,7 @@ var (
 // sample describes one sampleInterval.
 type sample struct {
 	// The rates are per second. requestRate includes closedLoopRate and clientRate.
-	requestRate, closedLoopRate, clientRate, bulkByteRate float64
+	requestRate, closedLoopRate, clientRate, bulkByteRate, repairItemRate float64
 	// These fields are times divided by the interval: on a CPU, with a suspended poller, and in requests of clients.
 	coreCount, suspendedShare, activeClientCount float64
 }
@@ -59,6 +61,7 @@ const (
 	stateStarting       state = "starting"
 	stateLowRate        state = "low_rate"
 	stateLargeTransfers state = "large_transfers"
+	stateRepair         state = "repair"
 	stateCongested      state = "congested"
 	stateClosedLoop     state = "closed_loop"
 	stateStalled        state = "stalled"
@@ -96,6 +99,8 @@ func (s sample) classifyLoad(isBatching bool) state {
 	switch {
 	case s.bulkByteRate > maxBulkByteRate:
 		return stateLargeTransfers
+	case s.repairItemRate > maxRepairItemRate:
+		return stateRepair
 	case s.requestRate < stopRequestRate, s.requestRate < startRequestRate && !isBatching:
 		return stateLowRate
 	case s.coreCount > maxCoreCount, s.coreCount > busyCoreCount && s.activeClientCount > maxQueuedClients:

@@ -19,6 +19,7 @@ const (
 var (
 	closedLoopCount, clientNanoseconds atomic.Int64
 	clientRequestCount, immediateCount atomic.Int64
+	repairItemCount                    atomic.Int64
 	hasClosedLoopClients               atomic.Bool
 )
 
@@ -68,6 +69,9 @@ func RecordRequest(isClosedLoop bool) {
 	}
 }
 
+// RecordRepairItems counts the copies that one request of a repair or a move reads or stores.
+func RecordRepairItems(count int) { repairItemCount.Add(int64(count)) }
+
 // RecordTransfer counts one message of size bytes, in either direction.
 func RecordTransfer(size int) {
 	// A store for each message would move the cache line between all processors.
@@ -85,7 +89,7 @@ func takeTraffic(seconds float64) sample {
 	traffic := sampledTraffic.ReadIncrease()
 	s := sample{
 		requestRate: float64(traffic.RequestCount) / seconds, bulkByteRate: float64(traffic.BulkBytes) / seconds,
-		closedLoopRate: takeRate(&closedLoopCount), clientRate: takeRate(&clientRequestCount),
+		closedLoopRate: takeRate(&closedLoopCount), clientRate: takeRate(&clientRequestCount), repairItemRate: takeRate(&repairItemCount),
 		activeClientCount: takeRate(&clientNanoseconds) / float64(time.Second),
 	}
 	hasClosedLoopClients.Store(takeRate(&immediateCount) > minImmediateShare*s.clientRate)

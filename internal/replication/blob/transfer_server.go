@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/buffer"
+	"ringstore/internal/base/cpuload"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
 )
@@ -57,6 +58,7 @@ func (s *Server) handleReadCopies(caller rpc.Peer, request *readCopiesRequest) (
 			return nil, err
 		}
 	}
+	cpuload.RecordRepairItems(len(request.Copies))
 	reply := &readCopiesReply{IsRead: make([]bool, 0, len(request.Copies)), Payload: rpc.Payload{Owner: buffer.Get(totalSize)}}
 	view := storage.LocateBlobs(device.Store, priority, keys)
 	offset, deadline := 0, s.environment.Runtime.Now().Add(maxReadCopiesDuration)
@@ -96,6 +98,7 @@ func (s *Server) handlePutCopies(caller rpc.Peer, request *putCopiesRequest) (*p
 	if err != nil {
 		return nil, err
 	}
+	cpuload.RecordRepairItems(len(request.Copies))
 	batch, remaining := device.beginCopies(s.selectPriority(request.IsUrgent)), request.Data
 	for index := range request.Copies {
 		owned := &request.Copies[index]
