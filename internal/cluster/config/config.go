@@ -37,7 +37,7 @@ type S3 struct {
 	S3Address          string   `toml:"s3_address,omitempty" help:"[HOST]:PORT that serves S3"`
 	TLSCertificatePath string   `toml:"tls_certificate,omitempty" path:"" help:"PEM certificate chain that makes s3_address serve HTTPS"`
 	TLSKeyPath         string   `toml:"tls_key,omitempty" path:"" help:"PEM private key of tls_certificate"`
-	ShutdownDelay      string   `toml:"shutdown_delay,omitempty" help:"time between failing /-/ready and closing s3_address after SIGTERM (default 5s)"`
+	ShutdownDelay      string   `toml:"shutdown_delay,omitempty" help:"time between failing /-/ready and closing s3_address after SIGTERM (default 10s)"`
 	ShutdownTimeout    string   `toml:"shutdown_timeout,omitempty" help:"further time for the requests in progress (default 1m)"`
 	Domains            []string `toml:"domains,omitempty" help:"domains under which BUCKET.DOMAIN addresses a bucket"`
 	TrustedProxies     []string `toml:"trusted_proxies,omitempty" help:"CIDR ranges of the proxies whose X-Forwarded-For and X-Forwarded-Proto describe the client (default none)"`

@@ -24,8 +24,8 @@ func (c *Controller) GetCertificateLifetime() time.Duration {
 	return parseDuration(c.CertificateLifetime)
 }
 
-// GetShutdownDelay returns the key shutdown_delay or its default.
-func (s *S3) GetShutdownDelay() time.Duration { return parseDuration(cmp.Or(s.ShutdownDelay, "5s")) }
+// GetShutdownDelay returns the key shutdown_delay or its default, which exceeds the 6 s of HAProxy's default health check.
+func (s *S3) GetShutdownDelay() time.Duration { return parseDuration(cmp.Or(s.ShutdownDelay, "10s")) }
 
 // GetShutdownTimeout returns the key shutdown_timeout or its default.
 func (s *S3) GetShutdownTimeout() time.Duration {

@@ -48,14 +48,7 @@ func (h *Handler) serve(exchange *http1.Exchange) {
 }
 
 func (c *call) answer() {
-	h := c.handler
-	if path := c.request.RawPath; (path == "/-/live" || path == "/-/ready") && (c.request.Method == "GET" || c.request.Method == "HEAD") &&
-		findHostBucket(c.request.header("host"), h.domains) == "" {
-		status := 200
-		if path == "/-/ready" && !h.isReady() {
-			status = 503
-		}
-		_ = c.response.sendEmpty(status)
+	if c.answerHealthCheck() {
 		return
 	}
 	switch err := c.run(); {
