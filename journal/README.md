@@ -341,6 +341,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A replica with a silently older record was not outvoted](protocol/silently-older-records.md)
 - [Skipped keys could exceed the size of a reply](protocol/skipped-keys-exceeded-a-reply.md)
 - [A slow process is not a failed one](protocol/slow-is-not-failed.md)
+- [Three states that waited for an operator](protocol/stuck-control-plane.md)
 - [A disk that may be an image waits for absent voters, unless the host's memory shows it current](protocol/trusted-quorum.md)
 - [A node reads its uncertain tombstones before it rules out a bucket](protocol/unchosen-tombstone-emptied-bucket.md)
 - [A PUT got 503 just after two paused nodes resumed](protocol/unknown-outcome-after-resume.md)

@@ -68,7 +68,7 @@ var controlPlaneGroups = []mutationGroup{
 		{"resume-needs-same-incarnation", "service/node", "resumeDisk", " || disk.Incarnation != expected.Incarnation", ""},
 		{"resume-needs-intact-disk", "service/node", "resumeDisk", "disk.Store.Status().HasLostData", "false"},
 		{"resume-needs-no-later-start", "service/node", "resumeDisk",
-			"s.owned.FindValue(closed.Device).Position.Incarnation != expected.Incarnation", "false"},
+			"s.findServedIncarnation(closed.Device) != expected.Incarnation", "false"},
 	}},
 	{[]string{"internal/cluster/enrollment"}, []mutation{
 		{"repeated-join-needs-same-host", "cluster/enrollment", "reserveUse",

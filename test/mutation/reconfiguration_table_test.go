@@ -23,6 +23,19 @@ var reconfigurationGroups = []mutationGroup{
 			"l.masterKey.Key())) != errNotVoter"},
 		{"master-key-needs-voters", "service/controller", "isVoterMajority", "> len(voterIDs)/2", ">= len(voterIDs)/2"},
 	}},
+	{[]string{"internal/service/controller"}, []mutation{
+		{"read-needs-majority", "service/controller", "isTermCurrent", "confirmedCount > len(voterIDs)/2", "confirmedCount > 0"},
+		{"read-needs-admitted-voter", "service/controller", "confirmsTerm", "reply.IsAdmitted && ", ""},
+		{"read-needs-same-term", "service/controller", "confirmsTerm", "reply.Term == term", "reply.Term >= term"},
+	}},
+	{[]string{"internal/service/controller/scheduler", "test/simulation"}, []mutation{
+		{"emptied-move-is-aborted", "service/controller/scheduler", "settleJointMoves", " || b.isBlockedByNextList(placement)", ""},
+		{"emptied-move-needs-current-list", "service/controller/scheduler", "isBlockedByNextList",
+			" && placement.Current.HasQuorum(policy, isIntact)", ""},
+	}},
+	{[]string{"internal/service/node"}, []mutation{
+		{"answered-start-prevents-resume", "service/node", "obtainIncarnations", "!controlapi.IsControllerBusy(err)", "false"},
+	}},
 	{[]string{"internal/service/controller/raftstore"}, []mutation{
 		{"snapshot-membership-is-checked", "service/controller/raftstore", "isMembershipConsistent",
 			"string(membership) == formatMembership(meta.Configuration, meta.ConfigurationIndex)", "true"},

@@ -4,10 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/domain/object"
-	"ringstore/internal/testing/testutil"
 )
 
 // Three disks of a move's next list are emptied, of which only two are on its current list. Then all nodes lose power.
@@ -24,14 +21,8 @@ func TestMoveToEmptiedDisksRecoversAfterPowerLoss(t *testing.T) {
 		h.restorePower()
 	}
 	s.world.RunFor(time.Minute)
-	var code object.Code
-	s.runTask(func() {
-		code = s.requireCode(s.getObject(s.key, "", 0), "", object.CodeServiceUnavailable, object.CodeSlowDown).code
-	})
-	testutil.ExpectFailure(t, "a moving partition with three emptied disks on its next list stays unavailable", code != "")
-
-	s.applyChange(controlapi.AdminChange{AbortMoves: &controlapi.MoveAbort{IsAll: true}})
-	s.waitForList(joint.Current)
+	s.requireETag(s.key, etag)
 	s.runUntil(time.Minute, s.checkNodesAreActive)
+	s.waitForList(joint.Current)
 	s.requireETag(s.key, etag)
 }

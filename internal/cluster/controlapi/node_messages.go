@@ -87,6 +87,8 @@ type DeviceHeartbeat struct {
 	// ConfirmedMoves holds, in order, the moves from before the restore at Heartbeat.RestoreEpoch in which the device is an active
 	// voter and knows no discarded placement. It is empty before rpc.ClusterVersion3.
 	ConfirmedMoves []ring.PartitionID
+	// EmptiedMoves holds, in order, the partitions in which the device has lost data, and which either move or do not list it.
+	EmptiedMoves []ring.PartitionID `msg:",omitempty"`
 }
 
 // Statistics holds a node's gauges. Status sums them over the nodes that are up.
@@ -158,7 +160,7 @@ type Heartbeat struct {
 	RestoreEpoch ring.Epoch
 }
 
-// MaxDiscardedPartitionCount bounds DeviceHeartbeat.DiscardedPartitions.
+// MaxDiscardedPartitionCount bounds DeviceHeartbeat.DiscardedPartitions and DeviceHeartbeat.EmptiedMoves.
 const MaxDiscardedPartitionCount = 1 << 16
 
 // HeartbeatReply grants a CatalogLease, which counts once the node has Revision.

@@ -229,8 +229,8 @@ func (z *ConfirmRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeviceHeartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Device.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Device")
@@ -263,6 +263,14 @@ func (z *DeviceHeartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.ConfirmedMoves[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "ConfirmedMoves", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EmptiedMoves)))
+	for za0003 := range z.EmptiedMoves {
+		o, err = z.EmptiedMoves[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "EmptiedMoves", za0003)
 			return
 		}
 	}
@@ -418,6 +426,31 @@ func (z *DeviceHeartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EmptiedMoves")
+			return
+		}
+		if zb0005 > zc76a82f1limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.EmptiedMoves) >= int(zb0005) {
+			z.EmptiedMoves = (z.EmptiedMoves)[:zb0005]
+		} else {
+			z.EmptiedMoves = make([]ring.PartitionID, zb0005)
+		}
+		for za0003 := range z.EmptiedMoves {
+			bts, err = z.EmptiedMoves[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EmptiedMoves", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -439,6 +472,10 @@ func (z *DeviceHeartbeat) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.ConfirmedMoves {
 		s += z.ConfirmedMoves[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.EmptiedMoves {
+		s += z.EmptiedMoves[za0003].Msgsize()
 	}
 	return
 }

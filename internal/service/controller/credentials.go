@@ -103,7 +103,7 @@ func (c *controller) checkIdentity(queryLeader func(rpc.Peer) error, peer rpc.Pe
 
 func (l *leader) answerIdentityQuery(_ rpc.Peer, query *controlapi.IdentityQuery) (*rpc.Empty, error) {
 	peer, err := rpc.ParsePeer(query.Identity)
-	if err := cmp.Or(err, l.confirmations.Run(), l.waitUntilConfirmed(queryConfirmationTimeout)); err != nil {
+	if err := cmp.Or(err, l.reads.Run(), l.waitUntilConfirmed(queryConfirmationTimeout)); err != nil {
 		return nil, err
 	}
 	return &rpc.Empty{}, cmp.Or(l.checkNoRestoreIsDue(), state.CheckNotRevoked(l.machine.getMap(), peer))

@@ -147,17 +147,16 @@ func TestSlowLeaderWithSlowFollower(t *testing.T) {
 	ids := c.listByRole()
 	syncDurations[ids[0]].Store(int64(time.Second))
 	syncDurations[ids[1]].Store(int64(300 * time.Millisecond))
-	_, err := c.admin.WithTimeout(20 * time.Second).GetStatus()
-	syncDurations[ids[0]].Store(0)
-	syncDurations[ids[1]].Store(0)
-	if err != nil {
-		requireCode(t, err, rpc.CodeUnavailable)
+	defer syncDurations[ids[0]].Store(0)
+	defer syncDurations[ids[1]].Store(0)
+	// No majority can take over, so the slow leader must serve.
+	for range 3 {
+		testutil.MustSucceed(c.admin.WithTimeout(15 * time.Second).GetStatus())
 	}
-	// Raft runs on the real clock above, where a busy machine can cause an election. So the decision is checked in virtual time.
-	synctest.Test(t, func(t *testing.T) {
-		testutil.ExpectFailure(t, "a leader with a slow disk stays while a follower is slow too", !isLeaderSlower([]int{1000}, []int{300}))
-	})
+	c.startNode(1, controlapi.Position{})
+	startedAt := time.Now()
 	c.createBucket("footage")
+	t.Logf("change_duration=%v", time.Since(startedAt))
 }
 
 // diskFault makes the syncs of one controller's log hang, or fail with err if that is set.

@@ -105,7 +105,7 @@ func (l *leader) fetchBackup(caller rpc.Peer, request *controlapi.SnapshotReques
 	if request.Offset != 0 {
 		return l.downloads.continueDownload(stateBackup, request)
 	}
-	if err := l.confirmations.Run(); err != nil {
+	if err := l.reads.Run(); err != nil {
 		return nil, err
 	}
 	if l.machine.getMap().Revision == 0 {

@@ -115,7 +115,7 @@ func (l *leader) getStatus(rpc.Peer, *rpc.Empty) (*controlapi.Status, error) {
 		plannedRevision = 0
 	}
 	// Without a plan, a rebalance that this term inherited would appear to be finished.
-	if err := cmp.Or(l.confirmations.Run(), l.waitForPlan(plannedRevision)); err != nil {
+	if err := cmp.Or(l.reads.Run(), l.waitForPlan(plannedRevision)); err != nil {
 		return nil, err
 	}
 	status := l.describeCluster()

@@ -33,15 +33,17 @@ type leader struct {
 	monitor           *monitor.Monitor
 	heldRevisions     state.HeldRevisions
 	witnessedRevision catalog.Revision
-	// confirmations proves to concurrent callers that the state is current.
+	// confirmations proves to concurrent callers that the state is current, and holds every entry that was appended before.
 	confirmations *controlapi.Coalescer
-	progress      atomic.Pointer[rebalanceProgress]
-	polls         pollQueue
-	downloads     downloadCache
-	restoration   restoration
-	followers     followerSet
-	largeChanges  changeQueue
-	barrier       *register.Barrier
+	// reads shares confirmRead among concurrent callers.
+	reads        *controlapi.Coalescer
+	progress     atomic.Pointer[rebalanceProgress]
+	polls        pollQueue
+	downloads    downloadCache
+	restoration  restoration
+	followers    followerSet
+	largeChanges changeQueue
+	barrier      *register.Barrier
 	// leaseLimit is the sched.Runtime.BootNow beyond which no catalog lease may last. The monitor's clock stops while
 	// the host is suspended, and another leader may be elected meanwhile. It is guarded by stateMachine.mutex.
 	leaseLimit time.Time
@@ -112,6 +114,7 @@ func (c *controller) runLeader(ctx context.Context) {
 		_, err := l.appendEntry(nil)
 		return err
 	})
+	l.reads = controlapi.NewCoalescer(minConfirmInterval, l.confirmRead)
 	l.scheduleFollowerWait()
 	// An initialization or a restore checks the nodes' catalogs itself.
 	if c.machine.getMap().Revision == 0 {

@@ -165,9 +165,13 @@ func (c *controller) probePeers() (map[uint32]*probeReply, error) {
 		id := ids[index]
 		replies[id] = reply
 		if reply.GroupID == groupID {
-			if err := c.store.RaisePeerAppliedIndex(id, reply.AppliedIndex); err != nil {
-				return nil, fmt.Errorf("access data_directory=%q: %w", c.options.DataDirectory, err)
-			}
+			c.store.RaisePeerAppliedIndex(id, reply.AppliedIndex)
+		}
+	}
+	// On a slow disk, the indexes wait for the next entry, which the leader appends once a second.
+	if c.writes.isVeryFast() {
+		if err := c.store.SyncPeerAppliedIndexes(); err != nil {
+			return nil, fmt.Errorf("access data_directory=%q: %w", c.options.DataDirectory, err)
 		}
 	}
 	return replies, nil

@@ -72,7 +72,7 @@ func (l *leader) startPoll(caller rpc.Peer, request *controlapi.PollRequest, res
 func (l *leader) answerAfterConfirmation(poll heldPoll) {
 	// answerPolls decides what an unconfirmed leader may tell the caller.
 	_ = l.waitUntilConfirmed(queryConfirmationTimeout)
-	if err := l.confirmations.Run(); err != nil {
+	if err := l.reads.Run(); err != nil {
 		poll.respond(nil, err)
 		return
 	}

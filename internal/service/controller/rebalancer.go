@@ -36,14 +36,15 @@ type rebalanceProgress struct {
 func (l *leader) runRebalancer() {
 	var planner scheduler.Scheduler
 	var idleRevision catalog.Revision
-	var idleDiscarded, idleConfirmed map[ring.DeviceID][]ring.PartitionID
+	var idleDiscarded, idleConfirmed, idleEmptied map[ring.DeviceID][]ring.PartitionID
 	var idleUnreported []ring.DeviceID
 	var nextEpochAt time.Time
 	for delay := time.Duration(0); sched.SleepContext(l.lifetime, delay); {
 		input, startedAt := l.getSchedulerInput(), time.Now()
 		delay = rebalancePollInterval
 		isUnchanged := input.Map.Revision == idleRevision && maps.EqualFunc(input.DiscardedPartitions, idleDiscarded, slices.Equal) &&
-			maps.EqualFunc(input.ConfirmedMoves, idleConfirmed, slices.Equal) && slices.Equal(input.UnreportedDevices, idleUnreported)
+			maps.EqualFunc(input.ConfirmedMoves, idleConfirmed, slices.Equal) && slices.Equal(input.UnreportedDevices, idleUnreported) &&
+			maps.EqualFunc(input.EmptiedMoves, idleEmptied, slices.Equal)
 		if isUnchanged && len(input.FinishedMoves) == 0 || startedAt.Before(nextEpochAt) && !planner.AreAllFinished(input) {
 			continue
 		}
@@ -63,6 +64,7 @@ func (l *leader) runRebalancer() {
 			// Unrelated revisions may keep the scheduler busy for at most half of the time.
 			idleRevision, delay = input.Map.Revision, max(delay, min(time.Since(startedAt), minEpochInterval))
 			idleDiscarded, idleConfirmed, idleUnreported = input.DiscardedPartitions, input.ConfirmedMoves, input.UnreportedDevices
+			idleEmptied = input.EmptiedMoves
 		}
 	}
 }
@@ -73,6 +75,7 @@ func (l *leader) getSchedulerInput() scheduler.Input {
 			Map: s.Map(), PartitionCount: s.PartitionCount(), Holds: s.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(s.Map()),
 			LateNodes: l.monitor.ListLateNodes(s.Map(), time.Now()), DiscardedPartitions: l.monitor.ListDiscardedPartitions(),
 			ConfirmedMoves: l.monitor.ListConfirmedMoves(s.Map()), UnreportedDevices: l.monitor.ListUnreportedDevices(s.Map()),
+			EmptiedMoves: l.monitor.ListEmptiedMoves(),
 		}
 	})
 }

@@ -15,7 +15,8 @@ import (
 // controller to recognize an old disk. The device starts again once a leader is back, which has its blobs surveyed.
 
 // resumeDisk returns opened in the incarnation of closed, the position at which this process closed its Store. It
-// fails if the disk may lack a commit of that Store, or if another start may have taken effect since.
+// fails if the disk may lack a commit of that Store, or if the controllers have answered another start since. An
+// unanswered one may have issued an incarnation, but no disk holds that, and a request that names it is refused.
 func (s *DiskSet) resumeDisk(opened register.Disk, closed controlapi.DevicePosition) (register.Disk, error) {
 	found, err := readDisk(opened)
 	if err != nil {
@@ -23,7 +24,7 @@ func (s *DiskSet) resumeDisk(opened register.Disk, closed controlapi.DevicePosit
 	}
 	disk, actual, expected := found.Disk, getPosition(found.Disk), closed.Position
 	switch {
-	case s.owned.FindValue(closed.Device).Position.Incarnation != expected.Incarnation:
+	case s.findServedIncarnation(closed.Device) != expected.Incarnation:
 		return disk, fmt.Errorf("another start may have superseded incarnation=%d", expected.Incarnation)
 	case isDeclaredLost(s.environment.Maps.Current(), closed.Device):
 		return disk, errors.New("the device is declared lost")
@@ -42,7 +43,7 @@ func (s *DiskSet) resumeDisk(opened register.Disk, closed controlapi.DevicePosit
 // recordClosedPosition follows the closing of a device that has served.
 func (m *deviceManager) recordClosedPosition(d *device) {
 	disk := d.Disk
-	disk.Incarnation = m.disks.owned.FindValue(d.ID).Position.Incarnation
+	disk.Incarnation = m.disks.findServedIncarnation(d.ID)
 	m.restarts.closedPositions.Store(d.setting.Name, getPosition(disk))
 }
 

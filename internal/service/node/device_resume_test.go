@@ -85,7 +85,7 @@ func (unreachableController) Send(_ rpc.Peer, _ *rpc.Descriptor, _ rpc.Message, 
 	go done(nil, rpc.Errorf(rpc.CodeUnreachable, "the connection was reset"))
 }
 
-func TestDiskDoesNotResumeAfterAnUnansweredStartRequest(t *testing.T) {
+func TestDiskResumesAfterAnUnansweredStartRequest(t *testing.T) {
 	t.Parallel()
 	opener := newTestOpener(time.Hour)
 	opened := testutil.MustSucceed(opener.openDevice(config.Device{Name: "healthy", Directory: t.TempDir()}, nil))
@@ -102,7 +102,15 @@ func TestDiskDoesNotResumeAfterAnUnansweredStartRequest(t *testing.T) {
 	if !controlapi.IsControllerBusy(err) {
 		t.Fatalf("startDisks() = %v, expected unavailable controllers", err)
 	}
-	_, err = disks.resumeDisk(opened.Disk, closed)
-	testutil.ExpectFailure(t, "a device whose hung disk returns just as the controllers fail stays offline",
-		err != nil && strings.Contains(err.Error(), "another start may have superseded"))
+	disks.addDisk(testutil.MustSucceed(disks.resumeDisk(opened.Disk, closed)))
+
+	// The request may have been committed, which is no reason to exit.
+	controller.m.FindDevice(closed.Device).Incarnation = closed.Position.Incarnation + 1
+	testutil.RequireNoError(t, disks.CheckNotSuperseded(controller.m))
+
+	disks.removeDisk(closed.Device)
+	testutil.MustSucceed(disks.startDisks(controlapi.NewClient(sched.System{}, controller, 1), []register.Disk{opened.Disk}))
+	if _, err := disks.resumeDisk(opened.Disk, closed); err == nil || !strings.Contains(err.Error(), "another start may have superseded") {
+		t.Errorf("resumeDisk() = %v after an answered start, expected a refusal", err)
+	}
 }

@@ -58,10 +58,18 @@ type DiskSet struct {
 	// owned holds the latest incarnation of each device that this process has started, also after the device has
 	// stopped. It lacks a device whose latest start has not succeeded.
 	owned ring.DeviceTable[controlapi.DevicePosition]
+	// unanswered holds the entry that owned had before a start without a reply. The controllers may have issued a later
+	// incarnation to that request, which therefore does not show another process.
+	unanswered ring.DeviceTable[controlapi.DevicePosition]
 }
 
 func newDiskSet(environment catalog.Environment, firstDevice ring.DeviceID) *DiskSet {
 	return &DiskSet{environment: environment, witness: newWitness(environment, environment.Maps.Current().FindDevice(firstDevice).Node)}
+}
+
+// findServedIncarnation returns the latest incarnation in which this process has served the device, or 0 if it knows of a later one.
+func (s *DiskSet) findServedIncarnation(id ring.DeviceID) catalog.Incarnation {
+	return max(s.owned.FindValue(id).Position.Incarnation, s.unanswered.FindValue(id).Position.Incarnation)
 }
 
 // ListDisks returns the disks that the process serves. The caller must not modify the result.
@@ -69,7 +77,9 @@ func (s *DiskSet) ListDisks() []register.Disk { return s.disks.ListValues() }
 
 func (s *DiskSet) addDisk(disk register.Disk) {
 	s.disks.SetValue(disk.ID, disk)
-	s.owned.SetValue(disk.ID, getPosition(disk))
+	if s.unanswered.FindValue(disk.ID).Position.Incarnation != disk.Incarnation {
+		s.owned.SetValue(disk.ID, getPosition(disk))
+	}
 	s.witness.forgetAnnouncements()
 }
 
@@ -144,7 +154,9 @@ func (s *DiskSet) obtainIncarnations(controller *controlapi.Client, opened []reg
 	var request controlapi.StartRequest
 	for _, disk := range found {
 		disks = append(disks, disk.Disk)
-		s.owned.RemoveValue(disk.ID)
+		if entry := s.owned.RemoveValue(disk.ID); entry.Device == disk.ID {
+			s.unanswered.SetValue(disk.ID, entry)
+		}
 		s.witness.addPositions(disk.witnessed)
 		request.MasterKey = max(request.MasterKey, uint64(disk.masterKey))
 		// Missing and corrupt copies need a survey, as after a crash. Only lost records void the votes of a device.
@@ -158,6 +170,11 @@ func (s *DiskSet) obtainIncarnations(controller *controlapi.Client, opened []reg
 	}
 	request.Devices, request.Witnessed = listPositions(disks), s.witness.listPositions()
 	reply, err := controller.StartDevices(environment.Maps.Current(), request)
+	if !controlapi.IsControllerBusy(err) {
+		for _, disk := range disks {
+			s.unanswered.RemoveValue(disk.ID)
+		}
+	}
 	if err == nil {
 		err = waitForRevision(environment, reply.Revision)
 	}

@@ -183,7 +183,7 @@ func (s *Services) MakeHeartbeat(disks *DiskSet) controlapi.Heartbeat {
 	heartbeat.Statistics.PartialReplicaCount = int64(s.Records.CountPartialReplicas())
 	heartbeat.Statistics.UndecidedKeyCount = int64(len(s.Records.ListUndecidedKeys()))
 	heartbeat.Statistics.RecoveringPartitionCount = int64(s.Records.Statistics().RecoveringCount)
-	discarded := s.Records.ListDiscardedPartitions()
+	discarded, emptied := s.Records.ListDiscardedPartitions(), s.Records.ListEmptiedMoves()
 	confirmed, restoreEpoch := s.Records.ListConfirmedMoves()
 	heartbeat.RestoreEpoch = restoreEpoch
 	for index, entry := range heartbeat.Devices {
@@ -191,6 +191,8 @@ func (s *Services) MakeHeartbeat(disks *DiskSet) controlapi.Heartbeat {
 		heartbeat.Statistics.DiscardedEpochCount += int64(len(partitions))
 		heartbeat.Devices[index].DiscardedPartitions = partitions[:min(len(partitions), controlapi.MaxDiscardedPartitionCount)]
 		heartbeat.Devices[index].ConfirmedMoves = confirmed[entry.Device]
+		partitions = emptied[entry.Device]
+		heartbeat.Devices[index].EmptiedMoves = partitions[:min(len(partitions), controlapi.MaxDiscardedPartitionCount)]
 	}
 	heartbeat.Devices = disks.appendStoppedDevices(heartbeat.Devices, confirmed)
 	return heartbeat

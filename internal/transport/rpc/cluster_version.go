@@ -53,6 +53,9 @@ const (
 	// GateMemberIdentity binds certificates and disks to an identity that no restore issues again.
 	GateMemberIdentity = Gate(ClusterVersion4)
 
+	// GateEmptiedMoveAbort makes the nodes report the moves in which a device has lost data, so that the leader can abort them.
+	GateEmptiedMoveAbort = Gate(ClusterVersion4)
+
 	// GateControllerMembership puts the controllers' addresses into the catalog, and permits changes of the Raft membership.
 	GateControllerMembership = Gate(ClusterVersion4)
 

@@ -33,10 +33,13 @@ func (s *Store) ClearDataLoss() error { return s.SetUint64([]byte(dataLossKey), 
 
 // PeerAppliedIndex returns the highest log index that another controller has reported as applied.
 func (s *Store) PeerAppliedIndex(controllerID uint32) uint64 {
-	return s.getCounter(makeAppliedIndexKey(controllerID))
+	return s.getRaisedCounter(makeAppliedIndexKey(controllerID))
 }
 
-// RaisePeerAppliedIndex durably makes PeerAppliedIndex at least index.
-func (s *Store) RaisePeerAppliedIndex(controllerID uint32, index uint64) error {
-	return s.raiseCounter(makeAppliedIndexKey(controllerID), index)
+// RaisePeerAppliedIndex makes PeerAppliedIndex at least index. That is durable after the next write to the log.
+func (s *Store) RaisePeerAppliedIndex(controllerID uint32, index uint64) {
+	s.raiseCounter(makeAppliedIndexKey(controllerID), index)
 }
+
+// SyncPeerAppliedIndexes makes every PeerAppliedIndex durable.
+func (s *Store) SyncPeerAppliedIndexes() error { return s.appendFrames() }

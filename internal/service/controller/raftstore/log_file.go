@@ -59,6 +59,8 @@ type logFile struct {
 	// mutex guards the fields below. Only a holder of writeMutex changes logContents.
 	mutex sync.RWMutex
 	logContents
+	// pendingCounters holds the values that the next append stores.
+	pendingCounters map[string]uint64
 	// corruption is the first mismatch that a read has found.
 	corruption error
 }
@@ -73,7 +75,9 @@ type logContents struct {
 }
 
 func newLogFile(path string) *logFile {
-	return &logFile{path: path, syncFile: (*os.File).Sync, startWrite: func() func() { return func() {} }}
+	return &logFile{
+		path: path, syncFile: (*os.File).Sync, startWrite: func() func() { return func() {} }, pendingCounters: map[string]uint64{},
+	}
 }
 
 // CheckDirectory fails if the path of the data directory leads to another directory than at the start.
@@ -194,6 +198,10 @@ func (l *logFile) commitFrames(frames []byte) error {
 func (l *logFile) appendFrames(bodies ...[]byte) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
+	bodies = append(l.encodePendingCounters(), bodies...)
+	if len(bodies) == 0 {
+		return nil
+	}
 	defer l.startWrite()()
 	var frames []byte
 	for _, body := range bodies {
@@ -394,10 +402,30 @@ func (l *logFile) getCounter(key string) uint64 {
 	return 0
 }
 
-// raiseCounter durably sets key to value, unless it is already as high.
-func (l *logFile) raiseCounter(key string, value uint64) error {
-	if l.getCounter(key) >= value {
-		return nil
+// raiseCounter makes the next append set key to value, unless it is already as high.
+func (l *logFile) raiseCounter(key string, value uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.pendingCounters[key] = max(l.pendingCounters[key], value)
+}
+
+// getRaisedCounter includes a value that is not durable yet.
+func (l *logFile) getRaisedCounter(key string) uint64 {
+	stored := l.getCounter(key)
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return max(stored, l.pendingCounters[key])
+}
+
+// encodePendingCounters returns the frames of the raised counters that are not durable yet. The caller holds writeMutex.
+func (l *logFile) encodePendingCounters() (bodies [][]byte) {
+	l.mutex.RLock()
+	pending := maps.Clone(l.pendingCounters)
+	l.mutex.RUnlock()
+	for key, value := range pending {
+		if value > l.getCounter(key) {
+			bodies = append(bodies, encodeValue(key, encodeCounter(value)))
+		}
 	}
-	return l.SetUint64([]byte(key), value)
+	return bodies
 }

@@ -40,7 +40,7 @@ func (b *batch) settleJointMoves() (hasAborted bool) {
 				b.countMove(placement, placement.Next)
 			case b.Map.IsRestoredMove(placement):
 				b.renewRestoredMove(placement)
-			case b.Holds.Contains(placement.Partition) || !isFinished && b.isObsolete(placement):
+			case b.Holds.Contains(placement.Partition) || !isFinished && b.isObsolete(placement) || b.isBlockedByNextList(placement):
 				b.addChange(placement.Partition, placement.Current, nil)
 				hasAborted = true
 			case isFinished:
@@ -116,7 +116,8 @@ func getMargin(placement ring.Placement, isDeviceUp []bool) int {
 // canStart reports whether a move can finish with the devices that are up, within their limits.
 func (b *batch) canStart(placement ring.Placement, target ring.List, isDeviceUp []bool) bool {
 	policy := placement.Partition.Policy()
-	if placement.IsJoint() || b.Holds.Contains(placement.Partition) || b.needsRebuildOrder(placement) || b.awaitsReports(placement) {
+	if placement.IsJoint() || b.Holds.Contains(placement.Partition) || b.needsRebuildOrder(placement) || b.awaitsReports(placement) ||
+		b.addsEmptiedDevice(placement, target) {
 		return false
 	}
 	for position, device := range target {

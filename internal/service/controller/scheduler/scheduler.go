@@ -25,6 +25,8 @@ type Input struct {
 	DiscardedPartitions map[ring.DeviceID][]ring.PartitionID
 	// ConfirmedMoves holds, in order, the restored moves in which each device is an active voter and knows no discarded placement.
 	ConfirmedMoves map[ring.DeviceID][]ring.PartitionID
+	// EmptiedMoves holds the controlapi.DeviceHeartbeat.EmptiedMoves of each device.
+	EmptiedMoves map[ring.DeviceID][]ring.PartitionID
 	// UnreportedDevices holds, in order, the devices whose DiscardedPartitions of the latest restore are unknown or truncated.
 	UnreportedDevices []ring.DeviceID
 }
