@@ -6,13 +6,17 @@ import (
 	"strconv"
 	"time"
 
+	"ringstore/internal/base/buffer"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/service/s3/sigv4"
 	"ringstore/internal/transport/rpc"
 )
 
-const codeNotImplemented = object.CodeNotImplemented
+const (
+	codeNotImplemented = object.CodeNotImplemented
+	expectedErrorSize  = 1 << 10
+)
 
 // statusByCode holds the codes that package object does not define and whose status is not 400.
 var statusByCode = map[object.Code]int{
@@ -97,7 +101,10 @@ func (r *response) sendError(err error) error {
 	if failure.Code == object.CodeInvalidRange {
 		r.setHeader("Content-Range", "bytes */"+strconv.FormatInt(failure.ObjectSize, 10))
 	}
-	writer := s3xml.NewWriter("Error", "")
+	// An overloaded gateway sends mostly errors.
+	memory := buffer.Get(expectedErrorSize)
+	defer memory.Release()
+	writer := s3xml.NewWriterInBuffer(memory.Data, "Error", "")
 	writer.AddText("Code", string(failure.Code))
 	writer.AddText("Message", failure.Message)
 	writer.AddText("Resource", string(sigv4.AppendEscapedPath(nil, r.request.Path)))

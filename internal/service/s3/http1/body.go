@@ -6,10 +6,16 @@ import (
 	"io"
 	"net/http/httputil"
 	"time"
+
+	"ringstore/internal/base/buffer"
 )
 
-// maxDiscardedSize is the largest unread rest of a body that the server skips to keep the connection.
-const maxDiscardedSize = 256 << 10
+const (
+	// maxDiscardedSize is the largest unread rest of a body that the server skips to keep the connection.
+	maxDiscardedSize = 256 << 10
+	// discardBufferSize lets one system call read the body of a refused small PUT.
+	discardBufferSize = 64 << 10
+)
 
 type requestBody struct {
 	// ReceivedBytes counts the bytes that Read has returned.
@@ -105,7 +111,11 @@ func (e *Exchange) canDiscardBody() bool {
 // discardBody reports whether the connection has reached the next request.
 func (e *Exchange) discardBody() bool {
 	if e.readErr == nil {
-		_, _ = io.Copy(io.Discard, e) // readErr records the result.
+		scratch := buffer.Get(discardBufferSize)
+		defer scratch.Release()
+		for e.readErr == nil {
+			_, _ = e.Read(scratch.Data) // readErr records the result.
+		}
 	}
 	return errors.Is(e.readErr, io.EOF)
 }

@@ -25,7 +25,12 @@ type Writer struct {
 }
 
 func NewWriter(root, attributes string) *Writer {
-	writer := &Writer{append(make([]byte, 0, 1024), Declaration...), make([]string, 0, 4)}
+	return NewWriterInBuffer(make([]byte, 0, 1024), root, attributes)
+}
+
+// NewWriterInBuffer is NewWriter for a document that overwrites memory, as long as it fits.
+func NewWriterInBuffer(memory []byte, root, attributes string) *Writer {
+	writer := &Writer{append(memory[:0], Declaration...), make([]string, 0, 4)}
 	writer.OpenElementWithAttributes(root, attributes)
 	return writer
 }
