@@ -20,6 +20,8 @@ type environment struct {
 	paths   layout
 	life    lifecycle
 	disk    ioScheduler
+	// runReadMutex serializes the uncached reads of runs. The kernel splits each, and a hard disk would seek between concurrent ones.
+	runReadMutex sync.Mutex
 	// watchdog runs every call of fs.
 	watchdog *watchdog
 	// salt keys the checksums of the log, so that the bytes of a blob cannot pass for a frame.

@@ -33,7 +33,7 @@ func WithoutCaches(store Store, priority Priority) (view Store, release func()) 
 		return store, func() {}
 	}
 	uncached := &uncachedView{deviceView: prioritized, tables: map[string]*openTable{}}
-	return uncached, uncached.closeTables
+	return uncached, func() { uncached.closeTables(); uncached.run.release() }
 }
 
 type uncachedView struct {
@@ -43,6 +43,7 @@ type uncachedView struct {
 	// confirmedEnd is the position up to which confirmLog has read the log. isLogUnreadable means that it has failed there.
 	confirmedEnd    logPosition
 	isLogUnreadable bool
+	run             uncachedRun
 }
 
 type openTable struct {
@@ -106,11 +107,7 @@ func (v *uncachedView) readEntry(indexKey, entry []byte, offset int, data []byte
 			return errNotPersisted
 		}
 	}
-	file, err := v.openUncached(v.paths.getFilePath(address.fileName), v.priority)
-	if err == nil {
-		_, err = file.ReadAt(data, int64(address.offset)+int64(offset))
-		_ = file.Close() // The file was only read.
-	}
+	err := v.readFile(address, offset, data)
 	if err == nil {
 		err = v.confirmLocation(indexKey[len(blobKeyPrefix):], address)
 	}
@@ -118,6 +115,20 @@ func (v *uncachedView) readEntry(indexKey, entry []byte, offset int, data []byte
 		return wrapBlobReadError(indexKey[len(blobKeyPrefix):], err)
 	}
 	return nil
+}
+
+func (v *uncachedView) readFile(address location, offset int, data []byte) error {
+	if contents := v.readWithRun(address); contents != nil {
+		copy(data, contents[offset:])
+		return nil
+	}
+	file, err := v.openUncached(v.paths.getFilePath(address.fileName), v.priority)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.ReadAt(data, int64(address.offset)+int64(offset))
+	return err
 }
 
 // confirmIndexEntry reads the block for key of every table that a lookup would read, and requires one of them to hold entry.

@@ -1,6 +1,7 @@
 package mutation_test
 
 // storageClassGroups holds the rules that keep an anchor as long as its references, and replicas until their fragments are verified.
+// It also holds those that keep each ring on the devices of its class.
 var storageClassGroups = []mutationGroup{
 	{[]string{"internal/domain/removal"}, []mutation{
 		{"anchor-release-needs-garbage", "domain/removal", "releaseAnchors", "i.selectCandidates(findingRemove)", "i.candidates"},
@@ -14,7 +15,18 @@ var storageClassGroups = []mutationGroup{
 		{"transition-waits-for-moves", "domain/removal", "commitTransitions", "r.checkPartitionsAreStable(keys...) != nil", "keys == nil"},
 		{"transition-obeys-fence", "domain/object", "CommitTransition", "write.Origin = t.origin", ""},
 		{"transition-needs-rule", "domain/object/machine", "locateTransitionSource", "dueClass < request.Class", "dueClass > request.Class"},
+		{"failed-transition-returns-to-backlog", "domain/candidates", "finishAttempt", "if !t.isObsolete {", "if false {"},
 		{"read-follows-transition", "domain/object", "writeStoredBytes", "s.followTransition()", "false"},
 		{"anchored-blobs-are-repaired", "domain/repair", "selectLiveObjects", "i.followsAnchors && ", ""},
+	}},
+	{[]string{"internal/service/controller/scheduler"}, []mutation{
+		{"ring-uses-only-its-class", "cluster/catalog", "AdmitsClass", "limit == class", "limit != class"},
+		{"scheduler-filters-by-class", "service/controller/scheduler", "listMembers", "m.IsAssignable(policy, device)", "device.IsAssignable()"},
+		{"class-needs-enough-nodes", "service/controller/state", "checkNodeCount", " && e.Settings.AdmitsClass(policy, device.Class)", ""},
+		{"max-out-counts-own-class", "service/controller/state", "listSuspendedPolicies", " && e.Settings.AdmitsClass(policy, device.Class)", ""},
+		{"replacement-inherits-class", "service/controller/state", "addDeviceToNode", "e.removedClasses[node.ID]", `""`},
+	}},
+	{[]string{"internal/service/admin"}, []mutation{
+		{"cold-classes-use-cold-space", "service/admin", "checkRingSpace", " + usage.Hot.ColdClassByteCount", ""},
 	}},
 }

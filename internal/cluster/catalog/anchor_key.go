@@ -29,6 +29,14 @@ func (k Key) AnchoredBlobID() [anchorSuffixSize]byte {
 	return [anchorSuffixSize]byte([]byte(k[len(k)-anchorSuffixSize:]))
 }
 
+// MeasureAnchorSuffix returns the size of the blob ID that ends the key at the start of encoded, or 0 if that is no anchor key.
+func MeasureAnchorSuffix(encoded []byte) int {
+	if encoded[0] == anchorTag {
+		return anchorSuffixSize
+	}
+	return 0
+}
+
 func (m *Map) permitsAnchors(bucket *Bucket) bool {
 	return bucket.Policy == ring.Hot && m.HasRing(ring.Cold)
 }

@@ -123,6 +123,18 @@ func (b *transitionBacklog) finishTransition(t *removal.Transition, now time.Tim
 	}
 }
 
+// returnTransition adds a version that is still due after its transition has failed to the entry from which it had started.
+func (b *transitionBacklog) returnTransition(origin backlogEntry, byteCount int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	entry := b.entries[origin.backlogKey]
+	if entry == nil {
+		entry = &backlogEntry{backlogKey: origin.backlogKey, device: origin.device}
+		b.entries[origin.backlogKey], b.queue = entry, append(b.queue, entry)
+	}
+	entry.versionCount, entry.byteCount = entry.versionCount+1, entry.byteCount+byteCount
+}
+
 func (b *transitionBacklog) advanceRateLocked(now time.Time) {
 	if len(b.queue)+len(b.started) > 0 {
 		decay := math.Exp(-max(now.Sub(b.recordedAt), 0).Seconds() / rateWindow.Seconds())

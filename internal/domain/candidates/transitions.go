@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/jobs"
+	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/removal"
 	"ringstore/internal/domain/repair"
 	"ringstore/internal/replication/blob"
@@ -45,7 +46,7 @@ func (t *openTransition) getWeight() int64 {
 // holds the versions whose copies are verified. No task starts unless a daemon asks for a Plan.
 type transitionPlanner struct {
 	*Server
-	pacer *repair.Pacer
+	pacer object.TransitionPacer
 	// cursor is within the first entry of the backlog. scanAt delays the next page after a failure.
 	cursor catalog.Key
 	scanAt time.Time
@@ -60,9 +61,10 @@ type transitionPlanner struct {
 
 func newTransitionPlanner(s *Server) *transitionPlanner {
 	countRequests := func() (uint64, error) { return s.Replicas.CountClientRequests(), nil }
+	pacer := repair.NewPacer(s.Runtime, repair.PacerOptions{CountClientRequests: countRequests})
 	return &transitionPlanner{
 		Server: s, results: sched.NewQueue[*openTransition](s.Runtime),
-		pacer: repair.NewPacer(s.Runtime, repair.PacerOptions{CountClientRequests: countRequests}),
+		pacer: object.TransitionPacer{Throttle: newTransferWindow(s.Runtime), Pause: pacer.PauseAfterBulkStep},
 	}
 }
 
@@ -121,7 +123,7 @@ func (p *transitionPlanner) startTask(index int) {
 	p.Runtime.Go(func() {
 		isDue, err := p.Objects.IsTransitionDue(t.Transition.Transition)
 		if isDue {
-			err = p.removals.PrepareTransition(&t.Transition, p.pacer.PauseAfterBulkStep)
+			err = p.removals.PrepareTransition(&t.Transition, p.pacer)
 		}
 		t.isObsolete, t.err = !isDue && err == nil, err
 		p.results.Push(t)
@@ -139,6 +141,9 @@ func (p *transitionPlanner) finishAttempt(m *catalog.Map, t *openTransition) {
 	p.transitions.finishTransition(&t.Transition, now)
 	if t.IsCommitted {
 		return
+	}
+	if !t.isObsolete {
+		p.transitions.returnTransition(t.entry, t.CopySize())
 	}
 	for _, ref := range t.ListCopies() {
 		p.retiredAnchors.addNames(t.entry.partition, now, blob.Name{Owner: t.Key, ID: ref.ID})

@@ -181,6 +181,8 @@ type UploadPartInput struct {
 	UploadID   string
 	PartNumber int
 	Payload    Payload
+	// OnAnchoredPart, unless it is nil, precedes the transfer if the upload stores its parts in the other ring than its bucket does.
+	OnAnchoredPart func() error
 }
 
 // UploadPartCopyInput is the input of UploadPartCopy.
@@ -191,6 +193,8 @@ type UploadPartCopyInput struct {
 	Source     CopySource
 	// Range is nil for the whole source. Otherwise both of its ends must lie in the source.
 	Range *Range
+	// OnAnchoredPart is UploadPartInput.OnAnchoredPart.
+	OnAnchoredPart func() error
 }
 
 // UploadPartCopyOutput is the output of UploadPartCopy.

@@ -57,7 +57,8 @@ func (s *Service) attemptCopy(input CopyInput) (CopyOutput, error) {
 	isSameKey := input.Source.Bucket == input.Bucket && input.Source.Name == input.Name
 	isSelfCopy := isSameKey && input.Source.VersionID == ""
 	setsEncryption := input.Encryption != Encryption{} || input.Source.Encryption != Encryption{}
-	if isSelfCopy && !input.ReplacesHeaders && !input.SetsStorageClass && input.ChecksumAlgorithm == checksum.None && !setsEncryption {
+	setsStorageClass := input.SetsStorageClass || input.Attributes.StorageClass != source.StorageClass
+	if isSelfCopy && !input.ReplacesHeaders && !setsStorageClass && input.ChecksumAlgorithm == checksum.None && !setsEncryption {
 		return CopyOutput{}, machine.NewError(CodeInvalidRequest,
 			"a copy onto its source must replace the metadata, storage class, encryption or checksum")
 	}

@@ -34,6 +34,13 @@ type Transition struct {
 	parts []machine.Part
 }
 
+// TransitionPacer keeps the work of transitions behind that of clients.
+type TransitionPacer struct {
+	blob.Throttle
+	// Pause follows each chunk of work, and receives its duration.
+	Pause func(time.Duration)
+}
+
 // CopySize returns the number of bytes that t copies.
 func (t *Transition) CopySize() int64 {
 	if !t.needsCopy {
@@ -121,8 +128,8 @@ func (s *Service) IsTransitionDue(t *Transition) (bool, error) {
 }
 
 // CopyTransition stores the bytes of t as anchored blobs. It copies ciphertext as it is, and so needs no key. After an error,
-// another call copies the remaining parts. pause follows each chunk, and receives its duration.
-func (s *Service) CopyTransition(t *Transition, pause func(time.Duration)) error {
+// another call copies the remaining parts.
+func (s *Service) CopyTransition(t *Transition, pacer TransitionPacer) error {
 	h, err := s.openKey(t.Key)
 	if err != nil || !t.needsCopy {
 		return err
@@ -144,7 +151,7 @@ func (s *Service) CopyTransition(t *Transition, pause func(time.Duration)) error
 		if ref.IsAnchored || ref.Size == 0 || hasFailed.Load() {
 			return nil
 		}
-		copied, err := h.copyToAnchor(t, *ref, pause)
+		copied, err := h.copyToAnchor(t, *ref, pacer)
 		if err != nil {
 			hasFailed.Store(true)
 			return err
@@ -154,17 +161,17 @@ func (s *Service) CopyTransition(t *Transition, pause func(time.Duration)) error
 	})
 }
 
-func (h *objectRequest) copyToAnchor(t *Transition, source blob.Ref, pause func(time.Duration)) (*blob.Upload, error) {
-	reader := &pacedReader{runtime: h.runtime, pause: pause}
-	reader.section = section{blobs: h.blobs, owner: h.key, refs: []blob.Ref{source}, length: int64(source.Size)}
+func (h *objectRequest) copyToAnchor(t *Transition, source blob.Ref, pacer TransitionPacer) (*blob.Upload, error) {
+	blobs, reader := h.blobs.NewBackgroundClient(), &pacedReader{runtime: h.runtime, pause: pacer.Pause}
+	reader.section = section{blobs: blobs, owner: h.key, refs: []blob.Ref{source}, length: int64(source.Size), throttle: pacer.Throttle}
 	defer reader.finishChunk()
-	upload := h.blobs.UploadStream
+	upload := blobs.UploadStream
 	if source.Format == blob.FormatEncrypted {
-		upload = h.blobs.UploadCiphertext
+		upload = blobs.UploadCiphertext
 	}
 	anchor := Anchor{Origin: t.origin, IsTransition: true, CompletedUpload: t.source.Upload}
 	return h.uploadAnchored(h.generateBlobID(), anchor, func(write register.Write) (*blob.Upload, error) {
-		return upload(write.Key, write.ID, write.Origin, reader, source.Size, nil)
+		return upload(write.Key, write.ID, write.Origin, reader, source.Size, pacer.Throttle)
 	})
 }
 

@@ -84,10 +84,13 @@ func (s *Service) readOpenUpload(target Target, uploadID string) (objectRequest,
 }
 
 // readUploadForPart is readOpenUpload for a request that stores a part.
-func (s *Service) readUploadForPart(target Target, uploadID string) (objectRequest, *machine.OpenUpload, error) {
+func (s *Service) readUploadForPart(target Target, uploadID string, onAnchoredPart func() error) (objectRequest, *machine.OpenUpload, error) {
 	h, upload, err := s.readOpenUpload(target, uploadID)
 	if authorizer, found := h.authorizer.(UploadAuthorizer); found && err == nil {
 		err = authorizer.AuthorizePart(&upload.Attributes)
+	}
+	if err == nil && onAnchoredPart != nil && upload.Attributes.HasAnchoredBlobs(h.bucket) {
+		err = onAnchoredPart()
 	}
 	return h, upload, err
 }
@@ -104,7 +107,7 @@ func (h *objectRequest) readUpload(id catalog.UploadID) (*machine.OpenUpload, er
 
 // UploadPart stores one part.
 func (s *Service) UploadPart(input UploadPartInput) (PartInfo, error) {
-	h, upload, err := s.readUploadForPart(input.Target, input.UploadID)
+	h, upload, err := s.readUploadForPart(input.Target, input.UploadID, input.OnAnchoredPart)
 	if err != nil {
 		return PartInfo{}, err
 	}
@@ -117,7 +120,7 @@ func (s *Service) UploadPart(input UploadPartInput) (PartInfo, error) {
 
 // UploadPartCopy stores a range of the source as one part.
 func (s *Service) UploadPartCopy(input UploadPartCopyInput) (UploadPartCopyOutput, error) {
-	h, upload, err := s.readUploadForPart(input.Target, input.UploadID)
+	h, upload, err := s.readUploadForPart(input.Target, input.UploadID, input.OnAnchoredPart)
 	if err != nil {
 		return UploadPartCopyOutput{}, err
 	}

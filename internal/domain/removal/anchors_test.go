@@ -1,6 +1,7 @@
 package removal_test
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -109,6 +110,17 @@ func TestAnchorsAreReleasedSoonAfterTheirReferences(t *testing.T) {
 	c.deleteObject(makeName(1))
 	c.requireNoError(c.runTask(c.gateway.Process, func() error { return c.objects.AbortUpload(open.Target, open.UploadID) }))
 	requireFragments(0, 6)
+}
+
+func TestPartOfColdClassAsksForMemory(t *testing.T) {
+	t.Parallel()
+	c, refusal := newTestCluster(t, 1, ring.Hot), errors.New("no memory")
+	for class, expected := range map[lifecycle.StorageClass]error{lifecycle.Standard: nil, lifecycle.StandardIA: refusal} {
+		upload := c.putParts("open", object.Attributes{StorageClass: class})
+		part := object.UploadPartInput{Target: upload.Target, UploadID: upload.UploadID, PartNumber: 1, Payload: makePayload([]byte("part"))}
+		part.OnAnchoredPart = func() error { return refusal }
+		requireEqual(c, "error", c.runTask(c.gateway.Process, func() error { _, err := c.objects.UploadPart(part); return err }), expected)
+	}
 }
 
 func (c *testCluster) findAnchorKey() (key catalog.Key) {

@@ -32,18 +32,23 @@ type Transition struct {
 }
 
 // PrepareTransition copies the bytes of t, and verifies the copies. It removes nothing, and may be repeated after an error.
-// pause follows each piece of work, and receives its duration.
-func (s *Server) PrepareTransition(t *Transition, pause func(time.Duration)) error {
+func (s *Server) PrepareTransition(t *Transition, pacer object.TransitionPacer) error {
 	t.isVerified = false
-	if err := s.Objects.CopyTransition(t.Transition, pause); err != nil {
+	if err := s.Objects.CopyTransition(t.Transition, pacer); err != nil {
 		return err
 	}
 	for refs := range slices.Chunk(t.ListCopies(), verifiedPartCount) {
-		startedAt := s.Runtime.Now()
-		if err := s.surveyFragments(s.Maps.Current(), t.Key, refs, blob.SurveyOptions{PageTimeout: verifyTimeout, Verify: true}); err != nil {
+		size := 0
+		for _, ref := range refs {
+			size += int(ref.Size)
+		}
+		release, startedAt := pacer.AcquirePiece(size), s.Runtime.Now()
+		err := s.surveyFragments(s.Maps.Current(), t.Key, refs, blob.SurveyOptions{PageTimeout: verifyTimeout, Verify: true})
+		release()
+		if err != nil {
 			return err
 		}
-		pause(s.Runtime.Now().Sub(startedAt))
+		pacer.Pause(s.Runtime.Now().Sub(startedAt))
 	}
 	t.isVerified = true
 	return nil
@@ -59,7 +64,7 @@ func (s *Server) surveyFragments(m *catalog.Map, key catalog.Key, refs []blob.Re
 	for index, ref := range refs {
 		references[index] = blob.Reference{Owner: key, Ref: ref}
 	}
-	for _, status := range s.Blobs.Survey(placement, references, options) {
+	for _, status := range s.Blobs.NewBackgroundClient().Survey(placement, references, options) {
 		err = cmp.Or(err, checkAllFragmentsExist(status))
 	}
 	return err

@@ -21,8 +21,10 @@ import (
 const transitionSize = lifecycle.MinTransitionSize
 
 func (c *testCluster) configureTransitions() {
-	transitions := []lifecycle.Transition{{Class: lifecycle.GlacierIR}}
-	rule := lifecycle.Rule{ID: "archive", IsEnabled: true, Transitions: transitions, NoncurrentTransitions: transitions}
+	rule := lifecycle.Rule{
+		ID: "archive", IsEnabled: true, NoncurrentTransitions: []lifecycle.Transition{{Class: lifecycle.GlacierIR}},
+		Transitions: []lifecycle.Transition{{Class: lifecycle.GlacierIR, Date: (24 * time.Hour).Milliseconds()}},
+	}
 	c.configureBucket(object.LifecycleDocument, testutil.MustSucceed(object.EncodeLifecycle(&lifecycle.Configuration{
 		Rules: []lifecycle.Rule{rule},
 	})))
@@ -129,6 +131,25 @@ func (c *testCluster) pauseTransition(requestCount int) (paused *registertest.No
 	return paused
 }
 
+// finishMoves commits the moves that have started, once the daemons have had the time to copy their blobs.
+func (c *testCluster) finishMoves() {
+	finishMove := func() {
+		if placement := c.getPlacement(); placement.IsJoint() {
+			c.World.RunFor(20 * time.Second)
+			c.requireCommand(c.makeEpochCommand(c.policy, placement.Next, nil))
+		}
+	}
+	finishMove()
+	c.inColdRing(finishMove)
+}
+
+// replacePrimary starts a move that exchanges the first primary that is up, other than the first device, with the last handoff.
+func (c *testCluster) replacePrimary() {
+	current := c.getPlacement().Current
+	position := 1 + slices.IndexFunc(current[1:], func(id ring.DeviceID) bool { return !c.Map().IsDeviceDown(id) })
+	c.requireCommand(c.makeEpochCommand(c.policy, current, swapPositions(current, position, len(current)-1)))
+}
+
 func TestPausedTransitionDestroysAndRevivesNothing(t *testing.T) {
 	name := makeName(0)
 	for _, testCase := range []struct {
@@ -140,6 +161,9 @@ func TestPausedTransitionDestroysAndRevivesNothing(t *testing.T) {
 		{"overwrite", func(c *testCluster) { c.putVersion(name, 100, object.Attributes{}) }, 1, 0},
 		{"delete", func(c *testCluster) { c.deleteObject(name) }, 0, 0},
 		{"collection", func(c *testCluster) { c.changeSettings("orphan-age=5s") }, 1, 2},
+		{"cold overwrite", func(c *testCluster) { c.putVersion(name, 100, infrequentAccess) }, 0, 1},
+		{"move of hot partition", func(c *testCluster) { c.replacePrimary() }, 1, 2},
+		{"move of cold partition", func(c *testCluster) { c.inColdRing(c.replacePrimary) }, 1, 2},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
@@ -160,6 +184,7 @@ func TestPausedTransitionDestroysAndRevivesNothing(t *testing.T) {
 				testCase.interfere(c)
 				c.World.RunFor(90 * time.Second)
 				c.resumeNode(paused.ID)
+				c.finishMoves()
 				c.changeSettings("orphan-age=30s")
 				c.waitForExtents(testCase.hotCount, testCase.coldCount)
 				c.checkContents(1)
@@ -198,6 +223,17 @@ func TestPreparedTransitionKeepsLaterTags(t *testing.T) {
 	requireEqual(c, "tag", c.listVersions(makeName(0))[0].Tags[0], tag)
 }
 
+func TestPreparedTransitionKeepsLaterLegalHold(t *testing.T) {
+	c := prepareTransition(t)
+	c.configureBucket(object.LockDocument, object.EncodeInitialLock())
+	c.requireNoError(c.runTask(c.gateway.Process, func() error {
+		return c.objects.PutLegalHold(c.makeTarget(makeName(0)), "null", true)
+	}))
+	c.World.RunFor(2 * c.removalDelay)
+	c.requireClassAfterRequest(lifecycle.GlacierIR)
+	requireEqual(c, "legal_hold", c.listVersions(makeName(0))[0].Lock.LegalHold, object.LegalHoldOn)
+}
+
 func TestPreparedTransitionNeedsItsRule(t *testing.T) {
 	c := prepareTransition(t)
 	c.configureBucket(object.LifecycleDocument, nil)
@@ -230,6 +266,7 @@ func TestPreparedTransitionWaitsForMoveOfColdPartition(t *testing.T) {
 
 func TestPreparedTransitionObeysBlobFence(t *testing.T) {
 	c := prepareTransition(t)
+	c.changeSettings("lifecycle-day=48h")
 	node, fenced := c.Node(1), c.findAnchorKey()
 	c.requireNoError(c.runTask(node.Process, func() error {
 		anchor := testutil.MustSucceed(object.DecodeAnchor(testutil.MustSucceed(node.Records.Read(fenced, register.ReadOptions{})).Record))
@@ -238,6 +275,9 @@ func TestPreparedTransitionObeysBlobFence(t *testing.T) {
 	}))
 	c.requireClassAfterRequest(lifecycle.Standard)
 	c.requireRefusal("blob fence")
+	// The next scan of the expiry job is a day away, so only the backlog repeats the transition.
+	c.World.RunFor(c.removalDelay)
+	c.requireClassAfterRequest(lifecycle.GlacierIR)
 }
 
 func TestTransitionReadsItsFragments(t *testing.T) {

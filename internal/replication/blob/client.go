@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -41,6 +42,8 @@ type Client struct {
 	// silentSources holds those of slowSources that have returned no copy.
 	slowSources, silentSources slowSources
 	lastReadID                 atomic.Uint32
+	// priority is that of streams and verifications.
+	priority storage.Priority
 }
 
 // NewClient returns a Client that starts no task while it is idle.
@@ -59,6 +62,9 @@ func (h *hedgeSet) selectHedge(size int) *quorum.Hedge {
 }
 
 func (c *Client) makeExtentDeadline() time.Time {
+	if c.isBackground() {
+		return c.environment.Runtime.Now().Add(backgroundExtentTimeout)
+	}
 	return c.environment.Runtime.Now().Add(extentTimeout)
 }
 

@@ -49,6 +49,8 @@ func (b *copyBatch) joinRun(header *Header, isLastExtent bool) {
 }
 
 func describeRun(put *storage.Operation, header *Header, isLastExtent bool) {
+	// The parts of one object share a run, although each has an anchor key of its own.
+	anchorSuffixSize := catalog.MeasureAnchorSuffix(put.Key[partitionPrefixSize:])
 	switch {
 	case !isLastExtent:
 		put.Blob.Successor = storage.SuccessorExpected
@@ -56,10 +58,10 @@ func describeRun(put *storage.Operation, header *Header, isLastExtent bool) {
 		put.Blob.Successor = storage.SuccessorUnknown
 	case header.Extent > 0:
 		put.Blob.Successor = storage.SuccessorNone
-	default:
+	case anchorSuffixSize == 0:
 		return
 	}
-	put.Blob.RunKeyLength = uint16(len(put.Key) - copyIDSize)
+	put.Blob.RunKeyLength = uint16(len(put.Key) - copyIDSize - anchorSuffixSize)
 }
 
 // commitCopies stores the copies atomically and calls respond once, when they are durable or have failed. It ends the use of b.

@@ -108,6 +108,9 @@ func (r *extentReader) fetchBlocks(deadline time.Time) error {
 
 // selectHedge keeps the waits of background reads out of the latency and the budget of clients.
 func (r *extentReader) selectHedge() *quorum.Hedge {
+	if r.client.isBackground() {
+		return nil
+	}
 	if r.priority != storage.PriorityClient {
 		return r.client.backgroundHedges.selectHedge(r.getStoredSize())
 	}

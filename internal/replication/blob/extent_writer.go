@@ -59,6 +59,9 @@ func (w *extentWriter) storeCopies(deadline time.Time) (Receipts, error) {
 	w.puts.Environment, w.puts.Method = w.client.environment, putMethod
 	w.puts.Hedge, w.puts.TransferSize, w.puts.FaultTolerance = w.client.putHedges.selectHedge(size), size, policy.FaultTolerance()
 	w.puts.SlowRequests, w.puts.HedgesEarly = &w.client.slowPuts, size <= MaxInlineSize
+	if w.client.isBackground() {
+		w.puts.Hedge, w.puts.SlowRequests, w.puts.HedgesEarly = nil, nil, false
+	}
 	w.puts.Reserve(policy.CopyCount())
 	w.attempts = slices.Grow(w.attempts, policy.CopyCount())
 	return w.continuePuts(deadline)
@@ -164,7 +167,7 @@ func (w *extentWriter) sendCopies(planned assignment) {
 		request := &requests[index]
 		*request = putRequest{
 			Route: w.clusterMap.MakeRoute(w.placement, attempt.device), Owner: w.owner, Header: w.header,
-			Payload: w.copies[attempt.fragment], FollowingBytes: w.followingBytes,
+			Payload: w.copies[attempt.fragment], FollowingBytes: w.followingBytes, IsBackground: w.client.isBackground(),
 		}
 		request.Header.Fragment = attempt.fragment
 		if attempt.device == holder || w.sendsPlainCopy && attempt.fragment == 0 {

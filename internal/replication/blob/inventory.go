@@ -28,6 +28,7 @@ func (c *Client) ListCopies(
 		m := c.environment.Maps.Current()
 		request := &inventoryRequest{
 			Route: m.MakeRoute(placement, device), Query: query, Cursor: cursor, IsUnlisted: !isListed(placement, device),
+			IsBackground: c.isBackground(),
 		}
 		page, err := quorum.CallDevice(c.environment, inventoryMethod, request.Route, request, deadline)
 		current, _ := m.FindPlacement(placement.Partition)
@@ -119,7 +120,11 @@ func makeCursor(info *CopyInfo) []byte {
 func (s *Server) verifyPage(device *Device, request *inventoryRequest, page *InventoryPage) error {
 	copies, deadline := page.Copies, s.environment.Runtime.Now().Add(maxVerifyDuration)
 	page.Copies = copies[:0]
-	verifier := device.NewVerifier(s.selectPriority(false))
+	priority := s.selectPriority(false)
+	if request.IsBackground {
+		priority = s.selectBackgroundPriority(true)
+	}
+	verifier := device.NewVerifier(priority)
 	defer verifier.Close()
 	for index, info := range copies {
 		if fragmentSet(request.Query.UnverifiedFragments).contains(int(info.Header.Fragment)) {

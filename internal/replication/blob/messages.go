@@ -35,7 +35,9 @@ type putRequest struct {
 	Header Header
 	// FollowingBytes is the space that the later extents of the upload are expected to take on the device.
 	FollowingBytes uint64
-	rpc.Payload    `msg:"-"`
+	// IsBackground selects storage.PriorityMaintenance on a node with clients.
+	IsBackground bool
+	rpc.Payload  `msg:"-"`
 }
 
 // IsBulk implements rpc.BulkCarrier.
@@ -113,6 +115,8 @@ type inventoryRequest struct {
 	Cursor []byte
 	// IsUnlisted states that the caller knows that Route.Device is on neither list.
 	IsUnlisted bool
+	// IsBackground is putRequest.IsBackground for Query.Verify.
+	IsBackground bool
 }
 
 // IsBulk implements rpc.BulkCarrier.

@@ -663,8 +663,8 @@ func (z *corruptionReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inventoryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -677,6 +677,7 @@ func (z *inventoryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, z.Cursor)
 	o = msgp.AppendBool(o, z.IsUnlisted)
+	o = msgp.AppendBool(o, z.IsBackground)
 	return
 }
 
@@ -737,6 +738,14 @@ func (z *inventoryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsBackground, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsBackground")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -751,7 +760,7 @@ func (z *inventoryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *inventoryRequest) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Query.Msgsize() + msgp.BytesPrefixSize + len(z.Cursor) + msgp.BoolSize
+	s = 1 + z.Route.Msgsize() + z.Query.Msgsize() + msgp.BytesPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -806,8 +815,8 @@ func (z *putReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *putRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -824,6 +833,7 @@ func (z *putRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.FollowingBytes)
+	o = msgp.AppendBool(o, z.IsBackground)
 	return
 }
 
@@ -868,6 +878,14 @@ func (z *putRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsBackground, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsBackground")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -882,7 +900,7 @@ func (z *putRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *putRequest) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Owner.Msgsize() + z.Header.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Route.Msgsize() + z.Owner.Msgsize() + z.Header.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

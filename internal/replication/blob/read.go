@@ -59,7 +59,7 @@ func (c *Client) readSpans(writer io.Writer, owner catalog.Key, refs []Ref, offs
 			refs, start, end = refs[1:], start-skipped, end-skipped
 			continue
 		}
-		reader := &rangeReader{extentReader: extentReader{client: c, partition: placement.Partition, ref: refs[0]}}
+		reader := &rangeReader{extentReader: extentReader{client: c, partition: placement.Partition, ref: refs[0], priority: c.priority}}
 		reader.owner = refs[0].ResolveOwner(owner)
 		reader.isSequential = length > maxHotSpanSize && length >= min(size, minSequentialSize)
 		start += reader.selectSpan(start, end)

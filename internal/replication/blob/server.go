@@ -41,7 +41,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 		if storage.Priority(request.Priority) == storage.PriorityClient {
 			respond(s.handleRead(caller, request))
 		} else {
-			s.environment.Runtime.Go(func() { respond(s.handleRead(caller, request)) })
+			s.environment.Runtime.Go(func() { respond(s.handleRead(caller, s.scheduleRead(request))) })
 		}
 	})
 	cancelMethod.HandleAsync(mux, s.handleCancel)
@@ -84,8 +84,8 @@ func (s *Server) handlePut(caller rpc.Peer, request *putRequest, respond func(*p
 	switch {
 	case err != nil:
 		respond(nil, err)
-	case request.IsBulk():
-		// Store.PrepareBlobs blocks for a large copy.
+	case request.IsBulk() || request.IsBackground:
+		// Store.PrepareBlobs blocks for a large copy, and in the background.
 		s.environment.Runtime.Go(func() { s.storeCopy(device, request, respond) })
 	default:
 		s.storeCopy(device, request, respond)
@@ -112,7 +112,7 @@ func (s *Server) storeCopy(device *Device, request *putRequest, respond func(*pu
 		respond(nil, err)
 		return
 	}
-	batch := device.beginCopies(storage.PriorityClient)
+	batch := device.beginCopies(s.selectBackgroundPriority(request.IsBackground))
 	plain, err := batch.preparePayload(request.Route.Partition, request.Owner, &request.Header, request.Data)
 	if err == nil && len(plain) > 0 {
 		err = device.addPlainCopy(request.Route.Partition.Policy(), &request.Header, plain)

@@ -191,7 +191,10 @@ func (s *Server) handleFetch(caller rpc.Peer, request *readRequest) (*readReply,
 			return nil, err
 		}
 	}
-	s.recordAccess(request.Access)
+	// A coordinator confirms an internal update with an Access that has no tenant. Background work must not yield to that.
+	if caller.Role != rpc.RoleNode || request.Access.Tenant != 0 {
+		s.recordAccess(request.Access)
+	}
 	var settledRevision catalog.Revision
 	if request.Access != (catalog.Access{}) {
 		settledRevision = d.getSettledRevision(d.m)

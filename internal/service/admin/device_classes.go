@@ -77,8 +77,8 @@ func hasMoves(policy controlapi.PolicyPreview) bool { return policy.MovingPartit
 // checkRingSpace checks each moving ring against its own members, and all rings against the union of theirs.
 func checkRingSpace(policies []controlapi.PolicyPreview, nodes []controlapi.NodeStatus, usage PolicyUsage) error {
 	storedBytes := map[string]int64{
-		ring.Hot.String():  usage.Hot.SumBytes() * int64(ring.Hot.CopyCount()),
-		ring.Cold.String(): usage.Cold.SumBytes() / ring.DataFragmentCount * int64(ring.Cold.CopyCount()),
+		ring.Hot.String():  (usage.Hot.SumBytes() - usage.Hot.ColdClassByteCount) * int64(ring.Hot.CopyCount()),
+		ring.Cold.String(): (usage.Cold.SumBytes() + usage.Hot.ColdClassByteCount) / ring.DataFragmentCount * int64(ring.Cold.CopyCount()),
 	}
 	for _, group := range append(slices.Collect(slices.Chunk(policies, 1)), policies) {
 		var requiredBytes int64

@@ -29,4 +29,11 @@ func TestCheckRingSpace(t *testing.T) {
 			t.Errorf("%s: checkRingSpace = %v, expected %q", testCase.name, err, testCase.expectedError)
 		}
 	}
+	policies := []controlapi.PolicyPreview{
+		{Policy: "hot", MovingPartitionCount: 1, Members: small}, {Policy: "cold", MovingPartitionCount: 1, Members: large},
+	}
+	err := checkRingSpace(policies, nodes, PolicyUsage{Hot: Usage{ByteCount: 8100, ColdClassByteCount: 8000}})
+	if expected := "policy=cold needs stored_bytes=12000"; err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("checkRingSpace with cold classes = %v, expected %q", err, expected)
+	}
 }

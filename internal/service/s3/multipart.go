@@ -5,6 +5,7 @@ import (
 
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/service/s3/sigv4"
@@ -62,6 +63,9 @@ func (h multipartHandler) uploadPart() (err error) {
 	if input.Payload, err = h.admitPayload(); err != nil {
 		return err
 	}
+	// Only the upload knows its storage class.
+	size := input.Payload.Size
+	input.OnAnchoredPart = func() error { return reserveMemory(h.permit, object.EstimatePutMemory(ring.Cold, size)) }
 	part, err := h.objects.UploadPart(input)
 	if err != nil {
 		return err
@@ -87,6 +91,11 @@ func (h multipartHandler) uploadPartCopy() (err error) {
 	if input.Source, err = h.admitCopySource(input.Range); err != nil {
 		return err
 	}
+	size := int64(object.UnknownSize)
+	if input.Range != nil {
+		size = input.Range.Last - input.Range.First + 1
+	}
+	input.OnAnchoredPart = func() error { return reserveMemory(h.permit, object.EstimateCopyMemory(ring.Cold, ring.Cold, size)) }
 	var output object.UploadPartCopyOutput
 	h.response.runWithKeepAlive(h.maxSilence, func() { output, err = h.objects.UploadPartCopy(input) })
 	if err != nil {

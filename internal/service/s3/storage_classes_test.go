@@ -27,6 +27,10 @@ func TestColdStorageClasses(t *testing.T) {
 	f.send("PUT", "/key", "", storageClassHeader+": STANDARD", copySourceHeader+": classes/key").expect("200")
 	f.send("GET", "/key", "").expect("200", "contents").expectHeader(storageClassHeader, "")
 	f.send("GET", "?versions", "").expect("200", "<StorageClass>STANDARD<", "<StorageClass>GLACIER_IR<")
+	f.send("PUT", "/key", "", copySourceHeader+": classes/key").expect("400 InvalidRequest")
+	f.send("PUT", "/key", "", storageClassHeader+": STANDARD_IA", copySourceHeader+": classes/key").expect("200")
+	f.send("PUT", "/key", "", copySourceHeader+": classes/key").expect("200")
+	f.send("GET", "/key", "").expect("200", "contents").expectHeader(storageClassHeader, "")
 	checkTransitionSyntax(f)
 }
 

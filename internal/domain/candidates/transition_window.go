@@ -1,0 +1,46 @@
+package candidates
+
+import (
+	"sync/atomic"
+	"time"
+
+	"ringstore/internal/base/sched"
+)
+
+const (
+	// The pieces in transfer for the transitions of a node have between maxPieceSize and maxWindowDivisor times that many bytes.
+	minPieceSize, maxPieceSize = 1 << 20, 8 << 20
+	maxWindowDivisor           = 16
+	// maxPieceLatency is the duration of maxPieceSize bytes above which the window halves.
+	maxPieceLatency = 3 * time.Second
+)
+
+// transferWindow is a blob.Throttle that keeps the queues of the devices short. A busy device gives transitions
+// only its spare time, so a fixed window that fills idle devices would time out on it.
+type transferWindow struct {
+	runtime sched.Runtime
+	bytes   *sched.Semaphore
+	// divisor multiplies the size of each piece. A lost concurrent update is harmless.
+	divisor atomic.Int64
+}
+
+func newTransferWindow(runtime sched.Runtime) *transferWindow {
+	w := &transferWindow{runtime: runtime, bytes: sched.NewSemaphore(runtime, maxWindowDivisor*maxPieceSize)}
+	w.divisor.Store(maxWindowDivisor)
+	return w
+}
+
+// AcquirePiece implements blob.Throttle.
+func (w *transferWindow) AcquirePiece(byteCount int) (release func()) {
+	weight := int64(min(max(byteCount, minPieceSize), maxPieceSize)) * w.divisor.Load()
+	w.bytes.Acquire(weight, time.Time{})
+	deadline := w.runtime.Now().Add(maxPieceLatency * time.Duration(max(byteCount/maxPieceSize, 1)))
+	return func() {
+		if w.runtime.Now().After(deadline) {
+			w.divisor.Store(min(2*w.divisor.Load(), maxWindowDivisor))
+		} else {
+			w.divisor.Store(max(w.divisor.Load()-1, 1))
+		}
+		w.bytes.Release(weight)
+	}
+}
