@@ -57,6 +57,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A delayed start request ended the next process](controller/delayed-start-request.md)
 - [Deleted buckets used up `tenant-catalog-bytes`](controller/deleted-buckets-fill-catalog.md)
 - [Every encryption key derives from one recovery key](controller/derived-encryption-keys.md)
+- [Device classes](controller/device-classes.md)
 - [A disk that was emptied after a discarded move voted as intact](controller/discarded-disk-losses.md)
 - [Moves that waited for a rebuild order used up the move limits](controller/discarded-moves-used-limits.md)
 - [A node with a failed state directory kept its partitions](controller/failed-state-directory.md)
@@ -235,6 +236,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A small hot PUT counted a replica on a dead node](objects/slow-round-counted-dead-replica.md)
 - [A slow small PUT and a repeated Complete counted lost copies](objects/small-put-counted-lost-replicas.md)
 - [Sparse pages made a key refuse writes](objects/sparse-pages-filled-key.md)
+- [Cold versions in a hot bucket](objects/storage-classes.md)
 - [A gateway's crash left a part uncounted](objects/uncounted-part-after-gateway-crash.md)
 
 ## operations
@@ -297,6 +299,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Small cold objects](performance/small-cold-objects.md)
 - [The small-object request path](performance/small-object-path.md)
 - [Tail latency during faults](performance/tail-latency.md)
+- [The disk cost of transitions](performance/transition-cost.md)
 - [System calls and wake-ups in the transport](performance/transport-system-calls.md)
 - [Uncached reads: one replica reads the record](performance/uncached-reads.md)
 - [The sequential waits of a write](performance/write-latency.md)

@@ -29,7 +29,7 @@ func (f *fixture) createUpload(algorithm checksum.Algorithm) string {
 
 func (f *fixture) uploadPart(uploadID string, number int, data []byte) CompletedPart {
 	f.t.Helper()
-	stored, err := f.gateway.UploadPart(UploadPartInput{f.target, uploadID, number, makePayload(data)})
+	stored, err := f.gateway.UploadPart(UploadPartInput{f.target, uploadID, number, makePayload(data), nil})
 	checkCode(f.t, err, "")
 	return CompletedPart{number, `"` + stored.ETag + `"`, stored.Checksum}
 }
@@ -44,7 +44,7 @@ func TestMultipartUpload(t *testing.T) {
 		f.putObject(data[MinPartSize-7:])
 		replaced := f.uploadPart(id, 2, []byte("replaced"))
 		first, small := f.uploadPart(id, 2, data[:MinPartSize]), f.uploadPart(id, 5, nil)
-		copied, err := f.gateway.UploadPartCopy(UploadPartCopyInput{f.target, id, MaxPartNumber, CopySource{Target: f.target}, &Range{7, 106}})
+		copied, err := f.gateway.UploadPartCopy(UploadPartCopyInput{f.target, id, MaxPartNumber, CopySource{Target: f.target}, &Range{7, 106}, nil})
 		checkCode(t, err, "")
 		last := CompletedPart{Number: MaxPartNumber, ETag: copied.ETag}
 
@@ -86,7 +86,7 @@ func TestMultipartUpload(t *testing.T) {
 		checkCode(t, err, "")
 		checkEqual(t, "lists_last_part", len(list.Parts) == 1 && list.Parts[0].Number == 2 && list.Parts[0].Size == 100 && !list.IsTruncated, true)
 		checkCode(t, f.gateway.AbortUpload(f.target, id), CodeNoSuchUpload)
-		_, err = f.gateway.UploadPart(UploadPartInput{f.target, id, 1, makePayload(nil)})
+		_, err = f.gateway.UploadPart(UploadPartInput{f.target, id, 1, makePayload(nil), nil})
 		checkCode(t, err, CodeNoSuchUpload)
 	})
 }
@@ -110,7 +110,7 @@ func TestCompleteRaces(t *testing.T) {
 				case 2:
 					errs[index] = f.gateway.AbortUpload(f.target, id)
 				case 3:
-					_, errs[index] = f.gateway.UploadPart(UploadPartInput{f.target, id, 1, makePayload([]byte("other"))})
+					_, errs[index] = f.gateway.UploadPart(UploadPartInput{f.target, id, 1, makePayload([]byte("other")), nil})
 				default:
 					f.classifyBlobs()
 				}
