@@ -33,7 +33,7 @@ start_cluster() {
 	read -ra extra_flags <<<"${DEV_FLAGS:-}"
 	"$ringstore" dev --data-dir "$case_directory/cluster" --base-port "${BASE_PORT:-9000}" --nodes "$@" "${extra_flags[@]}" >"$case_directory/dev.log" 2>&1 &
 	dev_pid=$!
-	wait_until 120 is_cluster_ready
+	wait_until "${START_TIMEOUT:-120}" is_cluster_ready
 }
 
 stop_cluster() {

@@ -20,8 +20,8 @@ type blockCache struct {
 	releaseSteps []func()
 }
 
-func newBlockCache(baseBytes int64) blockCache {
-	stepCount := maxCacheGrowthFactor * baseBytes / cacheStepBytes
+func newBlockCache(baseBytes, maxBytes int64) blockCache {
+	stepCount := (maxBytes - baseBytes) / cacheStepBytes
 	// Pebble charges the active and the recycled memtable to the cache.
 	c := blockCache{cache: pebble.NewCache(baseBytes + 2*memtableBytes + stepCount*cacheStepBytes), maxStepCount: int(stepCount)}
 	c.fitToIndex(0)

@@ -55,12 +55,13 @@ func newDevice(e *environment) *Device {
 	d.segments = &segmentTable{
 		environment: e, segments: map[uint64]segment{}, compactionSignal: make(chan struct{}, 1), flushSignal: make(chan struct{}, 1),
 	}
-	d.space = &spaceAccount{environment: e, segments: d.segments, reserve: reserveFile{environment: e}}
+	d.space = &spaceAccount{environment: e, segments: d.segments, reserve: reserveFile{environment: e}, fullSignal: make(chan struct{}, 1)}
 	d.handles = &handleCache{environment: e}
 	d.index = &index{environment: e, space: d.space, segments: d.segments}
 	d.index.buffers.Store(&bufferSet{active: newWriteBuffer()})
 	d.space.countBufferBytes = d.index.countBufferBytes
-	d.index.cache.initialize(e.options.CacheBytes)
+	d.index.limits = computeMemoryLimits(e.options)
+	d.index.cache.initialize(d.index.limits.cacheBytes)
 	d.blobFiles = &blobFiles{environment: e, space: d.space, index: d.index, handles: d.handles, changed: make(chan struct{}, 1)}
 	d.containers = newContainerTable(d)
 	d.appender = newContainerWriter(d.containers)
@@ -275,7 +276,7 @@ func (d *Device) Commit(batch *Batch, done func(error)) error {
 
 // Status implements Store. FreeBytes excludes the reserve.
 func (d *Device) Status() Status {
-	estimate := d.space.measure()
+	estimate := d.space.measureForStatus(d.index.sequence.Load())
 	lossFlags := d.wal.lossFlags.Load()
 	return Status{
 		Sequence:            d.index.sequence.Load(),

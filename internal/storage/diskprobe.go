@@ -6,9 +6,10 @@ import (
 )
 
 // runProbes reads and writes one block in each Options.StallTimeout, so that the watchdog also finds a hung disk that
-// is idle, or whose reads all come from caches.
+// is idle, or whose reads all come from caches. It also samples the free space.
 func (d *Device) runProbes() {
 	for d.life.sleep(d.options.StallTimeout) {
+		d.space.measure()
 		d.probeFile(d.paths.getPath(identityName))
 		if d.options.IndexDirectory != d.options.Directory {
 			names, _ := d.fs.List(d.paths.getIndexPath()) // Only the duration matters.

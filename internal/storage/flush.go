@@ -49,7 +49,7 @@ func (f *flusher) runStep() (hasWorked bool, err error) {
 
 // isBufferAbove reports whether the active buffer has factor times the size at which it is flushed.
 func (i *index) isBufferAbove(factor int64) bool {
-	return i.buffers.Load().active.byteCount.Load() >= factor*i.options.tuning.writeBufferBytes
+	return i.buffers.Load().active.byteCount.Load() >= factor*i.limits.writeBufferBytes
 }
 
 // waitForBufferSpace is called by the one commit worker that writes. It also returns if the device stops.

@@ -45,6 +45,7 @@ type index struct {
 	space    *spaceAccount
 	segments *segmentTable
 	database *pebble.DB
+	limits   memoryLimits
 	// buffers is replaced only by the flusher, and its active buffer only under applyMutex.
 	buffers  atomic.Pointer[bufferSet]
 	sequence atomic.Uint64
@@ -110,7 +111,7 @@ func (i *index) buildPebbleOptions(isNew bool) *pebble.Options {
 }
 
 func (i *index) open(isNew bool) error {
-	i.blocks = newBlockCache(i.options.CacheBytes)
+	i.blocks = newBlockCache(i.limits.cacheBytes, i.limits.maxBlockCacheBytes)
 	defer i.blocks.cache.Unref()
 	options := i.buildPebbleOptions(isNew)
 	i.scheduler = newIndexScheduler()

@@ -100,7 +100,7 @@ func (f *flusher) runReclamation() {
 		cancel()
 	}()
 	interval := reclamationIntervalCount * f.options.tuning.maintenanceInterval
-	for pause := interval; f.life.sleep(pause); {
+	for pause := interval; f.life.waitForSignal(f.space.fullSignal) && f.life.sleep(pause); {
 		startTime := time.Now()
 		if err := f.reclaimIndexSpace(ctx); !f.life.isStopped() {
 			_ = f.index.handleError(err) // Status reports a failure.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ringstore/internal/storage/directio"
 )
 
 const defaultCacheBytes = 32 << 20
@@ -27,9 +29,13 @@ type Options struct {
 	ReadOnly bool
 	// CapacityBytes limits the disk space of the device, apart from its write-ahead log. Zero leaves only the filesystem's limit.
 	CapacityBytes uint64
-	// CacheBytes bounds each of the index's block cache and value cache, which grow with use. The
-	// default is 32 MiB. A value cache with many hits may double. A large index adds up to 10 times as much for its filters and index blocks.
+	// MemoryBytes bounds the sum of the write buffer, the caches and the record filter, which grow with use. Zero selects DefaultMemoryBytes.
+	MemoryBytes int64
+	// CacheBytes, unless it is zero, sizes the block cache and the value cache regardless of MemoryBytes. A value cache with many
+	// hits may double. A large index adds up to 10 times as much for its filters and index blocks.
 	CacheBytes int64
+	// WALBytes, unless it is zero, replaces the 8 MiB of a new write-ahead log. A new device also reserves at most a quarter of it.
+	WALBytes int64
 	// FS defaults to the operating system's filesystem.
 	FS vfs.FS
 	// Logger defaults to slog.Default.
@@ -92,9 +98,11 @@ var defaultTuning = tuning{
 
 func newEnvironment(options Options) *environment {
 	options.IndexDirectory = cmp.Or(options.IndexDirectory, options.Directory)
-	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
 	options.Logger = cmp.Or(options.Logger, slog.Default()).With("directory", options.Directory)
 	options.tuning = cmp.Or(options.tuning, defaultTuning)
+	if options.WALBytes != 0 {
+		options.tuning.walBytes = directio.RoundUpToBlock(max(options.WALBytes, minWALBytes))
+	}
 	if options.ObserveProgress == nil {
 		options.ObserveProgress = func() {}
 	}

@@ -111,7 +111,7 @@ func (i *index) countAbsentRecord() {
 	}
 }
 
-// rebuildRecordFilter builds a filter for twice the stored records, within twice Options.CacheBytes.
+// rebuildRecordFilter builds a filter for twice the stored records, within maxFilterBytes.
 // The applier adds the keys of later frames, and the scan those of all earlier ones.
 func (i *index) rebuildRecordFilter() error {
 	r := &i.records
@@ -121,7 +121,7 @@ func (i *index) rebuildRecordFilter() error {
 		return err
 	}
 	capacity := 2 * max(int64(recordBytes/minRecordTableBytes), r.scannedCount, minFilterKeyCount)
-	filter := &bloomFilter{words: make([]atomic.Uint64, 1+min(capacity/keysPerFilterWord, i.options.CacheBytes/4))}
+	filter := &bloomFilter{words: make([]atomic.Uint64, 1+min(capacity/keysPerFilterWord, i.limits.maxFilterBytes/8))}
 	i.applyMutex.Lock()
 	r.next = filter
 	i.applyMutex.Unlock()

@@ -67,7 +67,7 @@ func TestLookupsBuildAndEnlargeRecordFilter(t *testing.T) {
 }
 
 func TestBlockCacheFollowsIndexSize(t *testing.T) {
-	blocks := newBlockCache(defaultCacheBytes)
+	blocks := newBlockCache(defaultCacheBytes, (1+maxCacheGrowthFactor)*defaultCacheBytes)
 	defer blocks.cache.Unref()
 	for _, testCase := range []struct{ tableMiB, expectedGrowthMiB int }{{100, 0}, {4800, 100}, {1 << 20, 256}, {960, 20}} {
 		blocks.fitToIndex(int64(testCase.tableMiB) << 20)

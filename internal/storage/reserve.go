@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -24,7 +25,8 @@ type reserveFile struct {
 // getTargetBytes grows with the data, so that any segment can be relocated and a new device stays small.
 func (r *reserveFile) getTargetBytes(estimate spaceEstimate) int64 {
 	step := r.options.tuning.reserveStepBytes
-	target := min(max(estimate.usedBytes/16, min(estimate.usedBytes, 32*step), 2*step), getReserveBytes(estimate.totalBytes)/2)
+	minBytes := min(2*step, cmp.Or(r.options.WALBytes/4, 2*step))
+	target := min(max(estimate.usedBytes/16, min(estimate.usedBytes, 32*step), minBytes), getReserveBytes(estimate.totalBytes)/2)
 	return target / step * step
 }
 

@@ -15,7 +15,8 @@ import (
 
 const (
 	// A chunk is one write. The kernel's cost for each byte falls with its size, because it allocates larger folios.
-	pendingChunkBytes = 1 << 20
+	pendingChunkBytes    = 1 << 20
+	minPendingChunkBytes = 64 << 10
 	// A frame from minRetainedFrameBytes is a chunk of its own, and is not copied.
 	minRetainedFrameBytes = 256 << 10
 )
@@ -70,7 +71,8 @@ func (s *segmentFiles) addPending(position logPosition, frame []byte, memory *bu
 	}
 	last := len(s.chunks) - 1
 	if last < s.frozenCount || s.chunks[last].getEnd() != position || len(frame) > cap(s.chunks[last].data)-len(s.chunks[last].data) {
-		memory = buffer.Get(max(len(frame), pendingChunkBytes))
+		// The chunks double, so that a device with few writes holds little memory.
+		memory = buffer.Get(max(len(frame), int(min(s.space.pendingBytes.Load(), pendingChunkBytes)), minPendingChunkBytes))
 		s.chunks = append(s.chunks, pendingChunk{position: position, data: memory.Data[:0], memory: memory})
 		last++
 	}

@@ -50,6 +50,10 @@ type spaceAccount struct {
 	outOfSpaceTime time.Time
 	// sampled is nil unless a sample is in progress, whose end closes it.
 	sampled chan struct{}
+	// idleSequence is the Status.Sequence of the latest sample for a Status, or 0 if the device has been full since.
+	idleSequence uint64
+	// fullSignal follows each estimate without free space.
+	fullSignal chan struct{}
 }
 
 type spaceEstimate struct {
@@ -80,7 +84,26 @@ func (e spaceEstimate) isUnderPressure() bool { return e.getFreeBytes() < e.tota
 func (s *spaceAccount) measure() spaceEstimate {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isNewSample := s.refreshSampleLocked()
+	return s.estimateLocked(s.refreshSampleLocked(s.options.tuning.maintenanceInterval))
+}
+
+// measureForStatus leaves the samples of an idle device to its probes, because a node asks for the Status of each device
+// many times a second. A write is admitted by measure.
+func (s *spaceAccount) measureForStatus(sequence uint64) spaceEstimate {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maxAge := s.options.tuning.maintenanceInterval
+	if sequence != 0 && sequence == s.idleSequence {
+		maxAge = max(maxAge, 2*s.options.StallTimeout)
+	}
+	isNewSample := s.refreshSampleLocked(maxAge)
+	if isNewSample {
+		s.idleSequence = sequence
+	}
+	return s.estimateLocked(isNewSample)
+}
+
+func (s *spaceAccount) estimateLocked(isNewSample bool) spaceEstimate {
 	usedBytes := s.getWrittenBytes() + s.reservedBytes.Load()
 	estimate := spaceEstimate{
 		usedBytes:        usedBytes,
@@ -93,6 +116,10 @@ func (s *spaceAccount) measure() spaceEstimate {
 		estimate.totalBytes, estimate.quotaBytes = min(s.totalBytes, capacity), capacity-usedBytes
 	}
 	s.estimateIndexSpaceLocked(&estimate)
+	if estimate.getFreeBytes() <= 0 {
+		s.idleSequence = 0
+		notify(s.fullSignal)
+	}
 	if isNewSample {
 		s.segments.deviceBytes.Store(estimate.totalBytes)
 	}

@@ -5,11 +5,11 @@ import "time"
 // maxSampleWait is the time after the start of a sample from which callers use the previous one.
 const maxSampleWait = 100 * time.Millisecond
 
-// refreshSampleLocked samples the filesystems if that is due, and reports whether it has waited for a new sample. It releases
-// the mutex meanwhile, and does not wait for a statfs that hangs, because Status and Commit must not block.
-func (s *spaceAccount) refreshSampleLocked() (isNewSample bool) {
+// refreshSampleLocked samples the filesystems if the latest sample is older than maxAge, and reports whether it has waited for that.
+// It releases the mutex meanwhile, and does not wait for a statfs that hangs, because Status and Commit must not block.
+func (s *spaceAccount) refreshSampleLocked(maxAge time.Duration) (isNewSample bool) {
 	if s.sampled == nil {
-		if time.Since(s.sampleTime) < s.options.tuning.maintenanceInterval {
+		if time.Since(s.sampleTime) < maxAge {
 			return false
 		}
 		s.sampleTime, s.sampled = time.Now(), make(chan struct{})

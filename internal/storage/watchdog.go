@@ -61,10 +61,13 @@ type watchdog struct {
 	drivePrefixes [driveCount]string
 	// stalled is closed under mutex. finished is closed by finish.
 	stalled, finished chan struct{}
+	// checkSignal starts the checks, which pause while no call runs.
+	checkSignal chan struct{}
 
 	mutex        sync.Mutex
 	checkCount   int
 	runningCount int
+	isChecking   bool
 	// idle is signalled when runningCount becomes 0.
 	idle           sync.Cond
 	deferredCloses []func() error
@@ -91,7 +94,7 @@ type runningCall struct {
 func newWatchdog(life *lifecycle, options Options) *watchdog {
 	w := &watchdog{
 		life: life, stallTimeout: options.StallTimeout, mustWait: options.MustWait, observeProgress: options.ObserveProgress,
-		stalled: make(chan struct{}), finished: make(chan struct{}),
+		stalled: make(chan struct{}), finished: make(chan struct{}), checkSignal: make(chan struct{}, 1),
 	}
 	w.idle.L = &w.mutex
 	for drive, directory := range [driveCount]string{options.Directory, options.IndexDirectory} {
@@ -154,6 +157,10 @@ func (w *watchdog) beginCall(class callClass, path string) (index int, _ error) 
 	}
 	table.calls[index] = runningCall{path: path, startTime: time.Now(), startCheck: w.checkCount}
 	w.runningCount++
+	if !w.isChecking {
+		w.isChecking = true
+		notify(w.checkSignal)
+	}
 	return index, nil
 }
 
@@ -225,17 +232,24 @@ func (w *watchdog) deferClose(closeFile func() error) {
 
 // runChecks returns after a stall or finish.
 func (w *watchdog) runChecks() {
+	var checkTimeout <-chan time.Time
 	for !w.isStalled() {
+		isChecking := true
 		select {
 		case <-w.finished:
 			return
-		case <-time.After(w.stallTimeout / stallCheckCount):
-			w.checkCalls()
+		case <-w.checkSignal:
+		case <-checkTimeout:
+			isChecking = w.checkCalls()
+		}
+		if isChecking {
+			checkTimeout = time.After(w.stallTimeout / stallCheckCount)
 		}
 	}
 }
 
-func (w *watchdog) checkCalls() {
+// checkCalls reports whether another check must follow without a signal.
+func (w *watchdog) checkCalls() (isChecking bool) {
 	mayStall := w.life.isStopped() || !w.mustWait()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -252,12 +266,14 @@ func (w *watchdog) checkCalls() {
 				_ = w.life.fail(fmt.Errorf("%w: operation=%v path=%q duration=%v",
 					ErrStalled, class, call.path, time.Since(call.startTime).Round(time.Millisecond)))
 				close(w.stalled)
-				return
+				return false
 			}
 			isDelayed = isDelayed || silentCount >= delayCheckCount
 		}
 		table.isDelayed.Store(isDelayed)
 	}
+	w.isChecking = w.runningCount > 0
+	return w.isChecking
 }
 
 // finish follows the last call of the device. It blocks while the disk hangs.

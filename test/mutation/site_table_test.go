@@ -6,6 +6,10 @@ var siteGroups = []mutationGroup{
 		{"rack-limit", "cluster/ring", "computeLimits", "t.survivesZoneLoss()", "false"},
 		{"rack-spread", "cluster/ring", "canAdd", "== spread.maxZoneCounts[location.zone]", "< 0"},
 	}},
+	{[]string{"internal/storage"}, []mutation{
+		{"call-resumes-watchdog-checks", "storage", "beginCall", "notify(w.checkSignal)", ""},
+		{"full-device-is-sampled", "storage", "estimateLocked", "s.idleSequence = 0", ""},
+	}},
 	{[]string{"internal/service/admin"}, []mutation{
 		{"site-verdict-next-list", "service/admin", "assessDomains", "placement.Next}", "nil}"},
 		{"site-verdict-writes", "service/admin", "assessDomains", "< policy.WriteCount()", "< 0"},

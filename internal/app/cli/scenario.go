@@ -36,7 +36,7 @@ func setScenarioAction(command *cobra.Command, seed *uint64, rate *int, execute 
 		if duration, err := command.Flags().GetDuration("duration"); err == nil && duration <= 0 {
 			return newUsageError("--duration=%v is not positive", duration)
 		}
-		if err := checkPositiveFlags(command, "nodes", "partitions", "objects", "rate", "clients"); err != nil {
+		if err := checkPositiveFlags(command, "nodes", "devices", "partitions", "objects", "rate", "clients"); err != nil {
 			return err
 		}
 		if !command.Flags().Changed("seed") {
@@ -74,6 +74,8 @@ violation.`
 		flags.DurationVar(&options.Duration, "duration", time.Minute, "time during which faults start")
 		flags.StringSliceVar(&options.Procedures, "procedures", scenario.ListProcedures(),
 			"comma-separated `NAMES` of the operator's procedures; if given, the run lasts until each has run, and '' selects none")
+	} else {
+		flags.IntVar(&options.DeviceCount, "devices", 1, "number of devices of each node")
 	}
 	setScenarioAction(command, &options.Seed, &options.Rate, func(progress io.Writer) (*scenario.Report, error) {
 		options.Progress, options.RunsAllProcedures = progress, flags.Changed("procedures")

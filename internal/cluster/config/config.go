@@ -68,9 +68,13 @@ type Node struct {
 	StateDirectory   string   `toml:"state_directory" path:"" help:"directory of the cached catalog"`
 	MemoryDirectory  string   `toml:"memory_directory,omitempty" path:"" help:"directory on a tmpfs that keeps the log positions of the devices through a crash (default /dev/shm/ringstore-UID)"`
 	ReloadSocketPath string   `toml:"reload_socket,omitempty" path:"" help:"Unix socket on which the node serves 'ringstore node reload' (default none)"`
+	IndexMemoryBytes int64    `toml:"index_memory_bytes,omitempty" help:"memory for the caches and write buffers of all devices (default 1073741824)"`
 	HasGateway       bool     `toml:"gateway" help:"serve S3 on s3_address (default true)"`
 	Devices          []Device `toml:"device"`
 }
+
+// The bounds of Device.WALBytes. The larger is its default.
+const MinWALBytes, MaxWALBytes = 256 << 10, 8 << 20
 
 // Device is one disk of a node.
 type Device struct {
@@ -79,9 +83,10 @@ type Device struct {
 	Directory string `toml:"directory" path:""`
 	// IndexDirectory is empty if the index is inside Directory.
 	IndexDirectory string `toml:"index_directory,omitempty" path:""`
-	// CapacityBytes and CacheBytes are 0 for the defaults of the storage engine.
+	// CapacityBytes, CacheBytes and WALBytes are 0 for the defaults of the storage engine.
 	CapacityBytes int64 `toml:"capacity_bytes,omitempty"`
 	CacheBytes    int64 `toml:"cache_bytes,omitempty"`
+	WALBytes      int64 `toml:"wal_bytes,omitempty"`
 }
 
 // ListDirectories returns Directory, and IndexDirectory if it is set.

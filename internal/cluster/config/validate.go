@@ -206,6 +206,8 @@ func (n *Node) validate(v *validator) {
 	}
 	checkDirectory("state_directory", n.StateDirectory)
 	v.checkValue(len(n.Devices) > 0, "device", "at least one [[device]] table is required")
+	v.checkValue(n.IndexMemoryBytes == 0 || n.IndexMemoryBytes >= int64(len(n.Devices))<<20 && n.IndexMemoryBytes <= 1<<40,
+		"index_memory_bytes", "%d is not from 1 MiB for each device to 1 TiB", n.IndexMemoryBytes)
 	names := map[string]bool{}
 	for index, device := range n.Devices {
 		prefix := fmt.Sprintf("device[%d].", index)
@@ -219,5 +221,7 @@ func (n *Node) validate(v *validator) {
 		}
 		v.checkValue(device.CapacityBytes >= 0, prefix+"capacity_bytes", "%d is negative", device.CapacityBytes)
 		v.checkValue(device.CacheBytes >= 0, prefix+"cache_bytes", "%d is negative", device.CacheBytes)
+		v.checkValue(device.WALBytes == 0 || device.WALBytes >= MinWALBytes && device.WALBytes <= MaxWALBytes, prefix+"wal_bytes",
+			"%d is not from %d to %d", device.WALBytes, MinWALBytes, MaxWALBytes)
 	}
 }

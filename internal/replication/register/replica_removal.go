@@ -79,11 +79,14 @@ func (s *Server) ListRemovalCandidates(device ring.DeviceID) ([]ring.PartitionID
 	m := s.environment.Maps.Current()
 	cutoff := d.makeReclaimCutoff(m, s.environment.Maps.ClusterTime())
 	return listPartitions(d.listReplicas(func(r *replica) bool {
-		placement, _ := m.FindPlacement(r.partition)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		held := r.state.Markers
-		if placement.IsJoint() || r.isRecovering.Load() || !r.sweptThrough.Less(held.Floor) {
+		held := &r.state.Markers
+		if r.isRecovering.Load() || !r.sweptThrough.Less(held.Floor) {
+			return false
+		}
+		placement, _ := m.FindPlacement(r.partition)
+		if placement.IsJoint() {
 			return false
 		}
 		if slices.Contains(placement.Primaries(), device) {

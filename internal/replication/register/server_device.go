@@ -3,7 +3,6 @@ package register
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -64,6 +63,8 @@ type device struct {
 
 	mutex    sync.RWMutex
 	replicas map[ring.PartitionID]*replica
+	// replicaList holds the same replicas. It only grows, so a scan needs no copy.
+	replicaList []*replica
 }
 
 // openDevice loads all replicas. m must be at least as new as the issue of disk.Incarnation.
@@ -174,17 +175,21 @@ func (d *device) getReplica(partition ring.PartitionID) *replica {
 	if d.replicas[partition] == nil {
 		r = &replica{device: d, partition: partition, feedLock: sched.NewSemaphore(d.runtime, 1)}
 		r.visible.Store(&visibleState{})
-		d.replicas[partition] = r
+		d.replicas[partition], d.replicaList = r, append(d.replicaList, r)
 	}
 	return d.replicas[partition]
 }
 
 // listReplicas returns, in partition order, the replicas for which isSelected holds.
-func (d *device) listReplicas(isSelected func(*replica) bool) []*replica {
+func (d *device) listReplicas(isSelected func(*replica) bool) (replicas []*replica) {
 	d.mutex.RLock()
-	replicas := slices.AppendSeq(make([]*replica, 0, len(d.replicas)), maps.Values(d.replicas))
+	all := d.replicaList
 	d.mutex.RUnlock()
-	replicas = slices.DeleteFunc(replicas, func(r *replica) bool { return !isSelected(r) })
+	for _, r := range all {
+		if isSelected(r) {
+			replicas = append(replicas, r)
+		}
+	}
 	slices.SortFunc(replicas, func(a, b *replica) int { return int(a.partition) - int(b.partition) })
 	return replicas
 }

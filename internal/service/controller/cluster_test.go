@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -34,6 +35,12 @@ const (
 
 // TestMain runs all tests at once even on few cores, because they mostly wait for timeouts.
 func TestMain(m *testing.M) {
+	if arguments := os.Getenv(processVariable); arguments != "" {
+		if err := runControllerProcess(strings.Split(arguments, "\n")); err != nil {
+			panic(err)
+		}
+		return
+	}
 	if err := flag.Set("test.parallel", "16"); err != nil {
 		panic(err)
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,13 +68,16 @@ type deviceManager struct {
 
 // openDevices fails only if no device opens. allowEmpty does not apply to later starts.
 func openDevices(
-	ctx context.Context, connection *member.Connection, settings []config.Device, evidence *evidenceSet, allowEmpty bool,
+	ctx context.Context, connection *member.Connection, settings config.Node, evidence *evidenceSet, allowEmpty bool,
 ) (*deviceManager, error) {
-	m := &deviceManager{connection: connection, settings: settings, running: map[string]*device{}, locks: map[string]*sched.Semaphore{}}
+	m := &deviceManager{
+		connection: connection, settings: settings.Devices, running: map[string]*device{}, locks: map[string]*sched.Semaphore{},
+	}
 	m.opener = deviceOpener{
 		getMap: connection.Follower.Current, node: ring.NodeID(connection.Credentials.Peer().ID), stallTimeout: diskStallTimeout,
 		permitsFormat5: func() bool { return connection.Follower.Current().ClusterVersion.Permits(rpc.GateDeviceFormat5) },
 		mountPoints:    new(sync.Map), evidence: evidence,
+		memoryBytes: cmp.Or(settings.IndexMemoryBytes, storage.DefaultMemoryBytes) / int64(len(settings.Devices)),
 		// A failed device needs a new incarnation, which only a started node with controllers can obtain.
 		mustStayOpen: func() bool { return ctx.Err() == nil && (!m.hasStarted.Load() || !connection.Follower.IsConnected()) },
 	}

@@ -59,7 +59,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 	}
 	closeConnection := sync.OnceFunc(connection.Close)
 	defer closeConnection()
-	devices, err := openDevices(ctx, connection, settings.Devices, evidence, allowEmpty)
+	devices, err := openDevices(ctx, connection, settings, evidence, allowEmpty)
 	if err != nil {
 		return err
 	}

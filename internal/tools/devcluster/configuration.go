@@ -102,7 +102,12 @@ func (c *Cluster) defineNode(index int) *Process {
 	p.Endpoint, p.MetricsAddress = c.layout.getNodeAddress(index, portS3), c.layout.getNodeAddress(index, portNodeMetrics)
 	var devices []config.Device
 	for _, spec := range c.listDeviceSpecs() {
-		devices = append(devices, config.Device{Name: spec.Name, Directory: filepath.Join(p.DataDirectory, spec.Name)})
+		device := config.Device{Name: spec.Name, Directory: filepath.Join(p.DataDirectory, spec.Name)}
+		if c.layout.DeviceCount > 1 {
+			// The devices share one filesystem, on which a node should take no more space than with one.
+			device.WALBytes = max(config.MaxWALBytes/int64(c.layout.DeviceCount), config.MinWALBytes)
+		}
+		devices = append(devices, device)
 	}
 	p.file = &config.Node{
 		Process:        p.makeProcessConfig(c.getNodeThreadCount()),

@@ -35,23 +35,32 @@ type host struct {
 	id           ring.NodeID
 	device       ring.DeviceID
 	node, daemon *devcluster.Process
+	// weightedDevice is the name of the device that makeWeight selects, or empty for all.
+	weightedDevice string
+}
+
+func (h host) hasDevice(m *catalog.Map, device ring.DeviceID) bool {
+	return m.FindDevice(device).Node == h.id
 }
 
 func (h host) makeWeight(weight int) controlapi.DeviceWeight {
-	selector := controlapi.DeviceSelector{Node: h.node.Name, Device: devcluster.DeviceName}
+	selector := controlapi.DeviceSelector{Node: h.node.Name, Device: h.weightedDevice}
 	return controlapi.DeviceWeight{Selector: selector, Weight: uint32(weight)}
 }
 
 func (r *run) getMap() *catalog.Map { return r.administrator.Follower.Current() }
 
 func (r *run) listHosts() (hosts []host) {
-	m, daemons := r.getMap(), r.cluster.Daemons()
+	m, daemons, weightedDevice := r.getMap(), r.cluster.Daemons(), devcluster.DeviceName
+	if r.options.DeviceCount > 1 {
+		weightedDevice = ""
+	}
 	for index, node := range r.cluster.Nodes() {
 		if slices.Contains(r.removedNodes, node) {
 			continue
 		}
 		id := m.FindNodeByName(node.Name).ID
-		hosts = append(hosts, host{index, id, m.FindDeviceByName(id, devcluster.DeviceName).ID, node, daemons[index]})
+		hosts = append(hosts, host{index, id, m.FindDeviceByName(id, devcluster.DeviceName).ID, node, daemons[index], weightedDevice})
 	}
 	return hosts
 }

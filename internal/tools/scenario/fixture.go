@@ -58,9 +58,10 @@ type fixture struct {
 }
 
 // writeFixture divides count objects among buckets. Unless primary is 0, it is a record primary of each.
-func (r *run) writeFixture(gateways history.Gateways, buckets []string, prefix string, count int, primary ring.DeviceID) (*fixture, error) {
+func (r *run) writeFixture(gateways history.Gateways, buckets []string, prefix string, count int, primary ring.NodeID) (*fixture, error) {
+	m := r.getMap()
 	f, err := r.planFixture(gateways, buckets, prefix, count, func(placement ring.Placement) bool {
-		return primary == 0 || slices.Contains(placement.Primaries(), primary)
+		return primary == 0 || slices.ContainsFunc(placement.Primaries(), func(id ring.DeviceID) bool { return m.FindDevice(id).Node == primary })
 	})
 	if err != nil {
 		return nil, err

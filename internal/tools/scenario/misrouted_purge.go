@@ -37,7 +37,7 @@ type misroutedPurge struct {
 }
 
 func (p *misroutedPurge) sendMisroutedRequests() error {
-	live, err := p.writeFixture(p.gateways, defaultBuckets, "live/", misledObjectCount, p.host.device)
+	live, err := p.writeFixture(p.gateways, defaultBuckets, "live/", misledObjectCount, p.host.id)
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (p *misroutedPurge) fillReusedBuckets() (*fixture, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.writeFixture(p.gateways, names, "reused/", misledObjectCount, p.host.device)
+	return p.writeFixture(p.gateways, names, "reused/", misledObjectCount, p.host.id)
 }
 
 func (p *misroutedPurge) purgeRecreatedName() error {

@@ -119,15 +119,15 @@ func (d misledDaemon) planPurge(f *fixture) (plan removal.Plan, err error) {
 	return plan, nil
 }
 
-// listTargets names the copies of f that belong on the device of d.
+// listTargets names the copies of f that belong on a device of d.
 func (d misledDaemon) listTargets(f *fixture) (targets []removal.Target, err error) {
 	held, err := f.readHoldings(d.host)
 	for _, o := range f.objects {
 		placement, _ := d.getMap().Locate(o.key)
-		if copies := held.copies[o.key]; len(copies) == 1 && slices.Contains(placement.Primaries(), d.host.device) &&
+		if copies := held.copies[o.key]; len(copies) == 1 && slices.Contains(placement.Primaries(), copies[0].Device) &&
 			len(targets) < misledObjectCount {
 			targets = append(targets, removal.Target{
-				Device: d.host.device, Partition: placement.Partition, Blobs: []blob.Name{{Owner: o.key, ID: copies[0].Blob}},
+				Device: copies[0].Device, Partition: placement.Partition, Blobs: []blob.Name{{Owner: o.key, ID: copies[0].Blob}},
 			})
 		}
 	}

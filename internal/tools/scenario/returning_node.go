@@ -79,7 +79,7 @@ type absence struct {
 
 func (a *absence) writeObjects() (err error) {
 	if a.fixture, err = a.writeFixture(a.listOtherGateways(a.host), defaultBuckets, a.name+"/", a.getObjectCount(),
-		a.host.device); err != nil {
+		a.host.id); err != nil {
 		return err
 	}
 	count := len(a.fixture.objects)

@@ -28,14 +28,16 @@ const (
 )
 
 const (
-	minObjectCount = 400
-	clientCount    = 64
-	cacheBytes     = 8 << 20
+	minObjectCount   = 400
+	clientCount      = 64
+	indexMemoryBytes = 64 << 20
 )
 
 // Options configures one run.
 type Options struct {
 	NodeCount int
+	// DeviceCount is the number of devices of each node. Chaos needs 1, for which 0 stands.
+	DeviceCount int
 	// PartitionCount and ObjectCount are 0 for counts that suit NodeCount.
 	PartitionCount, ObjectCount int
 	// Seed determines the faults and the operations, but not their interleaving.
@@ -121,8 +123,8 @@ func (r *run) executeScenario(s *Scenario) (err error) {
 	} else {
 		historyPath = filepath.Join(r.options.Directory, "history.jsonl")
 	}
-	r.logEvent("starting %d nodes, their daemons and %d controllers with %d partitions per policy, seed %d", r.NodeCount,
-		devcluster.ControllerCount, r.PartitionCount, r.Seed)
+	r.logEvent("starting %d nodes of %d devices, their daemons and %d controllers with %d partitions per policy, seed %d", r.NodeCount,
+		max(1, r.options.DeviceCount), devcluster.ControllerCount, r.PartitionCount, r.Seed)
 	if err := r.startCluster(s); err != nil {
 		return err
 	}
@@ -158,7 +160,7 @@ func (r *run) startCluster(s *Scenario) (err error) {
 	defer cancel()
 	r.cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Directory: r.options.Directory, Executable: r.options.Executable, NodeCount: r.NodeCount, PartitionCount: r.PartitionCount,
-		SpareNodeCount: maxAddedNodeCount,
+		DeviceCount: r.options.DeviceCount, SpareNodeCount: maxAddedNodeCount,
 		RetainsCrashes: true,
 		Settings:       []string{"checkpoint-interval=" + r.getCheckpointInterval().String()},
 		// Go listens with Multipath TCP by default, which lacks the socket options of package netfault.
@@ -166,7 +168,7 @@ func (r *run) startCluster(s *Scenario) (err error) {
 		EditConfig: func(_ string, file config.File) {
 			switch file := file.(type) {
 			case *config.Node:
-				file.Devices[0].CacheBytes = cacheBytes
+				file.IndexMemoryBytes = max(indexMemoryBytes, int64(len(file.Devices))<<20)
 			case *config.Daemon:
 				file.RemovalDelayMilliseconds = int(s.removalDelay.Milliseconds())
 			}

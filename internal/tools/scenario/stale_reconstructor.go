@@ -83,24 +83,24 @@ func (s *staleReconstructor) createHandoffCopies() (err error) {
 		return err
 	}
 	if s.fixture, err = s.writeFixture(s.listOtherGateways(primary), defaultBuckets, "handoff/", s.getObjectCount()/4,
-		primary.device); err != nil {
+		primary.id); err != nil {
 		return err
 	}
 	// The primary's disk is emptied later, so only the copies on the other disks must stay.
 	if s.before, err = s.fixture.readHoldings(s.hosts[1:]...); err != nil {
 		return err
 	}
-	m, isHolder, handoffCount := s.getMap(), map[ring.DeviceID]bool{}, 0
+	m, isHolder, handoffCount := s.getMap(), map[ring.NodeID]bool{}, 0
 	for key, copies := range s.before.copies {
 		placement, _ := m.Locate(key)
 		for _, stored := range copies {
 			if !slices.Contains(placement.BlobPrimaries(), stored.Device) {
-				isHolder[stored.Device] = true
+				isHolder[m.FindDevice(stored.Device).Node] = true
 				handoffCount++
 			}
 		}
 	}
-	s.holders = slices.DeleteFunc(slices.Clone(s.hosts), func(h host) bool { return !isHolder[h.device] })
+	s.holders = slices.DeleteFunc(slices.Clone(s.hosts), func(h host) bool { return !isHolder[h.id] })
 	if len(s.holders) < 2 {
 		return fmt.Errorf("node_count=%d hold handoff copies, expected at least 2", len(s.holders))
 	}
@@ -326,9 +326,10 @@ func (s *staleReconstructor) moveAwayAndBack() error {
 
 // countCoordinatedMoves returns the number of moves that wait for the daemon of h.
 func (s *staleReconstructor) countCoordinatedMoves(h host) (count int) {
-	for _, policyRing := range s.getMap().Rings {
+	m := s.getMap()
+	for _, policyRing := range m.Rings {
 		for placement := range policyRing.JointPlacements() {
-			if placement.Primaries()[0] == h.device {
+			if h.hasDevice(m, placement.Primaries()[0]) {
 				count++
 			}
 		}

@@ -9,7 +9,7 @@ import (
 func (m *Monitor) ListConfirmedMoves(current *catalog.Map) map[ring.DeviceID][]ring.PartitionID {
 	partitions := map[ring.DeviceID][]ring.PartitionID{}
 	for _, observed := range m.nodes {
-		if observed.heartbeat == nil || observed.heartbeat.RestoreEpoch != current.GetRestoreEpoch() {
+		if !observed.listsPartitions || observed.heartbeat.RestoreEpoch != current.GetRestoreEpoch() {
 			continue
 		}
 		for _, entry := range observed.heartbeat.Devices {

@@ -10,7 +10,7 @@ import (
 func (m *Monitor) ListDiscardedPartitions() map[ring.DeviceID][]ring.PartitionID {
 	partitions := map[ring.DeviceID][]ring.PartitionID{}
 	for _, observed := range m.nodes {
-		if observed.heartbeat == nil {
+		if !observed.listsPartitions {
 			continue
 		}
 		for _, entry := range observed.heartbeat.Devices {

@@ -43,6 +43,8 @@ type observation struct {
 	revision catalog.Revision
 	// heartbeat is nil until the first one after the node's start.
 	heartbeat *controlapi.Heartbeat
+	// listsPartitions means that a device of heartbeat has discarded partitions or confirmed moves.
+	listsPartitions bool
 }
 
 // New returns the Monitor of a leader that has applied all entries of earlier terms before now.
@@ -74,7 +76,9 @@ func (m *Monitor) RecordHeartbeat(
 	if err := s.CheckNode(node); err != nil {
 		return nil, err
 	}
+	listsPartitions := false
 	for _, entry := range heartbeat.Devices {
+		listsPartitions = listsPartitions || len(entry.DiscardedPartitions)+len(entry.ConfirmedMoves) > 0
 		device := s.FindOwnedDevice(node, entry.Device)
 		if device == nil {
 			return nil, rpc.Errorf(rpc.CodeForbidden, "heartbeat of node_id=%d lists foreign device=%d", node, entry.Device)
@@ -85,7 +89,7 @@ func (m *Monitor) RecordHeartbeat(
 		}
 	}
 	m.clampCollectionTime(heartbeat, now)
-	m.nodes[node] = observation{now, m.nodes[node].revision, heartbeat}
+	m.nodes[node] = observation{now, m.nodes[node].revision, heartbeat, listsPartitions}
 	m.RecordWitnessed(node, heartbeat.Witnessed)
 	m.RecordRevision(node, min(heartbeat.Revision, s.Map().Revision))
 	// The lease runs from a time before the start of any later term, whose leader waits for it to lapse.

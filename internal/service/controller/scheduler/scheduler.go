@@ -37,6 +37,9 @@ type Scheduler struct {
 	members [ring.PolicyCount][]ring.Member
 	// pendingMoves holds the moves that have not started, by policy.
 	pendingMoves [ring.PolicyCount][]ring.Move
+	// counts is the result of the latest UpdatePlan, for countedMap.
+	countedMap *catalog.Map
+	counts     MoveCounts
 }
 
 func listMembers(m *catalog.Map, policy ring.Policy) (members []ring.Member) {
@@ -110,6 +113,7 @@ func (s *Scheduler) UpdatePlan(input Input) (counts MoveCounts, err error) {
 			}
 		}
 	}
+	s.countedMap, s.counts = input.Map, counts
 	return counts, nil
 }
 
@@ -121,7 +125,8 @@ func (s *Scheduler) AreAllFinished(input Input) bool {
 			jointCount += policyRing.JointCount()
 		}
 	}
-	if jointCount == 0 || len(input.FinishedMoves) < jointCount {
+	// The rebalancer asks many times for each Map, and UpdatePlan takes time for each device and pending move.
+	if jointCount == 0 || len(input.FinishedMoves) < jointCount || s.countedMap == input.Map && s.counts.MovingCount > jointCount {
 		return false
 	}
 	counts, err := s.UpdatePlan(input)

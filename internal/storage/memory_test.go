@@ -1,0 +1,79 @@
+package storage
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ringstore/internal/testing/testutil"
+)
+
+func TestMemoryLimitsOfAllDevicesFitTheNode(t *testing.T) {
+	for _, deviceCount := range []int64{1, 2, 24, 128} {
+		limits := computeMemoryLimits(Options{MemoryBytes: DefaultMemoryBytes / deviceCount, tuning: defaultTuning})
+		totalBytes := deviceCount * (limits.writeBufferBytes + maxReuseFactor*limits.cacheBytes + limits.maxBlockCacheBytes + limits.maxFilterBytes)
+		if totalBytes > DefaultMemoryBytes || limits.maxBlockCacheBytes < limits.cacheBytes {
+			t.Errorf("device_count=%d: limits=%+v have total_bytes=%d, expected at most %d", deviceCount, limits, totalBytes, DefaultMemoryBytes)
+		}
+	}
+}
+
+func TestDeviceStaysWithinItsMemory(t *testing.T) {
+	const memoryBytes, recordCount = 1 << 20, 50_000
+	device := openDevice(t, Options{Directory: t.TempDir(), ClusterID: "test", DeviceID: 1, AllowEmpty: true, MemoryBytes: memoryBytes})
+	defer device.Close()
+	testutil.RequireNoError(t, storeRecords(device, 0, recordCount))
+	testutil.WaitUntil(t, time.Minute, "the write buffer was flushed", func() bool { return device.index.countBufferBytes() <= memoryBytes/4 })
+	if cachedBytes := device.index.cache.table.Load().byteCount.Load(); cachedBytes == 0 || cachedBytes > memoryBytes/4 {
+		t.Errorf("cached_bytes=%d, expected from 1 to %d", cachedBytes, memoryBytes/4)
+	}
+}
+
+// sampledFS counts the samples of its free space.
+type sampledFS struct {
+	vfs.FS
+	sampleCount    atomic.Int64
+	availableBytes atomic.Uint64
+}
+
+func (f *sampledFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	f.sampleCount.Add(1)
+	return vfs.DiskUsage{AvailBytes: f.availableBytes.Load(), TotalBytes: 1 << 40, UsedBytes: 1<<40 - f.availableBytes.Load()}, nil
+}
+
+func TestIdleDeviceIsSampledOnlyByItsProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stallTimeout = 15 * time.Second
+		fs := &sampledFS{FS: newFaultFS()}
+		fs.availableBytes.Store(1 << 39)
+		options := buildFaultOptions(newFaultFS())
+		options.FS, options.IndexDirectory, options.StallTimeout, options.tuning = fs, "", stallTimeout, defaultTuning
+		device := openDevice(t, options)
+		defer device.Close()
+		pollStatus := func(duration time.Duration) Status {
+			for range duration / (250 * time.Millisecond) {
+				device.Status()
+				time.Sleep(250 * time.Millisecond)
+			}
+			return device.Status()
+		}
+		testutil.RequireNoError(t, storeRecords(device, 0, 1))
+		pollStatus(5 * time.Second)
+		fs.sampleCount.Store(0)
+		pollStatus(4 * stallTimeout)
+		if fs.sampleCount.Load() != 4 {
+			t.Errorf("sample_count=%d, expected one for each of 4 probes", fs.sampleCount.Load())
+		}
+		fs.availableBytes.Store(0)
+		if !pollStatus(stallTimeout).IsFull {
+			t.Error("no probe has found the filesystem full")
+		}
+		fs.availableBytes.Store(1 << 39)
+		if pollStatus(time.Second).IsFull {
+			t.Error("a full device has not found the freed space within 1 s")
+		}
+	})
+}
