@@ -7,6 +7,7 @@ cd "$(dirname "$0")/.."
 source benchmarks/cluster.sh
 source benchmarks/faults.sh
 source benchmarks/listing.sh
+source benchmarks/outage.sh
 source benchmarks/many_devices.sh
 
 small=(--connections "${CONNECTIONS:-1024}" --keys "${KEYS:-100000}")

@@ -20,6 +20,9 @@ func TestDeletesDuringIndexCompactionOfAFullDevice(t *testing.T) {
 		err = setValueWithReserve(device, fmt.Sprint("tombstone", index), generateIncompressibleValue(unmergedValueBytes))
 	}
 	resumeCompactions()
+	testutil.RequireNoError(t, waitUntil("a repeated delete commits", func() bool {
+		return setValueWithReserve(device, "repeated", generateIncompressibleValue(unmergedValueBytes)) == nil
+	}))
 	closeFullDevice(t, device)
 	if !errors.Is(err, ErrNoSpace) {
 		testutil.RequireNoError(t, err)

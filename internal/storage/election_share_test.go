@@ -24,6 +24,14 @@ func commitUntilFull(t *testing.T, device *Device, restoresReads bool, maxCount 
 	return maxCount
 }
 
+// requireWritesResume frees the space of another program, and closes device, which needs no restart.
+func requireWritesResume(t *testing.T, filesystem *faultFS, device *Device) {
+	t.Helper()
+	filesystem.runLocked(func() { filesystem.capacityBytes = 1 << 40 })
+	testutil.RequireNoError(t, waitUntil("an ordinary write commits", func() bool { return putBlob(device, "resumed", []byte("data")) == nil }))
+	testutil.RequireNoError(t, device.Close())
+}
+
 // A capacity of 1 stands for another program that takes every byte that the device frees.
 func TestElectionsCommitAfterDeletesHaveUsedTheirShare(t *testing.T) {
 	filesystem := newFaultFS()
@@ -42,7 +50,7 @@ func TestElectionsCommitAfterDeletesHaveUsedTheirShare(t *testing.T) {
 	if electionCount < blockCount/5 {
 		t.Errorf("election_count=%d, expected at least %d", electionCount, blockCount/5)
 	}
-	closeFullDevice(t, device)
+	requireWritesResume(t, filesystem, device)
 	testutil.ExpectFailure(t, "deletes, and later elections, end while another program takes all freed space",
 		deleteCount < blockCount && electionCount < blockCount)
 }

@@ -23,6 +23,6 @@ func TestTombstonesOfALargeIndexOnAFilesystemThatWasFilledOnce(t *testing.T) {
 			return !errors.Is(err, ErrNoSpace) || device.space.reserve.sizeBytes.Load() == 0
 		}))
 	}
-	closeFullDevice(t, device)
+	requireWritesResume(t, filesystem, device)
 	testutil.ExpectFailure(t, "tombstones exhaust the reserve file before the index can be compacted", errors.Is(err, ErrNoSpace))
 }

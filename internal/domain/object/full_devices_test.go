@@ -46,6 +46,14 @@ func TestExpiryOfManyVersionsOnFullDevices(t *testing.T) {
 			err = f.node.ExecuteRemoval(removals[index], f.makePermit())
 		}
 		testutil.ExpectFailure(t, "on full devices the expiry of a key stops once its trash needs a page", GetCode(err) == CodeSlowDown)
+
+		f.setDevicesFull(false)
+		removals, err = f.node.PlanRemovals(f.key, f.readRecord())
+		checkCode(t, err, "")
+		for _, removal := range removals {
+			checkCode(t, f.node.ExecuteRemoval(removal, f.makePermit()), "")
+		}
+		checkEqual(t, "version_count", len(f.listVersions()), 1)
 	})
 }
 

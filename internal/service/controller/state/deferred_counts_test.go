@@ -22,4 +22,7 @@ func TestDeferredRemovalsLeaveTheWindowOnTime(t *testing.T) {
 	// The last 90 minutes hold one removal, and the limit is 10,000.
 	f.requestPermit(controlapi.RemovalExpiry, 6000, 0, rpc.CodeConflict)
 	testutil.ExpectFailure(t, "removals before a deferral trip the breaker after 95 minutes", f.Map().IsBreakerTripped(1))
+
+	f.resetBreaker(controlapi.BreakerReset{Tenant: 1})
+	f.requestPermit(controlapi.RemovalExpiry, 6000, 0, 0)
 }

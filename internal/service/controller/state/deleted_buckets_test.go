@@ -41,4 +41,7 @@ func TestTenantCreatesBucketAfterManyDeletions(t *testing.T) {
 	d, _ := fillWithDeletedBuckets(t)
 	_, _, err := d.Apply(&state.Command{ChangeBucket: &controlapi.BucketChange{Create: &controlapi.BucketCreation{Tenant: 1, Name: "next"}}})
 	testutil.ExpectFailure(t, "the entries of deleted buckets prevent CreateBucket", rpc.GetCode(err) == rpc.CodeNoSpace)
+
+	d.Administer(controlapi.AdminChange{ChangeSettings: []string{"tenant-catalog-bytes=2640"}}, 0)
+	d.CreateBucket(1, "next")
 }
