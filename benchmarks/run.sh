@@ -218,12 +218,14 @@ format_isolation() {
 }
 
 case_overload() {
-	local load=("${archive[@]}" --state "$case_directory/state")
+	local goodput load=("${archive[@]}" --state "$case_directory/state")
 	start_pinned_cluster "${SERVER_CORES:-$(($(nproc) * 3 / 8))}"
 	run_load peak "${load[@]}" --warmup "${PEAK_WARMUP:-45}s"
 	measure_beside_quiet_tenant "${load[@]}" --connections "${OVERLOAD_CONNECTIONS:-16384}" --threads "$(nproc)" \
 		--rate "$(query_report peak '.total.ops_per_s * 3')"
-	echo "goodput $(compute_ratio impaired peak .total.ops_per_s)x; peak $(format_report peak); $(format_isolation)"
+	# The report's own rate also counts the seconds after the load, in which only its last requests wait.
+	goodput=$(query_report impaired "[.timeline[1:${DURATION:-20}][].successes] | add / length")
+	echo "goodput $(query_report peak "$goodput / .total.ops_per_s * 100 | round / 100")x; peak $(format_report peak); $(format_isolation)"
 }
 
 case_overload-large() {
