@@ -15,6 +15,7 @@ var importGroups = []mutationGroup{
 		{"import-needs-node", "domain/object/machine", "admitImport", "u.input.Caller != rpc.RoleNode", "false"},
 		{"import-keeps-client-edit", "domain/object/machine", "checkImportedEdit", " || source.IsEdited", ""},
 		{"import-suspends-lifecycle", "domain/object/machine", "HasLifecycle", " && !bucket.Import.SuspendsLifecycle()", ""},
+		{"imported-selector-is-unique", "domain/object/machine", "MakeDescriptor", "uint32(version.ComputeSourceDigest())", "0"},
 		{"import-verifies-md5", "domain/object", "putBlob", "!contents.IsETagOpaque", "false"},
 		{"import-verifies-multipart-etag", "domain/object", "verifyParts", "!contents.IsETagOpaque", "false"},
 		{"import-verifies-multipart-checksum", "domain/object", "verifyParts", "expected.Algorithm != checksum.None", "false"},

@@ -101,8 +101,11 @@ func (d *driver) snapshotProgress() *Progress {
 	return &progress
 }
 
-// waitBeforeRetry records cause.
+// waitBeforeRetry records cause, unless that may be the end of the run.
 func (d *driver) waitBeforeRetry(retryCount int, cause error) {
+	if !d.isActive() {
+		return
+	}
 	d.stateMutex.Lock()
 	d.progress.LastError, d.failedAt = truncateText(cause.Error(), 1024), d.store.runtime.Now()
 	d.stateMutex.Unlock()

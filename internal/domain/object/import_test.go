@@ -187,6 +187,20 @@ func TestImportedVersionStaysBelowLaterClientWrite(t *testing.T) {
 	})
 }
 
+func TestDelayedDeleteSparesSuccessorOfSameDate(t *testing.T) {
+	runWithImport(t, VersioningEnabled, func(f *fixture) {
+		history, h := makeHistory(2), f.openRequest()
+		f.importHistory("", history[0])
+		selector, err := h.parseVersionID(history[0].ID)
+		checkCode(t, err, "")
+		f.deleteVersion(history[0].ID)
+		checkCode(t, putSourceVersion(f.openImport(), history, 1), "")
+		_, err = h.commitWithPaging(&mutation{key: f.key, command: machine.Command{Delete: &machine.DeleteCommand{Selector: selector}}})
+		checkCode(t, err, "")
+		f.checkHistory(history[1])
+	})
+}
+
 func TestPausedImportIsFenced(t *testing.T) {
 	runWithImport(t, VersioningEnabled, func(f *fixture) {
 		history, paused := makeHistory(2), f.openImport()

@@ -31,7 +31,10 @@ func (v SourceVersion) MakeDescriptor() Descriptor {
 		source.ID = v.ID
 	} else if !s.IsNull {
 		version.Timestamp, version.Nonce = s.Timestamp, s.Nonce
+		return version
 	}
+	// A later version of the same date may get the Timestamp of a deleted one, and must not match its Selector.
+	version.Nonce = uint32(version.ComputeSourceDigest())
 	return version
 }
 
