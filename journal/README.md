@@ -224,6 +224,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A small cold PUT became visible without all data fragments](objects/cold-put-visible-without-data-fragment.md)
 - [Tagging old versions wrote a quadratic amount of data](objects/edited-page-growth.md)
 - [An encrypted blob has blocks that are 16 bytes longer](objects/encrypted-blocks.md)
+- [An import remembers deletions, not a position](objects/import-with-history.md)
 - [A failed PUT was completed after its fragments were gone](objects/late-put-without-blob.md)
 - [A lost page of versions could never be removed](objects/lost-pages.md)
 - [A lost page blocked the writes to a key with many pages](objects/merge-of-lost-page.md)

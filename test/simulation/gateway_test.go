@@ -217,8 +217,8 @@ func (g *gateway) listObjects(bucket catalog.BucketID, pageSize int) (map[string
 	for {
 		page, err := g.listings.ListObjects(query)
 		for _, entry := range page.Objects {
-			isImported := g.getMap().FindBucket(bucket).Import != nil && g.importSource.hasETag(entry.Name, entry.ETag)
-			if entry.Name <= query.Marker || !isImported && !g.hasAdded(catalog.MakeObjectKey(bucket, entry.Name), entry.ETag) {
+			isFromSource := isImported(g.getMap(), bucket) && g.importSource.hasETag(entry.Name, entry.ETag)
+			if entry.Name <= query.Marker || !isFromSource && !g.hasAdded(catalog.MakeObjectKey(bucket, entry.Name), entry.ETag) {
 				g.reportViolation("wrong listing: bucket_id=%d has name=%q etag=%s after name=%q", bucket, entry.Name, entry.ETag, query.Marker)
 			}
 			etags[entry.Name], query.Marker = entry.ETag, entry.Name

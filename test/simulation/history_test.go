@@ -177,7 +177,7 @@ type observedMachine struct {
 
 func (m *observedMachine) Apply(input register.Input) (register.Outcome, error) {
 	outcome, err := m.Machine.Apply(input)
-	if input.Map.FindBucket(input.Key.Bucket()).Import != nil {
+	if isImported(input.Map, input.Key.Bucket()) {
 		return outcome, err
 	}
 	if input.Key.Kind() != catalog.KindAnchor {

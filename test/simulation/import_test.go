@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -29,6 +30,12 @@ func TestSimulationWithImport(t *testing.T) {
 
 func TestSimulationWithImportReplaysExactly(t *testing.T) {
 	simtest.CheckReplay(t, 1, runImportSimulation)
+}
+
+// isImported accepts a bucket that a restore has dropped.
+func isImported(m *catalog.Map, id catalog.BucketID) bool {
+	bucket := m.FindBucket(id)
+	return bucket != nil && bucket.Import != nil
 }
 
 // importModel is an imported bucket and a client that deletes its versions.
@@ -231,6 +238,24 @@ func TestImportResumesAfterAllNodesCrash(t *testing.T) {
 	}
 	m.startRun()
 	m.waitForRun()
+	m.checkComplete()
+}
+
+func TestImportOutlastsOutageOfSource(t *testing.T) {
+	s, m := newImportScenario(t, 30)
+	s.importSource.maxDelay = 500 * time.Millisecond
+	s.runUntil(importTimeout, func() error {
+		if m.readProgress().Report.Counts.Imported == 0 {
+			return errors.New("no version is imported")
+		}
+		return nil
+	})
+	s.importSource.isDown = true
+	s.world.RunFor(5 * time.Minute)
+	s.importSource.isDown = false
+	if counts := m.waitForRun(); counts.CountProblems() > 0 {
+		t.Fatalf("counts=%+v, expected no problem", counts)
+	}
 	m.checkComplete()
 }
 

@@ -222,7 +222,7 @@ func (o *diskOracle) chooseRecord(k *storedKey, record *register.Record) {
 	}
 	if k.key.Kind() != catalog.KindAnchor {
 		// An import has a model of its own.
-		if o.getMap().FindBucket(k.key.Bucket()).Import == nil {
+		if !isImported(o.getMap(), k.key.Bucket()) {
 			o.history.observeChosenRecord(record)
 		}
 		o.updateReferences(o.getKey(k.key.Owner()))
