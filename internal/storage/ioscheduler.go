@@ -92,6 +92,10 @@ func (s *ioScheduler) endOperation(operation ioOperation) {
 		s.addClientsLocked(-1, now)
 		s.clientEndTime = now
 		s.clientLatency += (duration/time.Duration(1+operation.byteCount/latencySampleBytes) - s.clientLatency) / 8
+		// The next background work must not begin with the concurrency that an idle disk has permitted.
+		if s.runningCount == 0 && s.clientLatency >= clientLatencyTarget {
+			s.extraCount /= 2
+		}
 		return
 	}
 	s.runningCount--

@@ -87,6 +87,24 @@ func TestSchedulerSharesDiskByPriority(t *testing.T) {
 	}
 }
 
+func TestRepairStartsSlowlyOnDiskThatWasIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const serviceTime = 10 * time.Millisecond
+		disk := newSimulatedDisk(1, serviceTime)
+		disk.runLoad(time.Second, 0, PriorityMaintenance)
+		disk.runLoad(time.Second, 4*serviceTime)
+		var repairs sync.WaitGroup
+		repairs.Go(func() { disk.runLoad(serviceTime, 0, PriorityRepair) })
+		synctest.Wait()
+		start := time.Now()
+		disk.runOperation(PriorityClient)
+		if latency := time.Since(start); latency > 2*serviceTime {
+			t.Errorf("latency=%v, expected two service times", latency)
+		}
+		repairs.Wait()
+	})
+}
+
 func TestSchedulerServesUrgentWorkFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := newSimulatedDisk(1, 10*time.Millisecond)
