@@ -340,7 +340,7 @@ func (f *Fanout[Request, Reply]) RecordSuccess() {
 	defer f.mutex.Unlock()
 	if f.lastLatency > 0 {
 		f.Hedge.AddSample(f.lastLatency)
-		f.Hedge.budget.addCredit()
+		f.Hedge.budget.addCredit(f.startedAt)
 	}
 	for index := range f.requests {
 		if request := &f.requests[index]; request.state == Late && !request.isAnswered && !request.isSlow {

@@ -63,6 +63,24 @@ func TestBudgetBoundsReplacementsOfBlobSource(t *testing.T) {
 	}
 }
 
+func TestBurstOfHedgesFollowsRequestRate(t *testing.T) {
+	for interval, expectedCount := range map[time.Duration]int{
+		time.Millisecond: maxDebt / fanoutCost, 10 * time.Millisecond: 25, time.Minute: minBurstCount,
+	} {
+		var budget hedgeBudget
+		for index := range seriesLength {
+			budget.addCredit(time.Unix(1, 0).Add(time.Duration(index) * interval))
+		}
+		count := 0
+		for budget.tryCharge(fanoutCost, budget.scaleLimit(maxDebt, fanoutCost)) {
+			count++
+		}
+		if count != expectedCount {
+			t.Errorf("interval=%v: hedge_count=%d, expected %d", interval, count, expectedCount)
+		}
+	}
+}
+
 func TestRoundWaitsForPendingBlobSource(t *testing.T) {
 	latencies, _ := runSeries(t, nil, func(r *testRound) {
 		configureColdSource(r)

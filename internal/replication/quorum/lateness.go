@@ -29,11 +29,20 @@ func (f *Fanout[Request, Reply]) computeHedgeCost(device ring.DeviceID) int {
 	return fanoutCost / f.sentCount
 }
 
+// chargeBudget measures the smallest burst in reads if every request is one, and otherwise in operations.
+func (f *Fanout[Request, Reply]) chargeBudget(cost int, limit int64) bool {
+	unitCost := fanoutCost
+	if f.ReplacementCount > 0 && f.BlobSource == 0 {
+		unitCost /= f.sentCount
+	}
+	return f.Hedge.budget.tryCharge(cost, f.Hedge.budget.scaleLimit(limit, unitCost))
+}
+
 // isLateAtOnce reports whether device is slow. Congestion also makes devices appear slow, so the blob reads of one that still
 // replies are replaced only while half of the budget is left.
 func (f *Fanout[Request, Reply]) isLateAtOnce(device ring.DeviceID) bool {
 	if f.Hedge != nil && f.Hedge.IsSlow(device) {
-		return !f.readsBlob(device) || f.Hedge.isSilent(device) || f.Hedge.budget.tryCharge(0, maxDebt/2)
+		return !f.readsBlob(device) || f.Hedge.isSilent(device) || f.chargeBudget(0, maxDebt/2)
 	}
 	return f.WriteHedge != nil && f.WriteHedge.IsSlow(device)
 }
@@ -81,14 +90,18 @@ func (f *Fanout[Request, Reply]) expireHedgeDeadlineLocked() {
 // admitHedge reports whether a request of age may be replaced, and charges the budget unless device appears to have failed.
 func (f *Fanout[Request, Reply]) admitHedge(device ring.DeviceID, age time.Duration) bool {
 	// A new process would take an ordinary seek for a late reply, and its replacements would congest the disks.
-	if device == f.BlobSource && !f.Hedge.hasEnoughSamples() && age < time.Duration(f.ReplacementCount)*minHedgeDelay {
+	readCount := f.ReplacementCount
+	if f.BlobSource == 0 {
+		readCount += f.sentCount - 1
+	}
+	if f.readsBlob(device) && !f.Hedge.hasEnoughSamples() && age < time.Duration(min(readCount, ring.DataFragmentCount))*minHedgeDelay {
 		return false
 	}
 	if age < f.hedgeDelay {
-		return !f.readsBlob(device) && f.Hedge.budget.tryCharge(f.computeHedgeCost(device), maxEarlyDebt)
+		return !f.readsBlob(device) && f.chargeBudget(f.computeHedgeCost(device), maxEarlyDebt)
 	}
 	return age >= max(overdueFactor*f.hedgeDelay, minOverdueTime) || f.Hedge.isSilent(device) ||
-		!f.Environment.IsReachable(f.Environment.Maps.Current(), device) || f.Hedge.budget.tryCharge(f.computeHedgeCost(device), maxDebt)
+		!f.Environment.IsReachable(f.Environment.Maps.Current(), device) || f.chargeBudget(f.computeHedgeCost(device), maxDebt)
 }
 
 // countSilentLocked omits the devices that are known to be slow.
