@@ -29,6 +29,8 @@ type section struct {
 	encrypted []encryption.Blob
 	// relocation is zero unless a transition may replace refs.
 	relocation relocation
+	// copies is nil unless refs is one small blob, and holds what the probes have returned of it.
+	copies []blob.Copy
 }
 
 // makeSection reads the manifest, if version has one. dataKey is nil for plaintext.
@@ -55,6 +57,13 @@ func (h *objectRequest) makeSection(version *machine.Descriptor, dataKey *encryp
 }
 
 func (s *section) writeStoredBytes(writer io.Writer, offset, length int64) error {
+	if s.copies != nil {
+		data, err := s.blobs.ReadAll(s.owner, s.refs[0], s.copies)
+		if err == nil {
+			_, err = writer.Write(data[offset:][:length])
+		}
+		return convertReadError(err)
+	}
 	counter := countingWriter{destination: writer}
 	err := s.blobs.ReadStream(&counter, s.owner, s.refs, uint64(offset), uint64(length), s.throttle)
 	if code, _ := rpc.FindCode(err); code == rpc.CodeUnavailable && s.followTransition() {

@@ -96,7 +96,8 @@ func (s *Service) openCopySource(source *CopySource, byteRange *Range) (sourceIn
 	if err != nil {
 		return sourceInfo{}, nil, err
 	}
-	version, _, err := h.readVersion(source.VersionID, false)
+	// The buffers of copies are left to the garbage collector.
+	version, copies, err := h.readVersion(source.VersionID, source.VersionID == "")
 	if GetCode(err) == CodeMethodNotAllowed {
 		err = machine.NewError(CodeInvalidRequest, "the copy source version_id=%s is a delete marker", source.VersionID)
 	}
@@ -124,5 +125,8 @@ func (s *Service) openCopySource(source *CopySource, byteRange *Range) (sourceIn
 		return sourceInfo{}, nil, err
 	}
 	selected, err := h.makeSection(version, dataKey, offset, length)
+	if version.IsSmall() {
+		selected.copies = copies
+	}
 	return sourceInfo{info, version}, &sectionReader{section: selected}, err
 }

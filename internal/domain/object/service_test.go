@@ -250,6 +250,8 @@ func TestSmallColdGetReadsNoFragment(t *testing.T) {
 			f.putObject(data)
 			f.checkContents(GetInput{}, data)
 		}
+		_, err := f.gateway.Copy(CopyInput{Target: f.target, Source: CopySource{Target: f.target}, ReplacesHeaders: true})
+		checkEqual(t, "copy_error", err, nil)
 		checkEqual(t, "read_count", readCount, 0)
 		checkEqual(t, "holds_only_current_version", holder.PlainCopyStatistics().Size/size, 1)
 	})
