@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// longDelayFactor extends the delay of 50 ms to 300 ms. In that time, a client at 1 Gbit/s completes a run, and
+// longDelayFactor extends the delay of 50 ms to 300 ms. In that time, a client at 30 MB/s sends an extent, and
 // a disk that takes 30 MB/s receives two further runs.
 const longDelayFactor = 6
 
@@ -51,7 +51,8 @@ func (q *appendQueue) addRequest(request *appendRequest) {
 	notify(q.arrivalSignal)
 }
 
-// delayRequestLocked holds request until its run is whole. The run then waits for runDelay, or longer if other uploads are in progress.
+// delayRequestLocked holds request until its run is whole, or has not grown for the long delay. A whole run then waits for
+// runDelay, or longer if other uploads are in progress.
 func (q *appendQueue) delayRequestLocked(request *appendRequest, now time.Time) {
 	if q.lastRunKey != request.runKey {
 		q.lastRunKey, q.otherRunTime = request.runKey, q.lastRunTime
@@ -61,7 +62,7 @@ func (q *appendQueue) delayRequestLocked(request *appendRequest, now time.Time) 
 	request.isHeld, request.dueTime = true, now.Add(longDelay)
 	for _, other := range q.requests {
 		if other.isHeld && other.runKey == request.runKey {
-			heldBytes += other.byteCount
+			heldBytes, other.dueTime = heldBytes+other.byteCount, request.dueTime
 		}
 	}
 	switch {

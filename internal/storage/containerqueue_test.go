@@ -45,3 +45,21 @@ func TestAppendQueueFormsGroups(t *testing.T) {
 		})
 	}
 }
+
+func TestAppendQueueHoldsRunThatGrows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := &newDevice(newEnvironment(Options{Directory: "/disk", IndexDirectory: "/flash"})).appender.queue
+		addExtent := func() *appendRequest {
+			put := &Operation{Key: []byte("a"), Blob: PreparedBlob{RunKeyLength: 1, Successor: SuccessorExpected}}
+			request := &appendRequest{operations: []*Operation{put}, byteCount: 1 << 20}
+			queue.addRequest(request)
+			return request
+		}
+		for index := range 3 {
+			time.AfterFunc(time.Duration(index+1)*250*time.Millisecond, func() { addExtent() })
+		}
+		if requestCount := len(queue.waitForGroup(addExtent())); requestCount != 4 {
+			t.Errorf("request_count=%d, expected the whole run of 4", requestCount)
+		}
+	})
+}
