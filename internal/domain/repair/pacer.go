@@ -38,11 +38,11 @@ const (
 // stepPace multiplies client_rate by rateFactor, and keeps at least minConcurrency steps running.
 type stepPace struct{ rateFactor, minConcurrency float64 }
 
-// The copying and the verification of a move each have a Pacer. A move that restores redundancy keeps one step of each running
-// under any load (journal/performance/move-cost.md).
+// The copying and the verification of a move each have a Pacer. A move that restores redundancy yields early, which keeps the
+// tail of a moderate load short, but not without limit (journal/performance/move-cost.md).
 var (
 	scanPace      = stepPace{rateFactor: 1, minConcurrency: 0.25}
-	movePace      = stepPace{rateFactor: 1, minConcurrency: 1}
+	movePace      = stepPace{rateFactor: 2.5, minConcurrency: 0.4}
 	rebalancePace = stepPace{rateFactor: 8, minConcurrency: 0.25}
 )
 

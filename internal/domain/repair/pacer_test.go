@@ -114,7 +114,7 @@ func TestRebalanceYieldsMoreThanRepair(t *testing.T) {
 	m, partition := catalogtest.NewMap(catalogtest.Options{NodeCount: 6}), ring.MakePartitionID(ring.Hot, 0)
 	placement := catalogtest.GetPlacement(m, partition)
 	placement.Next = placement.Current
-	for isDown, expected := range map[bool]time.Duration{false: 40 * time.Second, true: 10 * time.Second} {
+	for isDown, expected := range map[bool]time.Duration{false: 40 * time.Second, true: 25 * time.Second} {
 		m := catalogtest.SetNodeDown(m, m.FindDevice(placement.Current[0]).Node, isDown)
 		pacer, runtime := newTestPacer((2*StepConcurrency-1)*halvingRate, nil)
 		pacer.options.IsReachable = func(m *catalog.Map, device ring.DeviceID) bool { return !m.IsDeviceDown(device) }
