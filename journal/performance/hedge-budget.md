@@ -42,3 +42,16 @@ raised the calls from 6.2 to 6.8 per operation, a third of it inventories. Repli
 | Twice the budget for writes | 1.2 ms less at the p99. |
 | A free replacement of every slow device | After a restart the mean latency is 0, so all devices appear slow. With 80% cold the mix had a p99 of 2.5 s for 5 s. A gateway also began with five fragment reads for each GET. Both were changed together, and the first second then had 15 to 66 ms. |
 | Priority, tenant and cancellation in the frame header | Not built. The node derives the tenant from the key, and two trailing fields of `blob.read` carry the rest. The price is that a probe cannot be cancelled. |
+
+## The burst follows the request rate
+
+`rebuild` had a p99 of 181 to 254 ms, all from 2 s. With the kill and the removal 4 s apart, the kill cost nothing, and the removal all of it.
+Its elections delay many requests at once, and every gateway then spends its whole bucket. For a gateway with one disk and 40 requests per second, 64 operations are
+1.6 s of load, and the bucket of fragment reads held 512 of them. Single runs at 80% cold, at a load average of about 200:
+
+| Code | Worst half second: `blob.read`; of them hedges | Busy share of the disks then | GET p99, ms |
+|---|---|---|---|
+| **Wrong guess:** repair begins with the 8 concurrent reads of an idle disk. Kept, because its test shows that wait | 1,498; 949 | 92% | 434 |
+| A burst of the operations of 250 ms, and at least 16 hedges | 313; 187 | 53% | 196 |
+
+A fragment read also got the 80 ms that a new process gives a plain copy. With both changes, `mix-degraded` at 80% cold costs 7.6 busy ms instead of 9.0.

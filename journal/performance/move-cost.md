@@ -79,3 +79,17 @@ after up to 1 s, and the last commit waited for the pause between epochs.
 | Let the ring promote the first handoff, which holds the copies from the outage | It does so in 1% of the cold partitions. It would save one read and one put for each such copy, but changes two positions instead of one. |
 | Keep a ballot across a ring change | A ballot orders by its epoch, and every rule on moves relies on that. An election is now one round. |
 | Skip the scan of changes if the voters stay the same | 5% of the calls. It also resolves the proposals of a minority before the verification. |
+
+## Half the time at a short tail
+
+The target was half the time of the third release, at 1.5 times the healthy p99. It is missed.
+
+| Change | Result |
+|---|---|
+| The flush of the listings follows the paced steps | It waits up to 5 s for a primary that has just died. Inside a step, that raised the mean duration and so every pause. Found by reading, after `dead-node` went from 10.4 to 15.1 s |
+| The governor uses all processors while a node serves over 1,000 copies per second | Reasoned: a request of a repair runs for milliseconds on the processor that also serves the clients. Not measured alone |
+| Both, and 2.5 times the pace (5eb92cb6, reverted) | `repair-under-load` on a quiet machine: 5.9, 5.4 and 4.9 s, against 6.1, 6.0 and 5.3 s for the third release. The p99 of the slowest operation was 119 to 149 ms against 115 to 175, and about 12 when healthy |
+
+A small cold copy costs 195 µs in the nodes and 33 µs in the daemons. Inventories are a fifth of that, record scans 7% and the reads of copies 6%; no larger part stands out.
+In those runs the servers used 16 to 23 of 32 cores, so a faster pace cannot halve the time, and only a slower one shortens the tail.
+On loopback a step keeps several cores busy, because it asks 8 to 12 devices at once.

@@ -59,3 +59,8 @@ The blob format is unchanged.
 
 In the run with 270 ms, a request that touches no disk had a p99 of 53 ms. The delay doubles the latency of concurrent uploads.
 A client below about 80 MB/s completes no run in 300 ms, so its writes cost as much as sequential parts. Its reads are still contiguous.
+
+## Runs of a slow upload
+
+One cold PUT run in three cost 485 ms. Six further runs wrote the same bytes, but took 12 to 37 flushes for each upload and 343 to 590 ms, in the order of
+their no-op p99 of 28 to 234 ms. A gateway without enough processor time needs over 300 ms for four extents, so the timer cut its runs. Each extent now restarts the timer.

@@ -26,3 +26,8 @@ Only the last was built.
 - **The entries are not logged.** Frames for 13 million blobs would need 3 GB on a disk that may be full, and the index is primary data anyway.
 - **Deleted copies cannot be excluded.** The first test expected that, and failed in one run of three: compaction can remove the segment with a delete before that with its put,
   or log a relocation after the delete. Logging deletes again would cost every compaction. Such a copy is what an old disk holds too, and the simulation covers it.
+
+## Measurement
+
+One run on an emulated disk with XFS, after half of 60 objects of 32 MiB were deleted: 252 MB of live copies took 1.58 busy seconds, or 160 MB/s. Without any daemon, `verify` then found no degraded object.
+The deletes had freed 1,540 MiB in the 14 containers, all of which kept live records. That matches the deleted objects, as far as their mix of hot and cold follows from the sizes.
