@@ -17,7 +17,7 @@ const flashNodeCount = 6
 var policyClasses = [ring.PolicyCount]string{ring.Hot: "ssd", ring.Cold: "hdd"}
 
 func TestDeviceClassSimulation(t *testing.T) {
-	simtest.RunSeeds(t, 6, runDeviceClassSimulation, "fault.limit_policy", "fault.reclassify_node", "placement.limited", "object.transition")
+	simtest.RunSeeds(t, 12, runDeviceClassSimulation, "fault.limit_policy", "fault.reclassify_node", "placement.limited", "object.transition")
 }
 
 // runDeviceClassSimulation changes the classes of devices and rings amid the other faults, while versions move from one ring to the other.
