@@ -36,9 +36,9 @@ const defaultHAProxyConfiguration = `defaults
 listen s3
     bind :9000
     option httpchk
-    server node1 node1:9000 check
-    server node2 node2:9000 check
-    server node3 node3:9000 check
+    server gateway-a gateway-a.example.com:9000 check
+    server gateway-b gateway-b.example.com:9000 check
+    server gateway-c gateway-c.example.com:9000 check
 `
 
 // nginxPreamble keeps every file of nginx in its prefix. Its default group does not exist on Debian; only root applies user.
@@ -56,7 +56,8 @@ func startLoadBalancer(t *testing.T, program, configuration string, endpoints []
 	listener, directory := testutil.MustSucceed(net.Listen("tcp", "127.0.0.1:0")), t.TempDir()
 	address, path := listener.Addr().String(), filepath.Join(directory, "configuration")
 	listener.Close()
-	writeFile(t, path, []byte(strings.NewReplacer("node1:9000", endpoints[0], "node2:9000", endpoints[1], "node3:9000", endpoints[2],
+	writeFile(t, path, []byte(strings.NewReplacer("gateway-a.example.com:9000", endpoints[0],
+		"gateway-b.example.com:9000", endpoints[1], "gateway-c.example.com:9000", endpoints[2],
 		"bind :9000", "bind "+address, "listen 9000", "listen "+address).Replace(configuration)))
 	arguments := map[string][]string{"haproxy": {"-db", "-n", "256", "-f", path}, "nginx": {"-p", directory, "-e", "stderr", "-c", path}}
 	command := exec.CommandContext(t.Context(), program, arguments[program]...)

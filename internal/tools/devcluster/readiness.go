@@ -98,6 +98,10 @@ func (c *Cluster) checkStatus(revision catalog.Revision) error {
 		return err
 	}
 	for _, controller := range status.Controllers {
+		// A controller that has joined later is no process of this cluster.
+		if controller.ID > ControllerCount {
+			continue
+		}
 		if p := c.Controllers()[controller.ID-1]; p.IsRunning() && (!controller.IsReachable || !controller.IsVoter) {
 			return fmt.Errorf("%s is not ready: reachable=%v voter=%v", p.Name, controller.IsReachable, controller.IsVoter)
 		}
