@@ -51,3 +51,22 @@ cipher's own pass. A GCM with wider vector instructions could shorten that pass 
 - A node computes a read's offset before it has the header. A request with the wrong format would fail the checksums and quarantine an intact copy. It is refused instead.
 - We expected equal request counts at every size. A cold blob of 1 byte has 17 with its tag, which lie in 6 fragments instead of 1. That matters only without a plain copy.
 - The digest of a restore hashes the encoded record, so new trailing fields must be omitted from it while they are zero.
+
+## The limit for large cold GETs
+
+One profile of 192 uniform keys of 8 MiB, on tmpfs and a busy machine, at 27 ms of CPU time for each GET:
+
+| Work | Share |
+|---|---|
+| AES-256-GCM of the object, from buffers that another thread has filled | 13.6% |
+| AES-128-GCM of TLS, for the same bytes in the processor's cache: opening; sealing | 8.1%; 8.9% |
+| The gateway's check of the block checksums | 3.1% |
+
+AES-256 has 14 rounds in place of 10. So even from the cache, Go's AES-NI code would take up to 11%, and the target of 10% is missed. In a profile of the archive's mix,
+encryption has about 2.5%.
+
+| Not built | Reason |
+|---|---|
+| Let the tag replace the gateway's checksum | It would leave 10.5%. But the checksum selects another copy, and keeps a wrong block out of reconstructions and of the read cache. A tag can only fail the GET. |
+| AES-128 | S3 reports `AES256`, and the keys of SSE-C have 256 bits. |
+| VAES | Go 1.26 does not use it, and we write no cipher ourselves. |

@@ -55,8 +55,8 @@ of three clusters (`benchmarks/timings.sh` in the named commits). Latencies are 
 | ... **sleep 1.5 ms, standby 3 ms** | 629, 577, 599 | 4 to 16 | 25 |
 | ... sleep 1 ms, standby 3 ms; **a round below 100 µs is empty** | 690, 626, 642 | 3 to 12 | 22 |
 
-The choice combines the bold settings. **It is a trade:** it saves a fifth of the CPU time, doubles the median, and spends more of the p99 than the shorter
-PUT had gained. So it applies only while the process's own S3 requests average under 12 ms. A slow network, a hard disk or a fault brings back the
+`71d8e06c` combined the bold settings, and [a later measurement](limits-of-the-request-cost.md) shortened them. **It was a trade:** it saved a fifth of the CPU time, doubled the median, and spent more of the p99 than the shorter
+PUT had gained. So it applied only while the process's own S3 requests averaged under 12 ms. A slow network, a hard disk or a fault brings back the
 short sleep, and closed-loop clients never get the long one. To prefer latency everywhere, delete `economicalTiming`.
 
 | Closed loop, `4074e6cf`, 256 connections | Thousand ops/s | CPU, µs | p99 |

@@ -27,17 +27,17 @@ const (
 	busyCoreCount    = 0.6
 	// Above saturatedCoreCount one processor no longer suffices.
 	saturatedCoreCount = 1.0
-	// maxEconomicalLatency is the mean duration of client requests up to which economicalTiming applies. The p99 of a cold PUT is
-	// about 3.5 times that mean, so the long sleep ends before that p99 nears 50 ms, and on a slow network or disk.
-	maxEconomicalLatency = 12 * time.Millisecond
+	// maxEconomicalLatency is the mean duration of client requests up to which economicalTiming applies. It is about twice the
+	// mean on flash and a local network, so the long sleep adds nothing to the tail of a slow network or disk.
+	maxEconomicalLatency = 6 * time.Millisecond
 
 	// startSampleCount is the number of consecutive samples that must suit batching. It covers the delay of the closed-loop flag.
 	startSampleCount = 3
 )
 
-// A longer sleep saves CPU time, and delays each message (journal/performance/fixed-cost.md).
+// A longer sleep saves CPU time, and delays each message (journal/performance/limits-of-the-request-cost.md).
 var (
-	economicalTiming = &timing{sleepTime: 1500 * time.Microsecond, standbyInterval: 3 * time.Millisecond, maxBusyTime: 3 * time.Millisecond}
+	economicalTiming = &timing{sleepTime: time.Millisecond, standbyInterval: 2 * time.Millisecond, maxBusyTime: 2 * time.Millisecond}
 	lightTiming      = &timing{sleepTime: 400 * time.Microsecond, standbyInterval: time.Millisecond, maxBusyTime: time.Millisecond}
 	// The rounds of a busy processor are long enough to form batches, and a longer sleep would only lower its capacity,
 	// or the throughput of closed-loop clients.

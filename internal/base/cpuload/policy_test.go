@@ -8,7 +8,7 @@ func TestPolicyFollowsTheLoad(t *testing.T) {
 		sampleCount int
 		expected    *timing
 	}
-	archive := sample{requestRate: 3000, clientRate: 480, coreCount: 0.5, suspendedShare: 0.1, activeClientCount: 4}
+	archive := sample{requestRate: 3000, clientRate: 480, coreCount: 0.5, suspendedShare: 0.1, activeClientCount: 2}
 	started := phase{archive, startSampleCount, economicalTiming}
 	makeClosedLoop := func(clientRate, clientCount float64) sample {
 		return sample{requestRate: 10000, closedLoopRate: 10000, clientRate: clientRate, coreCount: 0.8, activeClientCount: clientCount}
@@ -23,7 +23,7 @@ func TestPolicyFollowsTheLoad(t *testing.T) {
 			{sample{requestRate: 9000, coreCount: 1.8}, 1, nil}, started,
 		},
 		"latency of the clients": {
-			started, {sample{requestRate: 3000, clientRate: 480, coreCount: 0.5, activeClientCount: 7}, 1, lightTiming},
+			started, {sample{requestRate: 3000, clientRate: 480, coreCount: 0.5, activeClientCount: 4}, 1, lightTiming},
 			{archive, 1, economicalTiming},
 		},
 		"blocking system calls": {
