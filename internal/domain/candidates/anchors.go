@@ -139,24 +139,20 @@ type anchorSweepPlanner struct {
 	*device
 	partitions []ring.PartitionID
 	// cursor is within partitions[0].
-	cursor catalog.Key
-	// finishedAt is a cluster time, and recordCount the size of the latest pass.
-	finishedAt  time.Time
-	recordCount int
-	// needsPass holds after a restart, which loses Server.retiredAnchors, and after an incomplete pass.
-	needsPass bool
+	cursor   catalog.Key
+	schedule sweepSchedule
+	// hasFailed means that the latest pass was incomplete.
+	hasFailed bool
 }
 
 func newAnchorSweepPlanner(d *device) removal.Planner {
-	return &anchorSweepPlanner{device: d, finishedAt: d.Maps.ClusterTime(), needsPass: !d.IsNew}
+	return &anchorSweepPlanner{device: d, schedule: newSweepSchedule(d.LoadProgress(removal.JobAnchorSweep), d.Maps.ClusterTime(), d.IsNew)}
 }
 
 func (p *anchorSweepPlanner) IsDue(m *catalog.Map) bool {
-	interval := getSweepInterval(m, p.recordCount)
-	if p.needsPass {
-		interval = min(interval, max(maxRetryDelayFactor*jobs.GetRetryDelay(m), time.Duration(p.recordCount)*idleTimePerItem))
-	}
-	return object.SupportsColdClasses(m) && (len(p.partitions) > 0 || p.Maps.ClusterTime().Sub(p.finishedAt) >= interval)
+	now, delay := p.Maps.ClusterTime(), maxRetryDelayFactor*jobs.GetRetryDelay(m)
+	isRetryDue := p.hasFailed && now.Sub(p.schedule.idleSince) >= max(delay, time.Duration(p.schedule.passItemCount)*idleTimePerItem)
+	return object.SupportsColdClasses(m) && (len(p.partitions) > 0 || isRetryDue || p.schedule.isPassDue(m, now, delay, p.IsUnderPressure))
 }
 
 func (p *anchorSweepPlanner) startPass(m *catalog.Map) {
@@ -168,28 +164,29 @@ func (p *anchorSweepPlanner) startPass(m *catalog.Map) {
 	}
 	slices.Sort(partitions)
 	p.partitions = jobs.RotatePartitions(partitions, p.LoadProgress(removal.JobAnchorSweep).Partition)
-	p.recordCount, p.needsPass = 0, false
+	p.cursor, p.hasFailed = "", false
+	p.schedule.startPass(m, p.Maps.ClusterTime())
 }
 
 func (p *anchorSweepPlanner) FillPlan(m *catalog.Map, plan *removal.PendingPlan) (firstErr error) {
 	if len(p.partitions) == 0 {
 		p.startPass(m)
-	} else {
-		p.SaveProgress(removal.JobAnchorSweep, jobs.Progress{Partition: p.partitions[0]})
 	}
 	plan.Finish = func(served *removal.Outcome) error {
-		p.needsPass = p.needsPass || len(served.FailedBuckets) > 0
+		p.hasFailed = p.hasFailed || len(served.FailedBuckets) > 0
 		return nil
 	}
 	first, _ := catalog.MakeAnchorRange(0)
-	deadline := p.Runtime.Now().Add(jobs.WorkTimeout)
+	deadline, stepCount := p.Runtime.Now().Add(jobs.WorkTimeout), 0
 	for len(p.partitions) > 0 && plan.Cost < scanPageLength*scanCost && p.Runtime.Now().Before(deadline) {
 		next, recordCount, err := p.planAnchorPage(m, p.partitions[0], cmp.Or(p.cursor, first), first[:1].PrefixEnd(), plan)
-		p.cursor, p.recordCount, p.needsPass, firstErr = next, p.recordCount+recordCount, p.needsPass || err != nil, cmp.Or(firstErr, err)
+		p.cursor, stepCount, p.hasFailed, firstErr = next, stepCount+recordCount, p.hasFailed || err != nil, cmp.Or(firstErr, err)
 		if next == "" {
 			p.partitions = p.partitions[1:]
 		}
 	}
-	p.finishedAt = p.Maps.ClusterTime()
+	var progress jobs.Progress
+	p.partitions, progress = p.schedule.recordStep(p.Maps.ClusterTime(), stepCount, p.partitions, p.IsUnderPressure())
+	p.SaveProgress(removal.JobAnchorSweep, progress)
 	return firstErr
 }

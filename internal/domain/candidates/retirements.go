@@ -66,7 +66,7 @@ func (q *nameQueue) addNames(partition ring.PartitionID, now time.Time, names ..
 			batch = &nameBatch{partition: partition, since: now}
 			q.open[partition], q.batches = batch, append(q.batches, batch)
 		}
-		if size := len(name.Owner) + nameOverheadSize; q.size < maxQueueSize {
+		if size := measureNames(name); q.size < maxQueueSize {
 			batch.names, batch.size, q.size = append(batch.names, name), batch.size+size, q.size+size
 		} else {
 			batch.hasOverflowed = true
@@ -150,20 +150,17 @@ func (s *Server) makeBatchCutoff(delay time.Duration) time.Time {
 // forwarder sends the retirements of the local coordinators to the devices that may hold the blobs.
 type forwarder struct {
 	*Server
-	// missed holds the partitions in which each device has missed retirements.
-	missed  map[ring.DeviceID]map[ring.PartitionID]struct{}
+	missed  missedRetirements
 	retryAt time.Time
 }
 
-func newForwarder(s *Server) jobs.Worker {
-	return &forwarder{Server: s, missed: map[ring.DeviceID]map[ring.PartitionID]struct{}{}}
-}
+func newForwarder(s *Server) jobs.Worker { return &forwarder{Server: s} }
 
 func (f *forwarder) listReturnedDevices(m *catalog.Map) []ring.DeviceID {
 	if f.Runtime.Now().Before(f.retryAt) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.missed)), func(id ring.DeviceID) bool { return !f.IsReachable(m, id) })
+	return slices.DeleteFunc(f.missed.listDevices(), func(id ring.DeviceID) bool { return !f.IsReachable(m, id) })
 }
 
 func (f *forwarder) IsDue(m *catalog.Map) bool {
@@ -174,10 +171,7 @@ func (f *forwarder) IsDue(m *catalog.Map) bool {
 func (f *forwarder) RunStep(m *catalog.Map) (cost int, err error) {
 	messages := map[ring.DeviceID][]removal.Target{}
 	for _, id := range f.listReturnedDevices(m) {
-		for _, partition := range slices.Sorted(maps.Keys(f.missed[id])) {
-			messages[id] = append(messages[id], removal.Target{Device: id, Partition: partition})
-		}
-		delete(f.missed, id)
+		messages[id] = f.missed.takeTargets(id)
 	}
 	cost = f.forwardQueue(m, 0, &f.abandonments, map[ring.DeviceID][]removal.Target{})
 	return f.forwardQueue(m, cost, &f.retirements, messages), nil
@@ -220,7 +214,14 @@ func (f *forwarder) sendMessages(m *catalog.Map, messages map[ring.DeviceID][]re
 		for len(targets) > 0 && f.IsReachable(m, ids[index]) {
 			count := min(len(targets), removal.PlanSize)
 			list := &retirementList{Targets: targets[:count], IsUrgent: isUrgent}
-			if _, err := jobs.CallNode(client, retirementsMethod, list, jobs.QueryTimeout); err != nil {
+			_, err := jobs.CallNode(client, retirementsMethod, list, jobs.QueryTimeout)
+			if rpc.GetCode(err) == rpc.CodeInvalid {
+				// The device would refuse these names again.
+				for index := range list.Targets {
+					list.Targets[index].Blobs = nil
+				}
+			}
+			if err != nil {
 				break
 			}
 			targets = targets[count:]
@@ -228,10 +229,10 @@ func (f *forwarder) sendMessages(m *catalog.Map, messages map[ring.DeviceID][]re
 		unsent[index] = targets
 	})
 	for _, target := range slices.Concat(unsent...) {
-		if f.missed[target.Device] == nil {
-			f.missed[target.Device], f.retryAt = map[ring.PartitionID]struct{}{}, f.Runtime.Now().Add(jobs.GetRetryDelay(m))
+		if !f.Runtime.Now().Before(f.retryAt) && f.IsReachable(m, target.Device) {
+			f.retryAt = f.Runtime.Now().Add(jobs.GetRetryDelay(m))
 		}
-		f.missed[target.Device][target.Partition] = struct{}{}
+		f.missed.addTarget(target)
 	}
 }
 

@@ -2,6 +2,7 @@ package candidates
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -83,12 +84,16 @@ type scanPlanner struct {
 	// No scan was due under idleRevision. While that is current, IsDue reads no bucket before idleUntil.
 	idleRevision catalog.Revision
 	idleUntil    time.Time
+	// coveredAt, in Unix milliseconds, is at or before the end of each bucket's latest complete pass. It outlives a restart.
+	coveredAt int64
 }
 
 // idleTimePerBucket keeps the CPU share of idle polls constant as the catalog grows.
 const idleTimePerBucket = time.Millisecond
 
-func (r scanRules) newPlanner(d *device) removal.Planner { return &scanPlanner{device: d, rules: r} }
+func (r scanRules) newPlanner(d *device) removal.Planner {
+	return &scanPlanner{device: d, rules: r, coveredAt: min(d.LoadProgress(r.job).FinishedAt, d.Maps.ClusterTime().UnixMilli())}
+}
 
 // listDueScans returns the scans of whose interval at least elapsedShare has passed. It also forgets the
 // buckets that are no longer selected.
@@ -103,7 +108,7 @@ func (p *scanPlanner) listDueScans(m *catalog.Map, elapsedShare float64) (due []
 		if scan == nil || !isCleanup && scan.Revision != bucket.Revision {
 			scan = (&bucketScan{Bucket: bucket})
 			if isCleanup {
-				scan.finishedAt = time.UnixMilli(bucket.CreatedAt)
+				scan.finishedAt = time.UnixMilli(max(bucket.CreatedAt, p.coveredAt))
 			}
 		}
 		interval := p.rules.getInterval(m, scan.recordCount)
@@ -162,7 +167,7 @@ func (p *scanPlanner) FillPlan(m *catalog.Map, plan *removal.PendingPlan) (first
 	if p.pass == nil {
 		p.startPass(m)
 	} else {
-		p.SaveProgress(p.rules.job, jobs.Progress{Partition: p.partitions[0]})
+		p.SaveProgress(p.rules.job, jobs.Progress{Partition: p.partitions[0], FinishedAt: p.coveredAt})
 	}
 	pass, deadline := p.pass, p.Runtime.Now().Add(jobs.WorkTimeout)
 	plan.Finish = func(served *removal.Outcome) error {
@@ -273,7 +278,22 @@ func (p *scanPlanner) finishPass() (err error) {
 		scan.finishedAt, scan.hasFailed, scan.emptyPartitions = p.Maps.ClusterTime(), scan.hasFailed || err != nil, nil
 	}
 	p.pass = nil
+	if p.rules.job == removal.JobCleanup {
+		p.saveCoverage()
+	}
 	return err
+}
+
+func (p *scanPlanner) saveCoverage() {
+	coveredAt := p.Maps.ClusterTime().UnixMilli()
+	for _, bucket := range slices.Sorted(maps.Keys(p.scans)) {
+		if p.scans[bucket].hasFailed {
+			return
+		}
+		coveredAt = min(coveredAt, p.scans[bucket].finishedAt.UnixMilli())
+	}
+	p.coveredAt = coveredAt
+	p.SaveProgress(p.rules.job, jobs.Progress{FinishedAt: coveredAt})
 }
 
 // partsPlanner plans the part records of the uploads that the local coordinators have closed. removal.JobCleanup

@@ -21,8 +21,6 @@ const (
 	maxRetryDelayFactor = 32
 	// sweepCost is the number of bytes that the throttle charges for one blob of a sweep.
 	sweepCost = 7 << 10
-	// idleTimePerItem separates two periodic passes in proportion to their size.
-	idleTimePerItem = 5 * time.Millisecond
 )
 
 func appendUntrashedName(names []blob.Name, info *blob.CopyInfo) []blob.Name {
@@ -194,48 +192,39 @@ func (p *markedPartitions) FillPlan(m *catalog.Map, plan *removal.PendingPlan) e
 	return p.planPages(m, &p.iterator, p.scopes, plan)
 }
 
-// sweepPlanner plans every blob of a device: after a restart, which loses the queues and marks, and then
-// on a slow cycle, which finds orphans.
+// sweepPlanner plans every blob of a device, which finds orphans and what the queues and marks have lost.
 type sweepPlanner struct {
 	*device
 	iterator jobs.CopyIterator
-	// finishedAt is a cluster time, and blobCount the size of the latest pass.
-	finishedAt time.Time
-	blobCount  int
-	needsPass  bool
+	schedule sweepSchedule
 }
 
 func newSweepPlanner(d *device) removal.Planner {
-	return &sweepPlanner{device: d, finishedAt: d.Maps.ClusterTime(), needsPass: !d.IsNew}
-}
-
-// getSweepInterval returns the time between two passes over itemCount blobs or records.
-func getSweepInterval(m *catalog.Map, itemCount int) time.Duration {
-	return max(min(m.Settings.OrphanAge, m.Settings.TrashRetention), 10*jobs.GetRetryDelay(m), time.Duration(itemCount)*idleTimePerItem)
+	return &sweepPlanner{device: d, schedule: newSweepSchedule(d.LoadProgress(removal.JobSweep), d.Maps.ClusterTime(), d.IsNew)}
 }
 
 func (p *sweepPlanner) IsDue(m *catalog.Map) bool {
-	idleTime := p.Maps.ClusterTime().Sub(p.finishedAt)
 	// After a power loss, the reads of a pass would fail and delay the recovery that they need.
 	restartDelay := jobs.GetRetryDelay(m)
-	if p.needsPass && p.Replicas.Statistics().RecoveringCount > 0 {
+	if p.schedule.needsRestartPass && p.Replicas.Statistics().RecoveringCount > 0 {
 		restartDelay *= maxRetryDelayFactor
 	}
-	return len(p.iterator.Partitions) > 0 || p.needsPass && idleTime >= restartDelay || idleTime >= getSweepInterval(m, p.blobCount)
+	return len(p.iterator.Partitions) > 0 || p.schedule.isPassDue(m, p.Maps.ClusterTime(), restartDelay, p.IsUnderPressure)
 }
 
 func (p *sweepPlanner) FillPlan(m *catalog.Map, plan *removal.PendingPlan) error {
-	if len(p.iterator.Partitions) > 0 {
-		p.SaveProgress(removal.JobSweep, jobs.Progress{Partition: p.iterator.Partitions[0]})
-	} else {
+	if len(p.iterator.Partitions) == 0 {
 		partitions, err := p.Disk.Blobs.ListPartitions()
 		if err != nil {
 			return err
 		}
-		p.iterator.Partitions, p.blobCount, p.needsPass = jobs.RotatePartitions(partitions, p.LoadProgress(removal.JobSweep).Partition), 0, false
+		p.iterator = jobs.CopyIterator{Partitions: jobs.RotatePartitions(partitions, p.LoadProgress(removal.JobSweep).Partition)}
+		p.schedule.startPass(m, p.Maps.ClusterTime())
 	}
 	err := p.planPages(m, &p.iterator, nil, plan)
 	plan.Cost = plan.CountCandidates() * sweepCost
-	p.finishedAt, p.blobCount = p.Maps.ClusterTime(), p.blobCount+plan.CountCandidates()
+	now, progress := p.Maps.ClusterTime(), jobs.Progress{}
+	p.iterator.Partitions, progress = p.schedule.recordStep(now, plan.CountCandidates(), p.iterator.Partitions, p.IsUnderPressure())
+	p.SaveProgress(removal.JobSweep, progress)
 	return err
 }

@@ -65,7 +65,8 @@ type NodeStatus struct {
 type Progress struct {
 	Partition ring.PartitionID
 
-	// The other fields belong to the audit. Its times are cluster times in Unix milliseconds.
+	// The other fields belong to the audit. The sweeps also use FinishedAt, and ReadSize as a count of items.
+	// The times are cluster times in Unix milliseconds.
 
 	// DueAt ends the pause before a pass, and StartedAt is 0 until that pass has begun.
 	DueAt, StartedAt int64
