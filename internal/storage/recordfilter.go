@@ -15,9 +15,9 @@ const (
 	minFilterKeyCount = 1 << 15
 	// minRecordTableBytes is the size of a small record in a table. It estimates their number before a scan.
 	minRecordTableBytes = 128
-	// filterTriggerCount is the number of lookups of absent records that justifies a scan.
+	// Each filterTriggerCount lookups of absent records justify a scan of filterScanKeyCount records, which costs about as much as
+	// they do without a filter. So the work follows the requests, and not the number of stored records.
 	filterTriggerCount = 1024
-	// filterScanKeyCount bounds the time for which a scan pins memtables and obsolete tables.
 	filterScanKeyCount = 1 << 14
 )
 
@@ -61,10 +61,12 @@ type recordFilter struct {
 	// current and next are replaced under index.applyMutex. next is the filter that is being built.
 	current atomic.Pointer[bloomFilter]
 	next    *bloomFilter
-	// partial is set while a filter is built, which takes a minute at 15 million records.
+	// partial is set while a filter is built.
 	partial atomic.Pointer[partialFilter]
-	// absentCount starts one rebuild when it reaches filterTriggerCount, and is reset after it.
+	// absentCount counts the lookups of absent records while current is missing or full. It is reset after a rebuild.
 	absentCount atomic.Int64
+	// stepSignal, unless it is nil, permits the next step of the rebuild in progress.
+	stepSignal atomic.Pointer[chan struct{}]
 	// scannedCount is the number of records that the last rebuild found.
 	scannedCount int64
 }
@@ -96,24 +98,31 @@ func (r *recordFilter) mayContain(key []byte) bool {
 	return r.current.Load().mayContain(key) && r.partial.Load().mayContain(key)
 }
 
-// countAbsentRecord starts a rebuild of a missing or full filter.
+// countAbsentRecord starts or advances the rebuild of a missing or full filter.
 func (i *index) countAbsentRecord() {
 	r := &i.records
 	filter := r.current.Load()
 	needsRebuild := !i.options.ReadOnly && (filter == nil || filter.freeCount.Load() < 0)
-	if needsRebuild && r.absentCount.Add(1) == filterTriggerCount && i.life.beginUse() {
+	if !needsRebuild || r.absentCount.Add(1)%filterTriggerCount != 0 {
+		return
+	}
+	signal := make(chan struct{}, 1)
+	if r.stepSignal.CompareAndSwap(nil, &signal) && i.life.beginUse() {
 		go func() {
 			defer i.life.endUse()
 			// The previous filter stays valid, and later lookups start the next attempt.
-			_ = i.handleError(i.rebuildRecordFilter())
+			_ = i.handleError(i.rebuildRecordFilter(func() bool { return i.life.waitForSignal(signal) }))
 			r.absentCount.Store(0)
+			r.stepSignal.Store(nil)
 		}()
+	} else if running := r.stepSignal.Load(); running != nil {
+		notify(*running)
 	}
 }
 
 // rebuildRecordFilter builds a filter for twice the stored records, within maxFilterBytes.
-// The applier adds the keys of later frames, and the scan those of all earlier ones.
-func (i *index) rebuildRecordFilter() error {
+// The applier adds the keys of later frames, and the scan those of all earlier ones. It ends if waitForStep returns false.
+func (i *index) rebuildRecordFilter(waitForStep func() bool) error {
 	r := &i.records
 	lower, upper := []byte{PrefixRecord}, []byte{PrefixRecord + 1}
 	recordBytes, err := i.database.EstimateDiskUsage(lower, upper)
@@ -128,7 +137,7 @@ func (i *index) rebuildRecordFilter() error {
 
 	var scannedCount int64
 	var slicer timeSlicer
-	for lower != nil && err == nil && !i.life.isStopped() {
+	for isPermitted := true; isPermitted; isPermitted = lower != nil && err == nil && waitForStep() {
 		start := lower
 		lower = nil
 		err = i.scan(start, upper, func(key, _ []byte) bool {

@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"bytes"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,7 +37,7 @@ func TestRecordFilterHoldsRecordsStoredBeforeDuringAndAfterRebuild(t *testing.T)
 	testutil.RequireNoError(t, storeRecords(device, 0, storedCount))
 	for round := range 3 {
 		var rebuild errgroup.Group
-		rebuild.Go(device.index.rebuildRecordFilter)
+		rebuild.Go(func() error { return device.index.rebuildRecordFilter(func() bool { return true }) })
 		for batchIndex := range 40 {
 			if batchIndex == 39 {
 				testutil.RequireNoError(t, rebuild.Wait())
@@ -66,6 +68,27 @@ func TestLookupsBuildAndEnlargeRecordFilter(t *testing.T) {
 	}
 }
 
+func TestRecordFilterScansOneStepForEachTriggerCount(t *testing.T) {
+	device := openDevice(t, buildFaultOptions(newFaultFS()))
+	defer device.Close()
+	testutil.RequireNoError(t, storeRecords(device, 0, 4*filterScanKeyCount))
+	for stepCount := 1; stepCount <= 2; stepCount++ {
+		for index := range filterTriggerCount {
+			testutil.MustSucceed(device.Get(makeObjectKey(PrefixRecord, -1-index)))
+		}
+		testutil.RequireNoError(t, waitUntil("the scan has taken exactly one more step", func() bool {
+			time.Sleep(50 * time.Millisecond)
+			partial, coveredCount := device.index.records.partial.Load(), 0
+			for index := 0; partial != nil && index < 4*filterScanKeyCount; index++ {
+				if bytes.Compare(makeObjectKey(PrefixRecord, index), partial.upper) < 0 {
+					coveredCount++
+				}
+			}
+			return coveredCount == stepCount*(filterScanKeyCount-1)
+		}))
+	}
+}
+
 func TestBlockCacheFollowsIndexSize(t *testing.T) {
 	blocks := newBlockCache(defaultCacheBytes, (1+maxCacheGrowthFactor)*defaultCacheBytes)
 	defer blocks.cache.Unref()
@@ -84,7 +107,7 @@ func TestRecordsAreFoundWhileFilterIsPartial(t *testing.T) {
 	defer device.Close()
 	testutil.RequireNoError(t, storeRecords(device, 0, storedCount))
 	var rebuild errgroup.Group
-	rebuild.Go(device.index.rebuildRecordFilter)
+	rebuild.Go(func() error { return device.index.rebuildRecordFilter(func() bool { return true }) })
 	for count := 0; count < storedCount && device.index.records.current.Load() == nil; count++ {
 		index := count * stride % storedCount
 		if value, err := device.Get(makeObjectKey(PrefixRecord, index)); value == nil {
