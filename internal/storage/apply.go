@@ -190,7 +190,7 @@ func (a *applier) computeBlobEntry(previous []byte, operation loggedOperation) [
 		// The blob was replaced after compaction read it. Locations are never reused.
 		return previous
 	}
-	a.entry = append(append(appendLocation(a.entry[:0], address), inlineData...), header...)
+	a.entry = appendBlobEntry(a.entry[:0], address, inlineData, header)
 	return a.entry
 }
 
