@@ -26,9 +26,14 @@ func runRecoveredIndexes(seed uint64) (map[string]int, error) {
 	c := newCluster(world, drawOptions(world))
 	c.Tracef("options=%+v", c.options)
 	f := newFaultSet(startWorkload(c, false))
+	// The image in f.images is often from before the first write, and so has no copy that could return.
+	images := map[*host][]*memstore.Snapshot{}
 	recovery := sim.Fault{Name: "recover_index", Weight: 15, Inject: func() bool {
+		for _, other := range c.hosts {
+			images[other] = append(images[other], other.store.Snapshot())
+		}
 		h := sim.DrawElement(world, c.hosts...)
-		return !h.isDestroyed && f.recoverIndex(h)
+		return !h.isDestroyed && f.recoverIndex(h, images[h])
 	}}
 	f.InjectFaults(faultCount, append(f.listFaults(), recovery))
 	f.checkRecovery()
@@ -36,13 +41,16 @@ func runRecoveredIndexes(seed uint64) (map[string]int, error) {
 }
 
 // recoverIndex leaves a disk no record and most of its copies. Copies that it has deleted since an earlier image return.
-func (f *faultSet) recoverIndex(h *host) bool {
+func (f *faultSet) recoverIndex(h *host, images []*memstore.Snapshot) bool {
 	if !f.toleratesDiskLoss(h) || !f.crashNode(h) || !f.toleratesDiskLoss(h) {
 		return false
 	}
 	current := memstore.Open(nil, h.store.Snapshot(), memstore.Options{})
 	batch := &storage.Batch{Operations: f.listRecoveredCopies(current)}
 	if image := f.images[h]; image != nil {
+		images = append(images, image)
+	}
+	for _, image := range images {
 		for _, put := range f.listRecoveredCopies(memstore.Open(nil, image, memstore.Options{})) {
 			if _, _, err := current.ReadBlob(put.Key, 0, nil); err != nil {
 				batch.Operations = append(batch.Operations, put)
