@@ -210,6 +210,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Figures of the first release](measurements/first-release-figures.md)
 - [Scaling figures of the first release](measurements/first-release-scaling.md)
 - [Latency, repair and slow disks on separate machines](measurements/measurements-on-machines.md)
+- [Seeding 1.2 billion objects offline](measurements/offline-seeding.md)
 - [Bottlenecks on 30 to 1,000 nodes](measurements/scale-bottlenecks.md)
 - [Figures of the second and third releases, against the first](measurements/second-and-third-release-figures.md)
 - [Measuring the second release](measurements/second-release-measurements.md)
@@ -494,6 +495,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Overwrites exhausted the reserve of a shard's full disks](storage/overwrites-exhausted-the-reserve.md)
 - [Parts used up the reserve of a full listing shard](storage/parts-exhaust-reserve.md)
 - [A restart ended all reads after deletes on full filesystems](storage/restart-after-deletes-on-full-filesystem.md)
+- [Scans after a start](storage/scans-after-a-start.md)
 - [Reads without a primary failed on full disks](storage/settlement-on-full-disks.md)
 - [A slow disk was taken for a hung one while it opened](storage/slow-disk-never-opened.md)
 - [The first PUT after space was freed got SlowDown](storage/slowdown-after-space-is-freed.md)

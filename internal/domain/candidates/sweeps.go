@@ -223,7 +223,8 @@ func (p *sweepPlanner) FillPlan(m *catalog.Map, plan *removal.PendingPlan) error
 	}
 	err := p.planPages(m, &p.iterator, nil, plan)
 	plan.Cost = plan.CountCandidates() * sweepCost
-	now, progress := p.Maps.ClusterTime(), jobs.Progress{}
+	now := p.Maps.ClusterTime()
+	var progress jobs.Progress
 	p.iterator.Partitions, progress = p.schedule.recordStep(now, plan.CountCandidates(), p.iterator.Partitions, p.IsUnderPressure())
 	p.SaveProgress(removal.JobSweep, progress)
 	return err
