@@ -61,5 +61,7 @@ case_many-devices() {
 	START_TIMEOUT=600 start_cluster "${shape[@]}"
 	wait_until 600 is_healthy
 	printf 'ok %s s after a crash of every process; ' "$(get_elapsed_seconds "$start")"
+	sleep "${SETTLE_SECONDS:-60}"
+	printf 'revocations %ss; ' "$(measure_revocations)"
 	echo "$(du --summarize --block-size=1M "$case_directory/cluster/data" | cut -f 1) MiB on disk"
 }

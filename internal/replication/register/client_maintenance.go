@@ -23,12 +23,23 @@ const singleProbeTimeout = 250 * time.Millisecond
 // ListWork returns the changed partitions that node coordinates, and the joint partitions of which
 // it has the first reachable primary. It reads no disk.
 func (c *Client) ListWork(node ring.NodeID) ([]Work, error) {
+	reply, err := c.fetchWork(node)
+	return reply.Work, err
+}
+
+// ListRecovering returns, in order, the partitions in which a device of node recovers and has lost no data.
+func (c *Client) ListRecovering(node ring.NodeID) ([]ring.PartitionID, error) {
+	reply, err := c.fetchWork(node)
+	return reply.Recovering, err
+}
+
+func (c *Client) fetchWork(node ring.NodeID) (workReply, error) {
 	runtime := c.environment.Runtime
 	reply, err := workMethod.Call(runtime, c.environment.Transport, rpc.NodePeer(node), &rpc.Empty{}, runtime.Now().Add(callTimeout))
 	if err != nil {
-		return nil, err
+		return workReply{}, err
 	}
-	return reply.Work, nil
+	return *reply, nil
 }
 
 // ListChanges returns at most MaxBatchSize distinct keys whose latest records are above both cursor

@@ -40,6 +40,8 @@ func areAllReachable(environment catalog.Environment, m *catalog.Map, devices ri
 
 func (s *Server) handleListWork(rpc.Peer, *rpc.Empty) (*workReply, error) {
 	m, reply := s.environment.Maps.Current(), &workReply{}
+	reply.Recovering = listPartitions(slices.DeleteFunc(s.listRecovering(), func(r *replica) bool { return r.device.HasLostData }))
+	slices.Sort(reply.Recovering)
 	for _, r := range s.listReplicas(func(r *replica) bool { return holdsBallot(r) && !r.isBlockedByRead() }) {
 		placement, _ := m.FindPlacement(r.partition)
 		r.mutex.Lock()

@@ -425,7 +425,11 @@ type Work struct {
 	Confirmed ConfirmedRange
 }
 
-type workReply struct{ Work []Work }
+type workReply struct {
+	Work []Work
+	// Recovering is the result of Client.ListRecovering. It only affects the order of scans, and an earlier release skips it.
+	Recovering []ring.PartitionID `msg:",omitempty"`
+}
 
 // undecidedReply holds at most MaxBatchSize keys.
 type undecidedReply struct{ Keys []catalog.Key }

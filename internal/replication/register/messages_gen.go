@@ -5121,13 +5121,21 @@ func (z *versionSpan) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *workReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Work)))
 	for za0001 := range z.Work {
 		o, err = z.Work[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Work", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Recovering)))
+	for za0002 := range z.Recovering {
+		o, err = z.Recovering[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recovering", za0002)
 			return
 		}
 	}
@@ -5168,6 +5176,31 @@ func (z *workReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recovering")
+			return
+		}
+		if zb0003 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Recovering) >= int(zb0003) {
+			z.Recovering = (z.Recovering)[:zb0003]
+		} else {
+			z.Recovering = make([]ring.PartitionID, zb0003)
+		}
+		for za0002 := range z.Recovering {
+			bts, err = z.Recovering[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recovering", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5185,6 +5218,10 @@ func (z *workReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Work {
 		s += z.Work[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Recovering {
+		s += z.Recovering[za0002].Msgsize()
 	}
 	return
 }

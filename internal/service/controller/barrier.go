@@ -54,19 +54,22 @@ func (l *leader) waitForChange(result state.Result, bucket catalog.BucketID) (*c
 	return reply, nil
 }
 
-// runBackgroundBarriers settles the partitions of restarted devices and finished moves once the catalog has stopped
-// changing, so that the next restricting change need not. It also completes the activation of rpc.GateSettlementBarrier.
+// runBackgroundBarriers settles the partitions of restarted devices and finished moves once the catalog and the recoveries
+// have stopped changing, so that the next restricting change need not. It also completes the activation of rpc.GateSettlementBarrier.
 func (l *leader) runBackgroundBarriers() {
+	var earlierRecoveringCount int64
 	for earlier := l.machine.getMap(); sched.SleepContext(l.lifetime, backgroundBarrierInterval); {
-		m := l.machine.getMap()
+		m, recoveringCount := l.machine.getMap(), accessState(l, func(s *state.State) int64 { return l.monitor.CountRecoveringReplicas(s.Map()) })
 		switch {
 		case !m.ClusterVersion.Permits(rpc.GateSettlementBarrier):
 		case m.BarrierRevision == 0:
 			l.endReadSettlements(m.Revision)
+		case recoveringCount > 0 && recoveringCount != earlierRecoveringCount:
+			// The elections of the settlements would fail, and would preempt those of the recoveries.
 		case m.Revision == earlier.Revision:
 			l.barrier.PollSettled(m.Revision, 0)
 		}
-		earlier = m
+		earlier, earlierRecoveringCount = m, recoveringCount
 	}
 }
 

@@ -216,7 +216,7 @@ func benchmarkRebalance(b *testing.B, nodeCount, partitionCount int) {
 		sched.ForEach(sched.System{}, nodeCount, nodeCount, func(index int) { f.startNode(ring.NodeID(index + 1)) })
 	})/1000, "start-s")
 	time.Sleep(2 * controlapi.MaxPollWait)
-	b.ReportMetric(measureCores(leader, func() { time.Sleep(3 * controlapi.MaxPollWait) }), "idle-leader-cores")
+	b.ReportMetric(measureCores(leader, func() { time.Sleep(3 * controlapi.MaxPollWait) }), "steady-leader-cores")
 	b.ReportMetric(measureMilliseconds(func() { c.getStatus() }), "status-ms")
 
 	startedAt, firstEpoch := time.Now(), f.follower.Current().Epoch

@@ -29,6 +29,7 @@ type scansJob struct {
 	faults            faultSet
 	corruptionPollAt  time.Time
 	corruptionReports corruptionReports
+	recoveries        recoveryProgress
 	// unsampled holds the partitions that wait for a primary to return. Their first page shows that
 	// they have degraded objects, at a cost that does not grow with the stored objects.
 	unsampled []ring.Placement
@@ -53,6 +54,11 @@ func (j *scansJob) runPass() (hasMore bool, err error) {
 		if j.backlog.isDue(partition, j.digestAvailability(m, placement), j.selectRetryPolicy(placement)) {
 			due = append(due, placement)
 		}
+	}
+	if len(due) > 0 {
+		// After an error, no scan waits.
+		recovering, _ := j.records.ListRecovering(j.options.Node)
+		due = j.recoveries.omitRecovering(due, recovering, j.environment.Runtime.Now())
 	}
 	sortByMargin(m, due)
 	successCount, err := processEach(j.Daemon, due[:min(len(due), maxPassLength)], repair.StepConcurrency,

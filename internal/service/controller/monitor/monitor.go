@@ -129,6 +129,16 @@ func (m *Monitor) ListFinishedMoves(current *catalog.Map) map[ring.PartitionID]r
 	return maps.Clone(m.finishedMoves)
 }
 
+// CountRecoveringReplicas sums the latest heartbeats of the nodes that are up.
+func (m *Monitor) CountRecoveringReplicas(current *catalog.Map) (replicaCount int64) {
+	for node := range current.AllNodes() {
+		if heartbeat := m.nodes[node.ID].heartbeat; heartbeat != nil && !node.IsDown {
+			replicaCount += heartbeat.Statistics.RecoveringPartitionCount
+		}
+	}
+	return replicaCount
+}
+
 // findDevice returns an offline entry for a device that the heartbeat omits.
 func findDevice(heartbeat *controlapi.Heartbeat, id ring.DeviceID) controlapi.DeviceHeartbeat {
 	if index := slices.IndexFunc(heartbeat.Devices, func(entry controlapi.DeviceHeartbeat) bool { return entry.Device == id }); index >= 0 {
