@@ -292,6 +292,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [One hedging engine](performance/hedging-engine.md)
 - [Large objects](performance/large-object-transfers.md)
 - [No setting halves the cost of a small request](performance/limits-of-the-request-cost.md)
+- [24 devices on each node](performance/many-devices.md)
 - [The cost of the moves off a dead node](performance/move-cost.md)
 - [Open: slow answers in an overload, and refusals below the peak](performance/overload-latency-and-early-refusals.md)
 - [Few processors, and batching at the receiver](performance/processor-governor.md)
