@@ -209,6 +209,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The first end-to-end commit](measurements/first-end-to-end.md)
 - [Figures of the first release](measurements/first-release-figures.md)
 - [Scaling figures of the first release](measurements/first-release-scaling.md)
+- [Rehearsal with full nodes on separate machines](measurements/full-nodes-rehearsal.md)
 - [Latency, repair and slow disks on separate machines](measurements/measurements-on-machines.md)
 - [Seeding 1.2 billion objects offline](measurements/offline-seeding.md)
 - [Bottlenecks on 30 to 1,000 nodes](measurements/scale-bottlenecks.md)

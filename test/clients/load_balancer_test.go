@@ -5,6 +5,7 @@ package clients_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -90,7 +91,7 @@ func checkRoundTrip(client *s3.Client, key string, content []byte) error {
 	}
 	defer output.Body.Close()
 	if actual, err := io.ReadAll(output.Body); err != nil || !bytes.Equal(actual, content) || output.Metadata["reel_id"] != metadata["reel_id"] {
-		return fmt.Errorf("key=%q has other contents or metadata than were written: error=%v", key, err)
+		return errors.Join(fmt.Errorf("key=%q has other contents or metadata than were written", key), err)
 	}
 	return nil
 }
