@@ -35,9 +35,15 @@ stored catalog of a node would then have undone the edit at once. An edit now ke
   The leader now stores it before it replies.
 - From reading: `failures > count/2` accepts two of four holders of the master key, and the transport's retry of AppendEntries never ended for a removed server.
 
+## What an independent test found
+
+- `set-address` accepted three wrong addresses in a row, and `controller list` showed all three voting: each probe used a connection to the previous address.
+  No new process could have reached a controller. The leader now dials the listed address.
+- With controller 3 down, 4 and 5 were added. Then 1 and 2 failed and 3 returned, and three of five intact voters elected no leader. Controller 3 knew neither
+  address, counted its majority among 1 to 3, and hashicorp/raft refuses a vote to a candidate outside the voter's own configuration. `missed_changes.go` removes
+  all three obstacles. Refusing promotions while a voter is down was rejected, because that is how a lost host is replaced.
+
 ## Limits
 
-- hashicorp/raft refuses a vote to a candidate outside the voter's own configuration. A controller that has missed two changes can therefore block an
-  election. The refusal to remove a working voter while another is down makes that rare.
 - A gateway, daemon or administrator that is off while every address changes has no catalog from which to ask a node.
 - The seeded simulation runs the leader's decisions, the restore and the clients' discovery, but not Raft. Package `controller` tests that on loopback.

@@ -21,6 +21,11 @@ var reconfigurationGroups = []mutationGroup{
 		{"election-omits-own-nonvote", "service/controller", "decideElection", "if own.IsNonvoter", "if false"},
 		{"promotion-needs-master-key", "service/controller", "inspectControllers", "l.masterKey.Key())) == nil",
 			"l.masterKey.Key())) != errNotVoter"},
+		{"moved-controller-is-dialed", "service/controller", "isAtListedAddress", "c.getChangedSet() == nil", "id > 0"},
+		{"stale-voter-finds-new-voters", "service/controller", "recordCaller", "int(caller.ID) >", "0 >"},
+		{"stale-voter-counts-new-voters", "service/controller", "selectVoterIDs", "peer.Log.compare(latest) > 0", "latest.Index == 0"},
+		{"stale-voter-elects-new-voter", "service/controller", "recognizeNewVoter", "len(ids) > 0", "len(ids) < 0"},
+		{"voters-come-from-intact-log", "service/controller", "selectVoterIDs", "isIntact(peer) && ", ""},
 		{"master-key-needs-voters", "service/controller", "isVoterMajority", "> len(voterIDs)/2", ">= len(voterIDs)/2"},
 	}},
 	{[]string{"internal/service/controller"}, []mutation{

@@ -66,7 +66,9 @@ func (a *admission) advance(own *probeReply, peers map[uint32]*probeReply) error
 		return a.bootstrap(peers)
 	default:
 		mayOmit := time.Since(a.startedAt) >= omissionDelayFactor*a.options.ElectionTimeout
-		next.minLog, next.mayVote = decideElection(own, peers, a.listVoterIDs(), mayOmit)
+		voterIDs, elector := selectVoterIDs(own, a.listVoterIDs(), peers), *own
+		elector.IsNonvoter = !slices.Contains(voterIDs, a.id)
+		next.minLog, next.mayVote = decideElection(&elector, peers, voterIDs, mayOmit)
 		if !next.mayVote {
 			next.minTerm = a.transport.gate.Load().minTerm
 		}
@@ -84,9 +86,10 @@ func hasLostData(own *probeReply, peers map[uint32]*probeReply) bool {
 	return false
 }
 
+func isIntact(probe *probeReply) bool { return probe.Log.Index > 0 && !probe.HasLostData }
+
 // decideElection returns whether a controller that has not caught up may vote, and for which logs.
 func decideElection(own *probeReply, peers map[uint32]*probeReply, voterIDs []uint32, mayOmit bool) (minLog logPosition, mayVote bool) {
-	isIntact := func(probe *probeReply) bool { return probe.Log.Index > 0 && !probe.HasLostData }
 	intactCount, answerCount := 1, 1
 	if own.IsNonvoter {
 		intactCount, answerCount = 0, 0

@@ -78,7 +78,7 @@ func (c *controller) verifyVoters(controllers []controlapi.ControllerStatus) {
 	sched.ForEach(sched.System{}, len(controllers), len(controllers), func(index int) {
 		if status := &controllers[index]; status.ID != c.id && status.IsVoter {
 			reply, err := probeMethod.Call(sched.System{}, c.endpoint, controlapi.ControllerPeer(status.ID), &rpc.Empty{}, deadline)
-			status.IsVoter = err == nil && reply.IsAdmitted || !time.Now().Before(deadline)
+			status.IsVoter = err == nil && reply.IsAdmitted && c.isAtListedAddress(status.ID, deadline) || !time.Now().Before(deadline)
 		}
 	})
 }
@@ -113,13 +113,15 @@ func parseLogEnd(statistics map[string]string) logPosition {
 }
 
 func (c *controller) answerProbe(caller rpc.Peer, _ *rpc.Empty) (*probeReply, error) {
+	c.recordCaller(caller)
 	statistics := c.raft.Stats()
 	l := c.leader.Load()
 	var confirmedLeaderTerm uint64
 	if l != nil && c.transport.terms.isConfirmed(l.term) {
 		confirmedLeaderTerm = l.term
 	}
-	return &probeReply{
+	voterIDs := c.listVoterIDs()
+	reply := &probeReply{
 		WallClock: c.readWallClock().UnixMilli(), Term: parseStatistic(statistics, "term"), Log: parseLogEnd(statistics),
 		AppliedIndex: parseStatistic(statistics, "applied_index"), ConfirmedLeaderTerm: confirmedLeaderTerm,
 		CallerAppliedIndex: c.store.PeerAppliedIndex(caller.ID), IsLeader: l != nil,
@@ -127,8 +129,12 @@ func (c *controller) answerProbe(caller rpc.Peer, _ *rpc.Empty) (*probeReply, er
 		HasLostData: c.store.HasLostData(), GroupID: c.store.GroupID(),
 		IsFollowed:  l != nil && l.followers.isMajority(c.machine.getMap()) && l.checkTrusted() == nil,
 		HasFastDisk: c.writes.isFast(), HasVeryFastDisk: c.writes.isVeryFast(),
-		IsNonvoter: !slices.Contains(c.listVoterIDs(), c.id), Controllers: c.getChangedSet(),
-	}, nil
+		IsNonvoter: !slices.Contains(voterIDs, c.id), Controllers: c.getChangedSet(),
+	}
+	if reply.Controllers != nil {
+		reply.VoterIDs = voterIDs
+	}
+	return reply, nil
 }
 
 // probePeers returns the replies of the other controllers by ID, and records how far the logs of the group reach.

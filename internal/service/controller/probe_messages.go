@@ -43,6 +43,8 @@ type probeReply struct {
 	IsNonvoter bool `msg:",omitempty"`
 	// Controllers is nil until the first change of the controllers.
 	Controllers *catalog.ControllerSet `msg:",omitempty"`
+	// VoterIDs holds the voters of the latest Raft configuration. It is nil if Controllers is.
+	VoterIDs []uint32 `msg:",omitempty"`
 }
 
 // confirmLeaderMethod returns the position of an entry that the leader committed after the call began.

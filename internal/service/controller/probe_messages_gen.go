@@ -185,8 +185,8 @@ func (z logPosition) Msgsize() (s int) {
 func (z *probeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.ConfirmedLeaderTerm == 0 {
 		zb0001Len--
@@ -200,8 +200,12 @@ func (z *probeReply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.VoterIDs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -268,6 +272,14 @@ func (z *probeReply) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Controllers")
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "VoterIDs"
+			o = append(o, 0xa8, 0x56, 0x6f, 0x74, 0x65, 0x72, 0x49, 0x44, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.VoterIDs)))
+			for za0001 := range z.VoterIDs {
+				o = msgp.AppendUint32(o, z.VoterIDs[za0001])
 			}
 		}
 	}
@@ -422,6 +434,25 @@ func (z *probeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "VoterIDs":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "VoterIDs")
+				return
+			}
+			if cap(z.VoterIDs) >= int(zb0003) {
+				z.VoterIDs = (z.VoterIDs)[:zb0003]
+			} else {
+				z.VoterIDs = make([]uint32, zb0003)
+			}
+			for za0001 := range z.VoterIDs {
+				z.VoterIDs[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "VoterIDs", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -436,12 +467,13 @@ func (z *probeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *probeReply) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Int64Size + 5 + msgp.Uint64Size + 4 + 1 + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 13 + msgp.Uint64Size + 19 + msgp.Uint64Size + 9 + msgp.BoolSize + 11 + msgp.BoolSize + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 11 + msgp.BoolSize + 20 + msgp.Uint64Size + 12 + msgp.BoolSize + 16 + msgp.BoolSize + 11 + msgp.BoolSize + 12
+	s = 3 + 10 + msgp.Int64Size + 5 + msgp.Uint64Size + 4 + 1 + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 13 + msgp.Uint64Size + 19 + msgp.Uint64Size + 9 + msgp.BoolSize + 11 + msgp.BoolSize + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 11 + msgp.BoolSize + 20 + msgp.Uint64Size + 12 + msgp.BoolSize + 16 + msgp.BoolSize + 11 + msgp.BoolSize + 12
 	if z.Controllers == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Controllers.Msgsize()
 	}
+	s += 9 + msgp.ArrayHeaderSize + (len(z.VoterIDs) * (msgp.Uint32Size))
 	return
 }
 

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -67,6 +68,7 @@ func (c *controller) getChangedSet() *catalog.ControllerSet {
 // updateDirectory takes the newest set of the catalog and of peers. It fails once this controller is removed.
 func (c *controller) updateDirectory(peers map[uint32]*probeReply) error {
 	c.directory.Adopt(c.machine.getMap().Controllers)
+	c.adoptSetOfUnknownCaller()
 	groupID := c.store.GroupID()
 	for _, peer := range peers {
 		if peer.Controllers != nil && (groupID == 0 || peer.GroupID == groupID || peer.IsFollowed) {
@@ -84,6 +86,13 @@ func checkNotRemoved(set catalog.ControllerSet, id uint32) error {
 	return nil
 }
 
+// isAtListedAddress dials controller id, because the connections to its previous address outlast a move.
+func (c *controller) isAtListedAddress(id uint32, deadline time.Time) bool {
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	return c.getChangedSet() == nil || c.endpoint.ProbeAddress(ctx, controlapi.ControllerPeer(id)) == nil
+}
+
 // inspectControllers probes each controller, and sends it the master key.
 func (l *leader) inspectControllers() state.ControllerHealth {
 	health, ids := state.ControllerHealth{VoterIDs: l.listVoterIDs()}, l.listControllerIDs()
@@ -96,7 +105,8 @@ func (l *leader) inspectControllers() state.ControllerHealth {
 		reply, err := probeMethod.Call(sched.System{}, l.endpoint, controlapi.ControllerPeer(ids[index]), &rpc.Empty{},
 			time.Now().Add(probeTimeout))
 		hasCaughtUp := err == nil && reply.IsAdmitted && reply.GroupID == l.store.GroupID() && reply.Log.Index+maxWorkingLag >= requiredIndex
-		areWorking[index] = hasCaughtUp && l.exchangeMasterKey(ids[index], l.encodeMasterKey(l.masterKey.Key())) == nil
+		areWorking[index] = hasCaughtUp && l.isAtListedAddress(ids[index], time.Now().Add(probeTimeout)) &&
+			l.exchangeMasterKey(ids[index], l.encodeMasterKey(l.masterKey.Key())) == nil
 	})
 	for index, id := range ids {
 		if areWorking[index] {

@@ -196,6 +196,51 @@ func TestReconfigurationMovesEachController(t *testing.T) {
 	c.createBucket("moved")
 }
 
+func TestControllerAtItsPreviousAddressDoesNotWork(t *testing.T) {
+	c := startChangingCluster(t)
+	oldAddress, wrongAddress := c.addresses[0], findFreeAddress()
+	c.changeControllers(oldAddress, wrongAddress, 0)
+	c.waitForVoterIDs(2, 3)
+	c.changeControllers(c.addresses[1], findFreeAddress(), rpc.CodeConflict)
+	c.changeControllers(wrongAddress, oldAddress, 0)
+	c.waitForVoterIDs(1, 2, 3)
+}
+
+func TestVoterThatMissedAdditionsElectsANewVoter(t *testing.T) {
+	c := startChangingCluster(t)
+	c.stopControllers(3)
+	c.waitForVoterIDs(1, 2)
+	c.startMembers(c.addMember())
+	c.waitForVoterIDs(1, 2, 4)
+	c.startMembers(c.addMember())
+	c.waitForVoterIDs(1, 2, 4, 5)
+	c.createBucket("before")
+
+	// Controller 3 knows only the two that fail.
+	c.stopControllers(1, 2)
+	c.startMembers(3)
+	c.waitForVoterIDs(3, 4, 5)
+	c.requireBucket("before")
+}
+
+func TestElectionUsesVotersOfMostCompleteLog(t *testing.T) {
+	own, ownIDs, laterIDs := &probeReply{Log: logPosition{1, 5}}, []uint32{1, 2, 3}, []uint32{1, 2, 3, 4}
+	for name, testCase := range map[string]struct {
+		peer     probeReply
+		expected []uint32
+	}{
+		"later log":   {probeReply{Log: logPosition{1, 9}, VoterIDs: laterIDs}, laterIDs},
+		"earlier log": {probeReply{Log: logPosition{1, 4}, VoterIDs: laterIDs}, ownIDs},
+		"old disk":    {probeReply{Log: logPosition{1, 9}, VoterIDs: laterIDs, HasLostData: true}, ownIDs},
+		"non-voter":   {probeReply{Log: logPosition{1, 9}, VoterIDs: laterIDs, IsNonvoter: true}, ownIDs},
+		"no change":   {probeReply{Log: logPosition{1, 9}}, ownIDs},
+	} {
+		if actual := selectVoterIDs(own, ownIDs, map[uint32]*probeReply{2: &testCase.peer}); !slices.Equal(actual, testCase.expected) {
+			t.Errorf("%s: voter_ids=%v, expected %v", name, actual, testCase.expected)
+		}
+	}
+}
+
 func TestReconfigurationThatIsRolledBackIsAFork(t *testing.T) {
 	c := startChangingCluster(t)
 	backup := testutil.MustSucceed(c.admin.Backup())

@@ -48,6 +48,8 @@ type controller struct {
 	isHistoryConfirmed atomic.Bool
 	// leader is nil unless the controller leads and has applied the entries of all earlier terms.
 	leader atomic.Pointer[leader]
+	// unknownCallerID is 0, or a controller that has sent a probe and that directory lacks.
+	unknownCallerID atomic.Uint32
 }
 
 // Run serves as one controller until ctx ends, and then returns nil. Controllers that all have empty

@@ -82,6 +82,7 @@ func (t *gatedTransport) forwardCalls() {
 			if t.admitCall(call) {
 				t.clearStaleLeader(call)
 				t.matchSnapshot(call)
+				t.recognizeNewVoter(call)
 				t.deliverCall(t.markCompleteVote(call))
 			}
 		case call := <-t.heartbeats:
