@@ -427,6 +427,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A move skipped blobs whose removed holders were restarting](repair/move-skipped-restarting-holders.md)
 - [Open: a move to three emptied disks stays unavailable](repair/move-to-emptied-disks.md)
 - [A restarted daemon forgot its overdue comparisons](repair/overdue-comparisons.md)
+- [The return of a rack](repair/rack-outage.md)
 - [A stalled move suspended the repair of its partition](repair/repair-during-moves.md)
 - [Repair behind clients, and slow devices](repair/repair-pacing.md)
 - [What remembers that an object needs repair](repair/repair-progress.md)
