@@ -284,7 +284,8 @@ func (p *garbagePlanner) IsDue(m *catalog.Map) bool {
 }
 
 func (p *garbagePlanner) FillPlan(m *catalog.Map, plan *removal.PendingPlan) error {
-	plan.Retired, plan.Finish = map[blob.ID]struct{}{}, p.markUnsettledPartitions
+	plan.Retired = map[blob.ID]struct{}{}
+	plan.Finish = func(served *removal.Outcome) error { return p.markUnsettledTargets(served, plan.Targets, nil) }
 	queue, cutoff, pacedCount := &p.urgentGarbage, p.makeBatchCutoff(urgentBatchDelay), removal.PlanTargetCount
 	if !queue.isDue(cutoff) {
 		// Taking younger batches too keeps the permits few.
@@ -300,9 +301,13 @@ func (p *garbagePlanner) FillPlan(m *catalog.Map, plan *removal.PendingPlan) err
 		}
 		placement, _ := m.FindPlacement(batch.partition)
 		names, isComplete := p.expandNames(batch, plan.Retired)
-		if !isComplete || placement.IsJoint() {
+		switch {
+		case !isComplete:
 			p.markPartition(batch.partition)
-		} else if len(names) > 0 {
+		case len(names) == 0:
+		case placement.IsJoint():
+			p.markCopies(batch.partition, selection{names: names, includesOwnCopies: true})
+		default:
 			plan.Targets = append(plan.Targets, removal.Target{Device: p.ID, Partition: batch.partition, Blobs: names})
 		}
 		nameCount += len(names)

@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/removal"
+	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
 )
@@ -84,10 +85,10 @@ func (s *Server) Register(mux *rpc.Mux) {
 	retirementsMethod.Handle(mux, s.handleRetirements)
 }
 
-func (d *device) markMisplacedCopy(partition ring.PartitionID, fragment uint8) {
-	placement, found := d.Maps.Current().FindPlacement(partition)
-	if found && removal.FindOwnFragment(placement, d.ID) != int(fragment) {
-		d.markCopies(partition, misplacedCopies)
+func (d *device) markMisplacedCopy(address blob.Address) {
+	placement, found := d.Maps.Current().FindPlacement(address.Partition)
+	if found && removal.FindOwnFragment(placement, d.ID) != int(address.Fragment) {
+		d.markCopies(address.Partition, selection{names: []blob.Name{{Owner: address.Owner, ID: address.Blob}}})
 	}
 }
 

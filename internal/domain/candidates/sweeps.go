@@ -30,37 +30,26 @@ func appendUntrashedName(names []blob.Name, info *blob.CopyInfo) []blob.Name {
 	return append(names, blob.Name{Owner: info.Owner, ID: info.Header.ID})
 }
 
-// markScope selects the copies of a partition that a pass plans.
-type markScope uint8
-
-const (
-	allCopies markScope = iota
-	// misplacedCopies spares a primary that holds a few fragments of other positions the evidence for all of its own.
-	misplacedCopies
-)
-
-// passScopes holds the scope of each partition in a pass. The default is allCopies.
-type passScopes map[ring.PartitionID]markScope
-
 // planPages adds the blobs of the next pages that are outside the trash and within scopes.
 func (d *device) planPages(m *catalog.Map, c *jobs.CopyIterator, scopes passScopes, plan *removal.PendingPlan) error {
-	plan.Finish = func(served *removal.Outcome) error { return d.markUnsettledScopes(served, scopes) }
+	plan.Finish = func(served *removal.Outcome) error { return d.markUnsettledTargets(served, plan.Targets, scopes) }
 	for copyCount, byteCount := 0, 0; len(c.Partitions) > 0 && copyCount < removal.PlanSize/2 && byteCount < planByteCount &&
 		len(plan.Targets) < removal.PlanTargetCount; {
 		placement, _ := m.FindPlacement(c.Partitions[0])
 		if placement.IsJoint() {
 			c.SkipPartition()
-			d.markCopies(placement.Partition, scopes[placement.Partition])
+			d.markCopies(placement.Partition, scopes.getSelection(placement.Partition))
 			continue
 		}
-		partition, copies, err := c.ReadPage(d.Disk)
+		selected := scopes.getSelection(placement.Partition)
+		partition, copies, err := c.ReadPage(d.Disk, selected.names)
 		if err != nil {
 			return err
 		}
 		var names []blob.Name
 		ownFragment := removal.FindOwnFragment(placement, d.ID)
 		for index := range copies {
-			if scopes[partition] == allCopies || int(copies[index].Header.Fragment) != ownFragment {
+			if selected.includesOwnCopies || int(copies[index].Header.Fragment) != ownFragment {
 				names, byteCount = appendUntrashedName(names, &copies[index]), byteCount+int(copies[index].StoredSize)
 			}
 		}
@@ -77,7 +66,7 @@ func (d *device) planPages(m *catalog.Map, c *jobs.CopyIterator, scopes passScop
 // mark is a request for a pass over one partition.
 type mark struct {
 	markedAt time.Time
-	scope    markScope
+	selection
 }
 
 // markedPartitions plans the blobs of the partitions of one policy in which a device has stored a
@@ -95,6 +84,8 @@ type markedPartitions struct {
 
 	mutex   sync.Mutex
 	pending map[ring.PartitionID]mark
+	// nameSize is the size of the names in pending.
+	nameSize int
 }
 
 func newMarkedPartitions(d *device, policy ring.Policy) *markedPartitions {
@@ -107,27 +98,25 @@ func newMarkedPartitions(d *device, policy ring.Policy) *markedPartitions {
 // markPartition never blocks.
 func (d *device) markPartition(partition ring.PartitionID) { d.markCopies(partition, allCopies) }
 
-// markCopies never blocks. It only widens the scope of an earlier mark.
-func (d *device) markCopies(partition ring.PartitionID, scope markScope) {
+// markCopies never blocks. It only widens the selection of an earlier mark.
+func (d *device) markCopies(partition ring.PartitionID, added selection) {
 	marks := d.marks[partition.Policy()]
 	marks.mutex.Lock()
 	defer marks.mutex.Unlock()
 	earlier, isMarked := marks.pending[partition]
 	if !isMarked {
-		earlier = mark{markedAt: d.Runtime.Now(), scope: scope}
+		earlier = mark{markedAt: d.Runtime.Now(), selection: selection{names: []blob.Name{}}}
 	}
-	marks.pending[partition] = mark{markedAt: earlier.markedAt, scope: min(earlier.scope, scope)}
+	marks.nameSize -= earlier.nameSize
+	earlier.addSelection(added, maxQueueSize/4-marks.nameSize)
+	marks.pending[partition], marks.nameSize = earlier, marks.nameSize+earlier.nameSize
 }
 
-// markUnsettledPartitions is a removal.PendingPlan.finish.
-func (d *device) markUnsettledPartitions(served *removal.Outcome) error {
-	return d.markUnsettledScopes(served, nil)
-}
-
-func (d *device) markUnsettledScopes(served *removal.Outcome, scopes passScopes) error {
-	for partition := range served.Unsettled {
-		if _, found := d.Maps.Current().FindPlacement(partition); found {
-			d.markCopies(partition, scopes[partition])
+// markUnsettledTargets repeats only the planned blobs of an unsettled partition, not the pass that has found them.
+func (d *device) markUnsettledTargets(served *removal.Outcome, targets []removal.Target, scopes passScopes) error {
+	for _, target := range targets {
+		if _, found := d.Maps.Current().FindPlacement(target.Partition); found && served.Unsettled[target.Partition] {
+			d.markCopies(target.Partition, selection{names: target.Blobs, includesOwnCopies: scopes.getSelection(target.Partition).includesOwnCopies})
 		}
 	}
 	return nil
@@ -166,11 +155,11 @@ func (p *markedPartitions) IsDue(m *catalog.Map) bool {
 	for _, partition := range slices.Sorted(maps.Keys(pending)) {
 		backoff := sched.Backoff{Initial: jobs.GetRetryDelay(m), Max: maxRetryDelayFactor * jobs.GetRetryDelay(m)}
 		if now.Sub(pending[partition].markedAt) >= backoff.Delay(p.attemptCounts[partition]) &&
-			p.canSettle(m, partition, pending[partition].scope) {
+			p.canSettle(m, partition, pending[partition].includesOwnCopies) {
 			p.iterator.Partitions = append(p.iterator.Partitions, partition)
 			p.attemptCounts[partition]++
 			p.mutex.Lock()
-			p.scopes[partition] = p.pending[partition].scope
+			p.scopes[partition], p.nameSize = p.pending[partition].selection, p.nameSize-p.pending[partition].nameSize
 			delete(p.pending, partition)
 			p.mutex.Unlock()
 		}
@@ -180,11 +169,11 @@ func (p *markedPartitions) IsDue(m *catalog.Map) bool {
 
 // canSettle keeps a handoff from asking for confirmations that a missing primary cannot give. A device that leaves keeps its
 // surplus copies, because its drain reads their replacements.
-func (p *markedPartitions) canSettle(m *catalog.Map, partition ring.PartitionID, scope markScope) bool {
+func (p *markedPartitions) canSettle(m *catalog.Map, partition ring.PartitionID, includesOwnCopies bool) bool {
 	placement, _ := m.FindPlacement(partition)
 	device := m.FindDevice(p.ID)
 	isLeaving := device.IsDraining() || device.IsRemoved
-	coversOwnCopies := scope == allCopies && removal.FindOwnFragment(placement, p.ID) >= 0
+	coversOwnCopies := includesOwnCopies && removal.FindOwnFragment(placement, p.ID) >= 0
 	return !placement.IsJoint() && (coversOwnCopies || !isLeaving && p.areBlobPrimariesReachable(m, placement))
 }
 

@@ -126,10 +126,10 @@ type CopyIterator struct {
 	cursor     []byte
 }
 
-// ReadPage skips the rest of a partition after an error.
-func (c *CopyIterator) ReadPage(d *Disk) (ring.PartitionID, []blob.CopyInfo, error) {
+// ReadPage skips the rest of a partition after an error. Unless names is empty, it selects the blobs, as blob.Query.Blobs does.
+func (c *CopyIterator) ReadPage(d *Disk, names []blob.Name) (ring.PartitionID, []blob.CopyInfo, error) {
 	partition := c.Partitions[0]
-	page, err := d.Blobs.ListPage(partition, blob.Query{Verify: true}, c.cursor)
+	page, err := d.Blobs.ListPage(partition, blob.Query{Blobs: names, Verify: true}, c.cursor)
 	c.cursor = page.NextCursor
 	if err != nil || len(c.cursor) == 0 {
 		c.SkipPartition()

@@ -38,7 +38,7 @@ func (b *copyBatch) prepareCopy(partition ring.PartitionID, owner catalog.Key, h
 	if err := verifyCopy(partition.Policy(), header, data); err != nil {
 		return err
 	}
-	b.device.OnPut(partition, header.Fragment)
+	b.device.OnPut(Address{partition, owner, header.CopyID()})
 	addLiveCopy(&b.batch, Address{Partition: partition, Owner: owner, CopyID: header.CopyID()}, *header, storage.PreparedBlob{Data: data})
 	return nil
 }

@@ -31,7 +31,7 @@ type Device struct {
 	// OnRebuiltCopy is called when a quarantined copy has been replaced or verified. It follows the rules of OnCorruptCopy.
 	OnRebuiltCopy func(address Address)
 	// OnPut is called before a copy is stored. It must not block, and may be replaced like OnCorruptCopy.
-	OnPut func(partition ring.PartitionID, fragment uint8)
+	OnPut func(address Address)
 
 	orderMutex sync.Mutex
 	// recentFragments maps a cold partition to the fragment that ReadSmallCopy found last. It is nearly
@@ -60,7 +60,7 @@ func NewDevice(id ring.DeviceID, incarnation catalog.Incarnation, store storage.
 			slog.Error("corrupt blob copy", "device", id, "copy", address.String(), "error", err)
 		},
 		OnRebuiltCopy:    func(Address) {},
-		OnPut:            func(ring.PartitionID, uint8) {},
+		OnPut:            func(Address) {},
 		pendingPutCounts: map[CopyID]int{}, quarantine: quarantine{unsaved: map[string]*quarantineChange{}},
 		surplusRemovalCounts: map[ring.PartitionID]uint64{},
 	}
@@ -76,7 +76,7 @@ func (d *Device) AddCopy(batch *storage.Batch, partition ring.PartitionID, owner
 	if err := verifyCopy(ring.Hot, &inline.Header, inline.Data); err != nil {
 		return err
 	}
-	d.OnPut(partition, 0)
+	d.OnPut(Address{partition, owner, inline.Header.CopyID()})
 	d.orderMutex.Lock()
 	defer d.orderMutex.Unlock()
 	addLiveCopy(batch, Address{partition, owner, inline.Header.CopyID()}, inline.Header, storage.PreparedBlob{Data: inline.Data})
