@@ -86,7 +86,7 @@ func TestSeededObjectsAreOrdinary(t *testing.T) {
 	const objectCount = 4000
 	settings := []string{"checkpoint-interval=500ms", "trash-retention=1s", "tombstone-retention=1s"}
 	h := startSeededHarness(t, devcluster.Options{NodeCount: 13, Settings: settings},
-		"--objects 4000 --tenants 2 --cold-share 0.3 --slices 2 --size 232")
+		"--objects 4000 --tenants 2 --cold-share 0.3 --slices 2 --size 200")
 	for _, node := range h.Nodes() {
 		h.seedNode(node, h.datasetPath+" --allow-empty", "Stored")
 	}

@@ -17,7 +17,7 @@ var flashLogGroups = []mutationGroup{
 		{"offer-waits-for-removals", "replication/blob", "storeOfferedCopy", "d.addPendingRemovals(0) > 0", "false"},
 		{"offer-skips-trash", "replication/blob", "storeOfferedCopy", " || header.TrashedAt != 0", ""},
 		{"stored-offer-is-verified", "replication/blob", "storeOfferedCopy", "verifyPlainCopy(ring.Cold, &header, contents)", "error(nil)"},
-		{"stored-plain-copy-is-verified", "replication/blob", "readWithOneSeek", " && verifyPlainCopy(ring.Cold, &header, contents) == nil", ""},
+		{"stored-plain-copy-is-verified", "replication/blob", "readStoredPlainCopy", " && verifyPlainCopy(ring.Cold, header, contents) == nil", ""},
 	}},
 }
 

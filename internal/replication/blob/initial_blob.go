@@ -36,8 +36,12 @@ func (b *InitialBlob) Encode(placement ring.Placement, ref Ref, origin Origin, r
 }
 
 // AddCopy adds the copy of the primary at position to batch, which aliases b until the next Encode.
-func (b *InitialBlob) AddCopy(batch *storage.Batch, owner catalog.Key, position int) {
+func (b *InitialBlob) AddCopy(batch *storage.Batch, owner catalog.Key, position int, hasFormat5 bool) {
 	header := b.header
 	header.Fragment = GetPositionFragment(b.partition.Policy(), position)
-	addLiveCopy(batch, Address{b.partition, owner, header.CopyID()}, header, storage.PreparedBlob{Data: b.copies[header.Fragment].Data})
+	policy, data := b.partition.Policy(), b.copies[header.Fragment].Data
+	if hasFormat5 && mayHavePlainCopy(policy, header.CopyID()) && header.fitsOnFlash() {
+		data = b.copies.appendPlainCopy(append(batch.Allocate(len(data)+getPlainCopySize(policy, &header)), data...))
+	}
+	addLiveCopy(batch, Address{b.partition, owner, header.CopyID()}, header, storage.PreparedBlob{Data: data})
 }

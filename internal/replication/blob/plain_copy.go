@@ -107,8 +107,12 @@ func (d *Device) addPlainCopy(policy ring.Policy, header *Header, contents []byt
 	}
 	plain := &Copy{Header: *header, Data: bytes.Clone(contents), IsPlain: true}
 	plain.Header.Digests = slices.Clone(header.Digests)
-	d.plainCopies.entries.Add(header.ID, plain, cap(plain.Data)+2*lru.EntryOverhead)
+	d.plainCopies.addEntry(plain)
 	return nil
+}
+
+func (c *plainCopyCache) addEntry(plain *Copy) {
+	c.entries.Add(plain.Header.ID, plain, cap(plain.Data)+2*lru.EntryOverhead)
 }
 
 // readSmallColdCopy prefers the plain copy to the local fragment. The caller must not modify the result.
@@ -123,6 +127,12 @@ func (d *Device) readSmallColdCopy(view storage.Store, partition ring.PartitionI
 	if storage.HasCostlySeeks(d.Store) {
 		return d.readWithOneSeek(view, partition, owner, id)
 	}
+	if plain := d.readPlainCopyOnFlash(view, partition, owner, id); plain != nil {
+		if c != nil && c.recentMisses.RecordMiss(xxh3.Hash(id[:])) {
+			c.addEntry(plain)
+		}
+		return plain, nil
+	}
 	fragment, err := d.readSmallFragment(view, partition, owner, id)
 	if c != nil && fragment != nil && getPlainCopySize(ring.Cold, &fragment.Header) > 0 {
 		fragment.RequestsPlainCopy = c.recentMisses.RecordMiss(xxh3.Hash(id[:]))
@@ -133,7 +143,7 @@ func (d *Device) readSmallColdCopy(view storage.Store, partition ring.PartitionI
 func (s *Server) handleOffer(caller rpc.Peer, request *putRequest, respond func(*rpc.Empty, error)) {
 	device, err := s.findOwnerDevice(caller, request.Route, request.Owner, false)
 	id := request.Header.CopyID()
-	if err == nil && mayHavePlainCopy(request.Route.Partition.Policy(), id) && storage.HasCostlySeeks(device.Store) {
+	if err == nil && mayHavePlainCopy(request.Route.Partition.Policy(), id) && device.storesPlainCopy(&request.Header) {
 		err = device.storeOfferedCopy(Address{Partition: request.Route.Partition, Owner: request.Owner, CopyID: id}, request.Data)
 	} else if err == nil {
 		err = device.addPlainCopy(request.Route.Partition.Policy(), &request.Header, request.Data)

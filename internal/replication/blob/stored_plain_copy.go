@@ -9,8 +9,19 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// A device with costly seeks stores the plain copy of a small cold blob after fragment 0, under the key of that fragment. So
+// A device may store the plain copy of a small cold blob after fragment 0, under the key of that fragment. So
 // it is moved, trashed and deleted with the fragment. Only probes and repair read it, and the invariants of plain_copy.go hold.
+
+// maxFlashPlainContentSize limits the blobs whose plain copy a device without costly seeks stores. Up to that size, each of the 8
+// fragments that it replaces would cost a read of a whole block, and the index entries of an object take a large share of its space.
+const maxFlashPlainContentSize = 8 << 10
+
+// storesPlainCopy reports whether d stores the plain copy of header, which can have one, with fragment 0.
+func (d *Device) storesPlainCopy(header *Header) bool {
+	return storage.HasCostlySeeks(d.Store) || header.fitsOnFlash() && storage.HasFormat5(d.Store)
+}
+
+func (h *Header) fitsOnFlash() bool { return h.ContentSize() <= maxFlashPlainContentSize }
 
 // mayHavePlainCopy reports whether a plain copy can follow the copy id.
 func mayHavePlainCopy(policy ring.Policy, id CopyID) bool {
@@ -23,15 +34,18 @@ func (h *Header) hasPlainCopy(policy ring.Policy, size int) bool {
 	return h.Fragment == 0 && plainSize > 0 && size == h.makeLayout(policy).storedSize()+plainSize
 }
 
-// preparePayload is prepareCopy for a copy that a plain copy may follow. It returns that plain copy unless b stores it.
+// preparePayload is prepareCopy for a copy that a plain copy may follow. It returns that plain copy if it belongs in the cache.
 func (b *copyBatch) preparePayload(partition ring.PartitionID, owner catalog.Key, header *Header, payload []byte) ([]byte, error) {
 	stored, plain := splitPlainCopy(partition.Policy(), header, payload)
 	err := b.prepareCopy(partition, owner, header, stored)
-	if err != nil || len(plain) == 0 || header.Fragment != 0 || !storage.HasCostlySeeks(b.device.Store) {
+	if err != nil || len(plain) == 0 || header.Fragment != 0 || !b.device.storesPlainCopy(header) {
 		return plain, err
 	}
 	b.batch.Operations[len(b.batch.Operations)-1].Blob.Data = payload
-	return nil, verifyPlainCopy(partition.Policy(), header, plain)
+	if err := verifyPlainCopy(partition.Policy(), header, plain); err != nil || storage.HasCostlySeeks(b.device.Store) {
+		return nil, err
+	}
+	return plain, nil
 }
 
 // findStoredPlainCopy returns the header of the fragment under key and the size of the plain copy after it, which may be 0.
@@ -46,6 +60,30 @@ func findStoredPlainCopy(view storage.Store, key []byte) (header Header, plainSi
 	return header, plainSize, err
 }
 
+// readStoredPlainCopy takes the results of findStoredPlainCopy. It returns nil unless the plain copy exists and is intact.
+func readStoredPlainCopy(view storage.Store, key []byte, header *Header, plainSize int) *Copy {
+	if plainSize == 0 {
+		return nil
+	}
+	contents := make([]byte, plainSize)
+	_, _, err := view.ReadBlob(key, header.makeLayout(ring.Cold).storedSize(), func(int) []byte { return contents })
+	if err == nil && verifyPlainCopy(ring.Cold, header, contents) == nil {
+		return &Copy{Header: *header, Data: contents, IsPlain: true}
+	}
+	return nil
+}
+
+// readPlainCopyOnFlash returns nil without a lookup if the device has lately held another fragment of partition than 0.
+func (d *Device) readPlainCopyOnFlash(view storage.Store, partition ring.PartitionID, owner catalog.Key, id ID) *Copy {
+	if fragment, isKnown := d.recentFragments.Load(partition); isKnown && fragment.(uint8) != 0 || !storage.HasFormat5(d.Store) {
+		return nil
+	}
+	key := Address{Partition: partition, Owner: owner, CopyID: CopyID{Blob: id}}.StorageKey()
+	// The read of the fragment meets any error again.
+	header, plainSize, _ := findStoredPlainCopy(view, key)
+	return readStoredPlainCopy(view, key, &header, plainSize)
+}
+
 // readWithOneSeek is readSmallColdCopy for a device with costly seeks. For a blob that can have a plain copy, only the holder of
 // fragment 0 reads anything.
 func (d *Device) readWithOneSeek(view storage.Store, partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
@@ -57,12 +95,8 @@ func (d *Device) readWithOneSeek(view storage.Store, partition ring.PartitionID,
 		}
 		header, _, err = findStoredPlainCopy(view, key)
 	}
-	if plainSize > 0 {
-		contents := make([]byte, plainSize)
-		_, _, err := view.ReadBlob(key, header.makeLayout(ring.Cold).storedSize(), func(int) []byte { return contents })
-		if err == nil && verifyPlainCopy(ring.Cold, &header, contents) == nil {
-			return &Copy{Header: header, Data: contents, IsPlain: true}, nil
-		}
+	if plain := readStoredPlainCopy(view, key, &header, plainSize); plain != nil {
+		return plain, nil
 	}
 	isSmall := err == nil && getPlainCopySize(ring.Cold, &header) > 0
 	if isSmall && header.Fragment != 0 {

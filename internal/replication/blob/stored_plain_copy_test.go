@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/storage"
+	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -159,5 +160,41 @@ func TestWrongPlainCopyIsNotStored(t *testing.T) {
 	err := c.getDevice(0).storeOfferedCopy(parseStorageKey(c.makeStorageKey(upload.Ref, 0)), make([]byte, len(contents)))
 	if rpc.GetCode(err) != rpc.CodeCorrupt {
 		t.Errorf("storeOfferedCopy() = %v, expected rpc.CodeCorrupt", err)
+	}
+}
+
+// flashStore counts like hardDiskStore.
+type flashStore struct{ hardDiskStore }
+
+func (flashStore) HasCostlySeeks() bool { return false }
+
+func (flashStore) HasFormat5() bool { return true }
+
+func TestFlashStoresThePlainCopiesOfSmallestBlobs(t *testing.T) {
+	c := newHardDiskCluster(t)
+	for _, device := range c.devices {
+		device.Store = flashStore{device.Store.(hardDiskStore)}
+	}
+	probeHolder := func(ref Ref) *Copy {
+		c.getDevice(0).EvictPlainCopies([]ID{ref.ID})
+		return testutil.MustSucceed(c.getDevice(0).ReadSmallCopy(c.placement.Partition, c.owner, ref.ID))
+	}
+	for c.format = range formatCount {
+		if upload, _ := c.uploadBlob(2 * maxFlashPlainContentSize); probeHolder(upload.Ref).IsPlain {
+			t.Error("a blob above maxFlashPlainContentSize has a stored plain copy")
+		}
+		upload, contents := c.uploadBlob(maxFlashPlainContentSize)
+		c.getDevice(0).EvictPlainCopies([]ID{upload.Ref.ID})
+		c.checkSeekCount(1, func() { c.checkProbedRead(upload.Ref, contents, 0, 0) })
+		c.deleteCopy(upload.Ref, 0)
+		c.checkRepair(upload.Ref, ring.DataFragmentCount)
+		if !probeHolder(upload.Ref).IsPlain {
+			t.Error("the repair has not restored the plain copy")
+		}
+		c.corruptCopy(upload.Ref, 0, 4000)
+		if probeHolder(upload.Ref).IsPlain {
+			t.Error("the probe has returned a corrupt plain copy")
+		}
+		c.checkContents(upload.Ref, contents)
 	}
 }

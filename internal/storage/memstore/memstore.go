@@ -24,6 +24,8 @@ type Options struct {
 	OnDurable func(batch *storage.Batch)
 	// HasCostlySeeks is the result of storage.HasCostlySeeks.
 	HasCostlySeeks bool
+	// HasFormat5 is the result of storage.HasFormat5.
+	HasFormat5 bool
 }
 
 type queuedBatch struct {
@@ -58,6 +60,9 @@ func New(runtime sched.Runtime, options Options) *Store {
 func Open(runtime sched.Runtime, snapshot *Snapshot, options Options) *Store {
 	return &Store{runtime: runtime, options: options, state: snapshot.clone()}
 }
+
+// HasFormat5 implements storage.HasFormat5.
+func (s *Store) HasFormat5() bool { return s.options.HasFormat5 }
 
 // HasCostlySeeks implements storage.HasCostlySeeks.
 func (s *Store) HasCostlySeeks() bool { return s.options.HasCostlySeeks }

@@ -15,8 +15,8 @@ const (
 	// seededSequence is the write.Sequence of every object of a Dataset.
 	seededSequence = 1
 	maxSliceCount  = 10_000
-	// MaxDatasetObjectBytes keeps an encrypted replica inside the index of its device.
-	MaxDatasetObjectBytes = 232
+	// MaxDatasetObjectBytes keeps an encrypted fragment with its plain copy inside the index of its device.
+	MaxDatasetObjectBytes = 200
 )
 
 // DatasetHeaders holds the names and values of the headers that each object of a Dataset stores.
