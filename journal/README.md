@@ -306,6 +306,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Tail latency during faults](performance/tail-latency.md)
 - [The disk cost of transitions](performance/transition-cost.md)
 - [System calls and wake-ups in the transport](performance/transport-system-calls.md)
+- [Disk reads of full nodes](performance/uncached-cold-reads.md)
 - [Uncached reads: one replica reads the record](performance/uncached-reads.md)
 - [The sequential waits of a write](performance/write-latency.md)
 
