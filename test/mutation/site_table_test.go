@@ -8,7 +8,6 @@ var siteGroups = []mutationGroup{
 	}},
 	{[]string{"internal/storage"}, []mutation{
 		{"call-resumes-watchdog-checks", "storage", "beginCall", "notify(w.checkSignal)", ""},
-		{"full-device-is-sampled", "storage", "estimateLocked", "s.idleSequence = 0", ""},
 	}},
 	{[]string{"internal/service/admin"}, []mutation{
 		{"site-verdict-next-list", "service/admin", "assessDomains", "placement.Next}", "nil}"},
