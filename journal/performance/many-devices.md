@@ -76,3 +76,11 @@ A recovery could count as that settlement. That changes the protocol, and was no
 At 1,000 nodes of 24 devices the leader averaged 0.63 cores over a whole run. Of that, 8% rebuilt the member list 20 times a second only to learn that moves were still
 pending, and 5% searched 24,000 heartbeat entries as often for lists that exist only after a restore. Without these, the rebalance takes 0.44 cores. The two figures cover different
 periods and loads of the machine. The largest remaining part is the encryption and sending of each delta to 2,000 followers.
+
+## The scenarios
+
+The three scenarios of the brief passed with 14 nodes of 24 devices. `paused-transition` did not: it found no violation, but 1,436 copies in place of 720 were left at
+its timeout of 148 s, although one device per node collects them in 30 s. A node plans the removals of one device at a time, and that scenario delays each plan by 5 s, so
+one pass over 24 devices takes 120 s. That is the likely cause, and was not confirmed by a run.
+
+A device with under a tenth of its space free still samples it ten times a second, because each sample wakes the flusher, which takes the next.
