@@ -18,6 +18,8 @@ const (
 	persistPollInterval = 2 * time.Millisecond
 	// maxOpenTableCount bounds the tables that one uncachedView keeps open.
 	maxOpenTableCount = 32
+	// tableListLifetime lets a series of reads share one list of the tables, whose cost grows with the index.
+	tableListLifetime = 100 * time.Millisecond
 )
 
 // errNotPersisted means that no segment or table has the bytes of a blob yet.
@@ -40,6 +42,9 @@ type uncachedView struct {
 	*deviceView
 	// tables holds, by path, the tables of earlier reads, so that adjacent inline blobs share the read of a block.
 	tables map[string]*openTable
+	// levels is the list of the tables at listedAt.
+	levels   [][]pebble.SSTableInfo
+	listedAt time.Time
 	// confirmedEnd is the position up to which confirmLog has read the log. isLogUnreadable means that it has failed there.
 	confirmedEnd    logPosition
 	isLogUnreadable bool
@@ -133,12 +138,12 @@ func (v *uncachedView) readFile(address location, offset int, data []byte) error
 
 // confirmIndexEntry reads the block for key of every table that a lookup would read, and requires one of them to hold entry.
 func (v *uncachedView) confirmIndexEntry(key, entry []byte) error {
-	levels, err := v.index.database.SSTables(pebble.WithKeyRangeFilter(key, append(slices.Clip(key), 0)))
+	tables, err := v.findTables(key)
 	if err != nil {
 		return v.index.handleError(err)
 	}
 	isStored := false
-	for _, info := range slices.Concat(levels...) {
+	for _, info := range tables {
 		value, err := v.readTableValue(v.index.getTablePath(info), key)
 		// Pebble may have compacted the table away since it was listed.
 		if ignoreMissing(err) != nil {
@@ -149,9 +154,35 @@ func (v *uncachedView) confirmIndexEntry(key, entry []byte) error {
 	if isStored {
 		return nil
 	}
+	v.listedAt = time.Time{}
 	v.flusher.isRequested.Store(true)
 	notify(v.segments.flushSignal)
 	return errNotPersisted
+}
+
+// findTables returns the tables whose bounds include key.
+func (v *uncachedView) findTables(key []byte) (found []pebble.SSTableInfo, err error) {
+	if time.Since(v.listedAt) > tableListLifetime {
+		if v.levels, err = v.index.database.SSTables(); err != nil {
+			return nil, err
+		}
+		v.listedAt = time.Now()
+	}
+	for level, tables := range v.levels {
+		// Below level 0, the tables are disjoint and ascending.
+		if level > 0 {
+			first, _ := slices.BinarySearchFunc(tables, key, func(table pebble.SSTableInfo, key []byte) int {
+				return bytes.Compare(table.Largest.UserKey, key)
+			})
+			tables = tables[first:min(first+1, len(tables))]
+		}
+		for index := range tables {
+			if bytes.Compare(tables[index].Smallest.UserKey, key) <= 0 && bytes.Compare(key, tables[index].Largest.UserKey) <= 0 {
+				found = append(found, tables[index])
+			}
+		}
+	}
+	return found, nil
 }
 
 // readTableValue returns nil if the table lacks key. The result is valid until the next call.
