@@ -26,3 +26,10 @@ One run of each build, with both changes together, on a machine with a load aver
 |---|---|---|
 | Uniform GET | 55.2; 33.9 | 2,438; 1,761 |
 | The mix, three consecutive runs of 25 s | 45.8, 53.0, 47.2; 30.4, 30.5, 30.4 | 2,624, 2,740, 2,305; 2,133, 2,130, 2,125 |
+
+## Seen, and not changed
+
+- The first survey of 70 million objects took 183 s on those machines. Locally it costs 52 µs per object, 40% of them in the daemons, and no function dominates its profile.
+- Pebble reads ahead when the seeks of an inventory are less than 256 KiB apart. During the repair, a disk read had 11 KiB instead of 9.
+
+The audit, `verify` and surplus removals copied the descriptions of all tables, about 1,100, for each blob in the index. A series of reads now shares one list. That gain was not measured.

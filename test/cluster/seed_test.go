@@ -134,7 +134,13 @@ func TestSeedingCannotDamageWrittenData(t *testing.T) {
 	h.seedNode(seeded, otherPath+" --allow-empty", "the cluster has no bucket")
 	h.seedNode(seeded, h.datasetPath, "lacks the file allow-empty")
 	h.seedNode(seeded, h.datasetPath+" --allow-empty", "Stored")
-	h.seedNode(seeded, h.datasetPath+" --allow-empty", "directory already holds a device")
+	h.seedNode(seeded, h.datasetPath+" --allow-empty", "Stored")
+	h.requireNoError(unseeded.ReplaceDataDirectory(seeded.DataDirectory))
+	h.seedNode(unseeded, h.datasetPath+" --allow-empty", "directory already holds a device")
+
+	h.requireNoError(unseeded.EmptyDataDirectory())
+	h.requireNoError(seeded.EmptyDataDirectory())
+	h.seedNode(seeded, h.datasetPath+" --allow-empty", "Stored")
 
 	h.startProcesses(h.Nodes()[2:]...)
 	h.waitUntil("a device has started", func() bool { return testutil.MustSucceed(h.Admin.FetchMap(t.Context())).Devices[3].Incarnation > 0 })

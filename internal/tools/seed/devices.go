@@ -11,6 +11,7 @@ package seed
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -22,6 +23,7 @@ import (
 	"ringstore/internal/cluster/member"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/listing"
+	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
 	"ringstore/internal/tools/bench"
 	"ringstore/internal/transport/rpc"
@@ -52,7 +54,7 @@ type Result struct {
 	WriteSeconds      float64 `json:"write_seconds"`
 }
 
-// WriteDevices formats and fills the devices of the node of connection.
+// WriteDevices formats and fills the devices of the node of connection, except those that an earlier call has completed.
 func WriteDevices(ctx context.Context, connection *member.Connection, options Options) (result Result, _ error) {
 	waitContext, cancel := context.WithTimeout(ctx, options.BucketTimeout)
 	defer cancel()
@@ -77,13 +79,17 @@ func WriteDevices(ctx context.Context, connection *member.Connection, options Op
 	result.HashSeconds, start = time.Since(start).Seconds(), time.Now()
 	for index, setting := range options.Devices {
 		partitions := assigned.byDevice[ids[index]]
-		err := storage.Create(makeStorageOptions(in.catalog, ids[index], setting), func(loader *storage.Loader) error {
+		storageOptions := makeStorageOptions(in.catalog, ids[index], setting)
+		err := storage.Create(storageOptions, func(loader *storage.Loader) error {
 			if err := writePartitions(ctx, loader, in, partitions); err != nil {
 				return err
 			}
 			_, err := fetchUnstartedMap(connection.Follower)
 			return err
 		})
+		if errors.Is(err, storage.ErrAlreadyFormatted) && isSeeded(storageOptions, partitions) {
+			err = nil
+		}
 		if err != nil {
 			return result, err
 		}
@@ -91,6 +97,20 @@ func WriteDevices(ctx context.Context, connection *member.Connection, options Op
 	}
 	result.WriteSeconds = time.Since(start).Seconds()
 	return result, nil
+}
+
+// isSeeded reports whether an earlier call has completed the device. It changes nothing.
+func isSeeded(options storage.Options, partitions []*partitionContents) bool {
+	options.ReadOnly = true
+	device, err := storage.Open(options)
+	if err != nil {
+		return false
+	}
+	defer device.Close()
+	checkpoints, err := register.ReadStoredCheckpoints(device)
+	return err == nil && !slices.ContainsFunc(partitions, func(contents *partitionContents) bool {
+		return contents.holdsRecords() && checkpoints[contents.placement.Partition] != register.InitialCheckpoint
+	})
 }
 
 func fetchInputs(connection *member.Connection, dataset *bench.Dataset) (_ *inputs, err error) {
