@@ -15,6 +15,9 @@ var overloadGroups = []mutationGroup{
 	{[]string{"internal/storage"}, []mutation{
 		{"overload-cancellation-is-no-damage", "storage", "wrapBlobReadError", "errors.Is(err, errReadCancelled)", "false"},
 	}},
+	{[]string{"internal/domain/listing"}, []mutation{
+		{"arriving-primary-hands-back", "replication/register", "takeOverForClients", "c.startEarlyHandBack()", "_ = c"},
+	}},
 	{packages: []string{"internal/service/s3/admission"}, mutations: []mutation{
 		{"stall-is-no-overload", "service/s3/admission", "isBacklogTransient", "return isStalled || ", "return isStalled && "},
 		{"slow-nodes-bound-wait", "service/s3/admission", "decideRefusal", "sinceRefusal <= contentionTimeout", "false"},

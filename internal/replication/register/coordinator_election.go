@@ -140,7 +140,7 @@ func (s *Server) relayOrTakeOver(d destination, request *observeRequest) (*obser
 	d.recordBallot(request.Above)
 	if s.isFirstCandidate(d) && !request.NeedsSpace {
 		// A refusal means that the epoch already has a coordinator, which the pre-vote finds.
-		if _, _, err := s.takeOver(d, nil); rpc.GetCode(err) != rpc.CodeNotLeader {
+		if err := s.takeOverForClients(d); rpc.GetCode(err) != rpc.CodeNotLeader {
 			return nil, err
 		}
 	}
@@ -165,8 +165,15 @@ func (s *Server) relayOrTakeOver(d destination, request *observeRequest) (*obser
 	if err := s.checkCandidate(d, request.NeedsSpace); err != nil {
 		return nil, err
 	}
-	_, _, err := s.takeOver(d, nil)
-	return nil, err
+	return nil, s.takeOverForClients(d)
+}
+
+func (s *Server) takeOverForClients(d destination) error {
+	c, _, err := s.takeOver(d, nil)
+	if err == nil {
+		c.startEarlyHandBack()
+	}
+	return err
 }
 
 // isFirstCandidate reports whether d knows no ballot of the placement epoch, and callers ask d before any other primary. A pre-vote
