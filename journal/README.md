@@ -123,6 +123,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A backlog of listings starved large transfers](gateway/listings-starved-transfers.md)
 - [A DeleteBucket of over 25 s never succeeded](gateway/long-work-counted-as-pause.md)
 - [Thousands of headers made one request expensive](gateway/many-headers.md)
+- [The goodput of an overload, and where a quiet tenant waits](gateway/overload-goodput.md)
 - [Overload: the test bed, the pieces, and what remains](gateway/overload-isolation.md)
 - [An overload of slow nodes, and the tenant of a small read](gateway/overload-of-slow-nodes.md)
 - [Recovery from overload on 1,000 nodes](gateway/overload-recovery.md)
@@ -155,6 +156,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 ## listing
 
+- [Writes failed while an arriving primary coordinated their shard](listing/arriving-coordinator-refused-writes.md)
 - [Listings held all decoded pages of a key](listing/decoded-pages-in-listings.md)
 - [The listing feed acknowledged a change that it had dropped](listing/dropped-change-acknowledged.md)
 - [The eviction of an ended session discarded acknowledged updates](listing/evicted-session-lost-updates.md)
