@@ -38,7 +38,8 @@ stored catalog of a node would then have undone the edit at once. An edit now ke
 ## What an independent test found
 
 - `set-address` accepted three wrong addresses in a row, and `controller list` showed all three voting: each probe used a connection to the previous address.
-  No new process could have reached a controller. The leader now dials the listed address.
+  No new process could have reached a controller. The leader now dials the listed address. A moved controller that is elected before its restart
+  would still block every command, so it transfers the leadership.
 - With controller 3 down, 4 and 5 were added. Then 1 and 2 failed and 3 returned, and three of five intact voters elected no leader. Controller 3 knew neither
   address, counted its majority among 1 to 3, and hashicorp/raft refuses a vote to a candidate outside the voter's own configuration. `missed_changes.go` removes
   all three obstacles. Refusing promotions while a voter is down was rejected, because that is how a lost host is replaced.

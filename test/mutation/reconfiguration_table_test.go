@@ -22,6 +22,7 @@ var reconfigurationGroups = []mutationGroup{
 		{"promotion-needs-master-key", "service/controller", "inspectControllers", "l.masterKey.Key())) == nil",
 			"l.masterKey.Key())) != errNotVoter"},
 		{"moved-controller-is-dialed", "service/controller", "isAtListedAddress", "c.getChangedSet() == nil", "id > 0"},
+		{"moved-leader-transfers", "service/controller", "watchOwnAddress", "id == l.id", "id > 0"},
 		{"stale-voter-finds-new-voters", "service/controller", "recordCaller", "int(caller.ID) >", "0 >"},
 		{"stale-voter-counts-new-voters", "service/controller", "selectVoterIDs", "peer.Log.compare(latest) > 0", "latest.Index == 0"},
 		{"stale-voter-elects-new-voter", "service/controller", "recognizeNewVoter", "len(ids) > 0", "len(ids) < 0"},

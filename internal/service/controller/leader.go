@@ -130,6 +130,7 @@ func (c *controller) runLeader(ctx context.Context) {
 	go l.runActivation()
 	go l.runKeyExchanges()
 	go l.runPromotions()
+	go l.watchOwnAddress()
 	go l.runBackgroundBarriers()
 	go l.runCreationConfirmations()
 	l.servePolls()

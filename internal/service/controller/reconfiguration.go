@@ -203,6 +203,21 @@ func (l *leader) changeRaft(start func() raft.Future) error {
 	return l.waitForRaft(start())
 }
 
+// watchOwnAddress transfers the leadership of a controller that has been moved and still runs at its previous address.
+// No new process could reach it, including the command that corrects a wrong address.
+func (l *leader) watchOwnAddress() {
+	for sched.SleepContext(l.lifetime, l.options.ElectionTimeout) {
+		if l.directory.Current().FindAddress(l.id) == l.initialAddress || l.isAtListedAddress(l.id, time.Now().Add(probeTimeout)) {
+			continue
+		}
+		health := l.inspectControllers()
+		otherIDs := slices.DeleteFunc(health.WorkingIDs, func(id uint32) bool { return id == l.id })
+		if isVoterMajority(otherIDs, health.VoterIDs) {
+			l.transferLeadership(l.lifetime, func(id uint32) bool { return slices.Contains(otherIDs, id) })
+		}
+	}
+}
+
 // runPromotions gives the controllers of the catalog a vote, one at a time, until the end of the term.
 func (l *leader) runPromotions() {
 	for sched.SleepContext(l.lifetime, l.options.ElectionTimeout/2) {

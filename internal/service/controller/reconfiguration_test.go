@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"io"
 	"net"
 	"os"
 	"slices"
@@ -204,6 +205,45 @@ func TestControllerAtItsPreviousAddressDoesNotWork(t *testing.T) {
 	c.changeControllers(c.addresses[1], findFreeAddress(), rpc.CodeConflict)
 	c.changeControllers(wrongAddress, oldAddress, 0)
 	c.waitForVoterIDs(1, 2, 3)
+}
+
+// startForwarder relays each connection to target until one of its ends closes.
+func startForwarder(t *testing.T, target string) net.Listener {
+	listener := testutil.MustSucceed(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { _ = listener.Close() })
+	relayBytes := func(to, from net.Conn) {
+		_, _ = io.Copy(to, from)
+		_ = to.Close()
+	}
+	go func() {
+		for inbound, err := listener.Accept(); err == nil; inbound, err = listener.Accept() {
+			if outbound, err := net.Dial("tcp", target); err == nil {
+				go relayBytes(outbound, inbound)
+				go relayBytes(inbound, outbound)
+			} else {
+				_ = inbound.Close()
+			}
+		}
+	}()
+	return listener
+}
+
+func TestLeaderAtItsPreviousAddressTransfersLeadership(t *testing.T) {
+	c := startChangingCluster(t)
+	forwarder := startForwarder(t, c.addresses[0])
+	c.changeControllers(c.addresses[0], forwarder.Addr().String(), 0)
+
+	// Controller 3 lacks an entry, so it elects controller 1.
+	c.stopControllers(3)
+	c.createBucket("without-3")
+	c.stopControllers(2)
+	c.startMembers(3)
+	c.waitForVoterIDs(1, 3)
+	c.startMembers(2)
+	c.waitForVoterIDs(1, 2, 3)
+
+	testutil.RequireNoError(t, forwarder.Close())
+	c.waitForVoterIDs(2, 3)
 }
 
 func TestVoterThatMissedAdditionsElectsANewVoter(t *testing.T) {

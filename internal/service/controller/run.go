@@ -48,6 +48,8 @@ type controller struct {
 	isHistoryConfirmed atomic.Bool
 	// leader is nil unless the controller leads and has applied the entries of all earlier terms.
 	leader atomic.Pointer[leader]
+	// initialAddress is the entry of directory for this controller at its start.
+	initialAddress string
 	// unknownCallerID is 0, or a controller that has sent a probe and that directory lacks.
 	unknownCallerID atomic.Uint32
 }
@@ -81,7 +83,7 @@ func serveDirectory(
 	defer listener.Close()
 	c := &controller{
 		options: options, id: options.Credentials.Peer().ID, logger: options.Logger, machine: newStateMachine(options.supportedVersion),
-		directory: directory,
+		directory: directory, initialAddress: directory.Current().FindAddress(options.Credentials.Peer().ID),
 	}
 	c.masterKey, err = keyring.OpenFile(options.MasterKeyPath, options.Credentials.ClusterID())
 	if err != nil {
