@@ -73,8 +73,7 @@ func (s *Server) finishMoves(states map[ring.PartitionID]*moveState, request *mo
 			state.attemptCount++
 		}
 	}
-	errs := make([]error, len(due))
-	sched.ForEach(runtime, len(due), StepConcurrency, func(index int) { errs[index] = s.verifyMove(due[index], now.Add(workTimeout)) })
+	errs := s.verifyMoves(m, due, now.Add(workTimeout))
 	sched.ForEach(runtime, len(due), len(due), func(index int) { errs[index] = cmp.Or(errs[index], s.flushListings(due[index])) })
 
 	var verified []*moveState
@@ -117,11 +116,19 @@ func (s *Server) finishMoves(states map[ring.PartitionID]*moveState, request *mo
 	return cmp.Or(errs...)
 }
 
-func (s *Server) verifyMove(state *moveState, deadline time.Time) (err error) {
-	for err == nil && state.cursor != "" && s.environment.Runtime.Now().Before(deadline) {
-		err = s.pacer.RunPartitionStep(s.environment.Maps.Current(), state.placement, func() error { return s.verifyPage(state) })
+// verifyMoves returns the error of each of states.
+func (s *Server) verifyMoves(m *catalog.Map, states []*moveState, deadline time.Time) []error {
+	job := PartitionJob{Deadline: deadline, RunStep: func(index int) (hasMore bool, err error) {
+		if state := states[index]; state.cursor != "" {
+			err = s.pacer.RunPartitionStep(s.environment.Maps.Current(), state.placement, func() error { return s.verifyPage(state) })
+		}
+		return states[index].cursor != "", err
+	}}
+	for _, state := range states {
+		job.Placements = append(job.Placements, state.placement)
 	}
-	return err
+	_, errs := s.pacer.RunPartitions(m, job)
+	return errs
 }
 
 // verifyPage synchronizes the records first. A write that the scan misses is then later, and so meets

@@ -94,6 +94,8 @@ type Pacer struct {
 	runtime          sched.Runtime
 	options          PacerOptions
 	steps, transfers *spacer
+	// transferCount counts the large transfers that run or wait.
+	transferCount atomic.Int32
 
 	// loadLock guards the fields below.
 	loadLock     *sched.Semaphore
@@ -154,14 +156,18 @@ func (p *Pacer) RunStep(step func() error) error { return p.runStep(scanPace, st
 
 // RunPartitionStep is RunStep, but yields more to clients in a move that restores no redundancy.
 func (p *Pacer) RunPartitionStep(m *catalog.Map, placement ring.Placement, step func() error) error {
+	return p.runStep(p.selectPace(m, placement), step)
+}
+
+func (p *Pacer) selectPace(m *catalog.Map, placement ring.Placement) stepPace {
 	isUnreachable := func(device ring.DeviceID) bool { return !p.options.IsReachable(m, device) }
 	switch {
 	case !placement.IsJoint():
-		return p.RunStep(step)
+		return scanPace
 	case slices.ContainsFunc(placement.BlobPrimaries(), isUnreachable):
-		return p.runStep(movePace, step)
+		return movePace
 	}
-	return p.runStep(rebalancePace, step)
+	return rebalancePace
 }
 
 // PauseAfterBulkStep follows a step of duration that has read the records of many pages, for work that restores no redundancy.
@@ -183,6 +189,8 @@ func (p *Pacer) RunTransfer(size int, transfer func()) {
 		transfer()
 		return
 	}
+	p.transferCount.Add(1)
+	defer p.transferCount.Add(-1)
 	p.transfers.runOperation(p.runtime, func() float64 {
 		return p.computeConcurrency(scanPace) * transfersPerStep * float64(max(p.options.CountDevices(), 1))
 	}, transfer)

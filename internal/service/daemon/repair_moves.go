@@ -3,7 +3,6 @@ package daemon
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
@@ -101,27 +100,23 @@ func (j *movesJob) advanceMoves(m *catalog.Map) (hasMore bool, err error) {
 // copyPartitions copies placements in order for up to copyPassDuration. It finishes some before it begins others, so that
 // their verification overlaps the copying.
 func (j *movesJob) copyPartitions(m *catalog.Map, placements []ring.Placement) (hasProgress bool, err error) {
-	runtime := j.environment.Runtime
-	deadline := runtime.Now().Add(copyPassDuration)
-	var pageCount atomic.Int64
-	_, err = processEach(j.Daemon, placements, repair.StepConcurrency, func(placement ring.Placement) error {
-		// Partitions that time out must not use up every pass.
-		for cursor := j.cursors[makeMoveID(placement)]; *cursor != "" && (runtime.Now().Before(deadline) || pageCount.Load() == 0); {
-			err := j.advancePartition(m, placement, func(placement ring.Placement) (err error) {
+	hasProgress, errs := j.pacer.RunPartitions(m, repair.PartitionJob{
+		Placements: placements, Deadline: j.environment.Runtime.Now().Add(copyPassDuration),
+		IsUrgent: func(placement ring.Placement) bool { return isUrgent(m, placement) },
+		RunStep: func(index int) (hasMore bool, err error) {
+			move := makeMoveID(placements[index])
+			cursor := j.cursors[move]
+			err = j.advancePartition(m, placements[index], func(placement ring.Placement) (err error) {
 				*cursor, err = j.copyPage(placement, *cursor)
 				return err
 			})
-			if err != nil {
-				return err
+			if err == nil && *cursor == "" {
+				j.verifications.addMove(move)
 			}
-			pageCount.Add(1)
-			if *cursor == "" {
-				j.verifications.addMove(makeMoveID(placement))
-			}
-		}
-		return nil
+			return *cursor != "", err
+		},
 	})
-	return pageCount.Load() > 0, err
+	return hasProgress, cmp.Or(errs...)
 }
 
 // copyPage surveys all primaries only if the current list lacks copies, or a transfer fails.

@@ -61,12 +61,14 @@ func (j *scansJob) runPass() (hasMore bool, err error) {
 		due = j.recoveries.omitRecovering(due, recovering, j.environment.Runtime.Now())
 	}
 	sortByMargin(m, due)
-	successCount, err := processEach(j.Daemon, due[:min(len(due), maxPassLength)], repair.StepConcurrency,
-		func(placement ring.Placement) error {
-			return j.advancePartition(m, placement, func(placement ring.Placement) error { return j.repairPage(m, placement) })
-		})
+	hasProgress, errs := j.pacer.RunPartitions(m, repair.PartitionJob{
+		Placements: due[:min(len(due), maxPassLength)], IsUrgent: func(placement ring.Placement) bool { return isUrgent(m, placement) },
+		RunStep: func(index int) (hasMore bool, err error) {
+			return false, j.advancePartition(m, due[index], func(placement ring.Placement) error { return j.repairPage(m, placement) })
+		},
+	})
 	j.samplePartitions()
-	return successCount > 0 || len(j.unsampled) > 0, cmp.Or(err, j.backlog.save())
+	return hasProgress || len(j.unsampled) > 0, cmp.Or(cmp.Or(errs...), j.backlog.save())
 }
 
 // selectRetryPolicy avoids the retries that would repeat the work of a move, or wait for the same down primary.
