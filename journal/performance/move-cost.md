@@ -93,3 +93,18 @@ The target was half the time of the third release, at 1.5 times the healthy p99.
 A small cold copy costs 195 µs in the nodes and 33 µs in the daemons. Inventories are a fifth of that, record scans 7% and the reads of copies 6%; no larger part stands out.
 In those runs the servers used 16 to 23 of 32 cores, so a faster pace cannot halve the time, and only a slower one shortens the tail.
 On loopback a step keeps several cores busy, because it asks 8 to 12 devices at once.
+
+## Slow steps ran 16 at a time
+
+On 14 machines with 70 million uncached objects, none of 5,559 moves had ended after 140 s, `finish_moves` timed out, and devices refused copies of records.
+The pacer spaces steps by their duration, which it caps at 500 ms. The first step of a verification copies all records of its partition, which takes seconds there.
+So the slower the steps, the more of them ran, and each job advanced 16 partitions in turn. A job now runs only as many partitions as its pace has steps, and finishes each.
+
+That state was not reproduced: on one quiet machine with 4 million cached objects, steps stay short. Three alternating runs at 6,000 operations per second:
+
+| | Partitions left 15 s after the removal | p99 of 25 s, ms; about 13 when healthy |
+|---|---|---|
+| Before (b110b35b) | 407, 492, 358 | 48, 56, 43 |
+| After | 303, 373, 235 | 52, 47, 42 |
+
+The pace still follows the clients' rate and the duration of steps, and not the clients' latency.
