@@ -170,7 +170,7 @@ func (l *leader) commitControllerChange(caller rpc.Peer, change *controlapi.Cont
 	}
 	l.directory.Adopt(m.Controllers)
 	// Rolled-back controllers must be detected while they could still be a majority, so no change overtakes the witnesses.
-	if err := l.waitForWitnesses(m.Revision, probeTimeout); err != nil {
+	if err := l.waitForWitnesses(m.Revision, changeConfirmationTimeout); err != nil {
 		return state.Result{}, err
 	}
 	health := l.inspectControllers()

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"ringstore/internal/base/encryption"
 	"ringstore/internal/base/sched"
@@ -25,6 +26,7 @@ type changingCluster struct {
 	*testCluster
 	initialAddresses []string
 	exits            map[uint32]chan error
+	nodeFollowers    []*controlapi.Follower
 }
 
 func startChangingCluster(t *testing.T) *changingCluster {
@@ -56,6 +58,7 @@ func (c *changingCluster) followAsNode(id ring.NodeID) {
 		Directory: directory, StateDirectory: c.getDirectory(rpc.NodePeer(id)), Logger: c.logger,
 	}))
 	c.t.Cleanup(follower.Close)
+	c.nodeFollowers = append(c.nodeFollowers, follower)
 	testutil.RequireNoError(c.t, follower.Start(c.t.Context(), c.openEndpoint(rpc.NodePeer(id), directory)))
 	_, err := follower.Client().WithTimeout(testTimeout).StartDevices(nil,
 		controlapi.StartRequest{Devices: []controlapi.DevicePosition{{Device: ring.DeviceID(id)}}})
@@ -278,6 +281,30 @@ func TestElectionUsesVotersOfMostCompleteLog(t *testing.T) {
 		if actual := selectVoterIDs(own, ownIDs, map[uint32]*probeReply{2: &testCase.peer}); !slices.Equal(actual, testCase.expected) {
 			t.Errorf("%s: voter_ids=%v, expected %v", name, actual, testCase.expected)
 		}
+	}
+}
+
+// A restore returns before the nodes have polled again, and their backoff alone can take a second.
+func TestReconfigurationWaitsForTheNextPollOfTheWitnesses(t *testing.T) {
+	c := startChangingCluster(t)
+	for _, follower := range c.nodeFollowers {
+		follower.Close()
+	}
+	revision := c.getStatus().Revision
+	c.waitForStatus("a revision lacks witnesses", func(status *controlapi.Status) bool {
+		if status.Revision == revision {
+			// The change is committed, but its reply waits for the witnesses.
+			_, _ = c.admin.WithTimeout(time.Second).ChangeBucket(makeBucketCreation("unwitnessed"))
+		}
+		return status.Revision > revision
+	})
+	startedAt := time.Now()
+	c.changeControllers("", findFreeAddress(), rpc.CodeUnavailable)
+	if elapsed := time.Since(startedAt); elapsed < changeConfirmationTimeout {
+		t.Errorf("the change was refused after elapsed=%v, expected at least %v", elapsed, changeConfirmationTimeout)
+	}
+	if count := len(c.getStatus().Controllers); count != 3 {
+		t.Errorf("controller_count=%d, expected 3", count)
 	}
 }
 
