@@ -10,7 +10,7 @@ var importGroups = []mutationGroup{
 		{"import-mark-keeps-record-live", "domain/object/machine", "EncodeState", " && v.ImportMark == nil", ""},
 		{"open-import-keeps-its-marks", "domain/object/machine", "HasOnlyObsoleteMark", " && !bucket.Import.IsOpen()", ""},
 		{"import-needs-current-run", "domain/object/machine", "admitImport", "!u.bucket.Import.PermitsRun(condition.Run)", "false"},
-		{"verification-writes-nothing", "domain/object/machine", "admitImport", " || u.bucket.Import.IsDryRun", ""},
+		{"verification-writes-nothing", "domain/object/machine", "admitImport", " || !u.bucket.Import.AcceptsWrites()", ""},
 		{"import-needs-unchanged-key", "domain/object/machine", "admitImport", "condition.Sequence != mark.Sequence", "false"},
 		{"import-needs-node", "domain/object/machine", "admitImport", "u.input.Caller != rpc.RoleNode", "false"},
 		{"import-keeps-client-edit", "domain/object/machine", "checkImportedEdit", " || source.IsEdited", ""},

@@ -35,6 +35,7 @@ func TestScenarios(t *testing.T) {
 		{"stale-reconstructor", "refused_stale_requests", "removals", "lost-copy"},
 		{"misrouted-purge", "restored_objects", "purge-orders", "lost-object"},
 		{"paused-transition", "planned_transitions anchored_blobs_on_disk", "transitions", "lost-object"},
+		{"site-failover", "repeated_messages unreplicated_versions", "deletions", "revived-object"},
 	}
 	expectPass := func(t *testing.T, guard, expectedCount string, arguments ...string) {
 		if report, exitCode := runScenario(t, release, guard, arguments...); exitCode != 0 || !report.HasPassed ||

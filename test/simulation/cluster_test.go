@@ -61,6 +61,8 @@ func (o *clusterOptions) getStreamingThreshold() int {
 type cluster struct {
 	// importSource is nil unless the run imports a bucket.
 	importSource *importSource
+	// sites is nil unless the run replicates a bucket.
+	sites *sitePair
 
 	*sim.Injector
 	options     clusterOptions

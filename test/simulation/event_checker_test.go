@@ -75,10 +75,13 @@ type receiverClient struct {
 	runtime sched.Runtime
 }
 
-func (c *cluster) makeConsumerOpener(runtime sched.Runtime) stream.ConsumerOpener {
+func (c *cluster) makeConsumerOpener(f *follower) stream.ConsumerOpener {
 	return func(target *catalog.Target) (stream.Consumer, error) {
+		if target.LinkedBucket != 0 {
+			return c.sites.newSender(f, target.LinkedBucket), nil
+		}
 		index := slices.IndexFunc(c.receivers, func(r *receiver) bool { return r.rule.Target == target.ID })
-		return receiverClient{c.receivers[index], runtime}, nil
+		return receiverClient{c.receivers[index], f}, nil
 	}
 }
 

@@ -217,7 +217,8 @@ func (g *gateway) listObjects(bucket catalog.BucketID, pageSize int) (map[string
 	for {
 		page, err := g.listings.ListObjects(query)
 		for _, entry := range page.Objects {
-			isFromSource := isImported(g.getMap(), bucket) && g.importSource.hasETag(entry.Name, entry.ETag)
+			isFromSource := isImported(g.getMap(), bucket) && (g.sites != nil && g.sites.hasETag(entry.Name, entry.ETag) ||
+				g.importSource != nil && g.importSource.hasETag(entry.Name, entry.ETag))
 			if entry.Name <= query.Marker || !isFromSource && !g.hasAdded(catalog.MakeObjectKey(bucket, entry.Name), entry.ETag) {
 				g.reportViolation("wrong listing: bucket_id=%d has name=%q etag=%s after name=%q", bucket, entry.Name, entry.ETag, query.Marker)
 			}

@@ -15,6 +15,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/importer"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/controller/state"
 	"ringstore/internal/testing/sim"
 	"ringstore/internal/transport/rpc"
 )
@@ -78,7 +79,14 @@ func (h *host) newImportServer(c clients, mux *rpc.Mux) *importer.Server {
 	environment := c.getEnvironment()
 	d := importer.Dependencies{
 		Objects: h.newUnobservedObjects(c), Listings: c.listings, MaxBatchKeyCount: 2,
-		OpenSource: func(*catalog.Import) (importer.Source, error) {
+		StartBackfill: func(bucket catalog.BucketID) error {
+			_, err := h.controllers.applyCommand(state.Command{Node: h.id, Report: &state.Report{Backfill: bucket}})
+			return err
+		},
+		OpenSource: func(imported *catalog.Import) (importer.Source, error) {
+			if imported.Link != nil {
+				return h.sites.newSiteClient(c, environment.Maps.Current().FindBucketByName(imported.SourceBucket).ID), nil
+			}
 			return sourceClient{h.importSource, environment.Runtime}, nil
 		},
 		SelectEncryption: func(*catalog.Bucket) object.Encryption { return object.Encryption{} },

@@ -85,12 +85,17 @@ func (f *importFlags) readEnvironment() error {
 	case f.run.Concurrency < 1:
 		return newUsageError("--concurrency=%d is not positive", f.run.Concurrency)
 	}
-	if f.authorityPath == "" {
+	return readAuthority(f.authorityPath, address)
+}
+
+// readAuthority does nothing for an empty path.
+func readAuthority(path string, address *s3source.Address) error {
+	if path == "" {
 		return nil
 	}
-	authority, err := os.ReadFile(f.authorityPath)
+	authority, err := os.ReadFile(path)
 	if err == nil && len(authority) == 0 {
-		return newUsageError("--ca-file=%s is empty", f.authorityPath)
+		return newUsageError("--ca-file=%s is empty", path)
 	}
 	address.AuthorityPEM = string(authority)
 	return err

@@ -68,6 +68,7 @@ func newRootCommand() *cobra.Command {
 	)
 	addSection("Tenants:", newTenantCommand(), newKeyCommand(), newBucketCommand(), newQuotaCommand(), newUsageCommand(), newTargetCommand())
 	addSection("Migration:", newImportCommand(), newImportsCommand())
+	addSection("Second site:", newReplicationCommand())
 	addSection("Cluster:",
 		newClusterCommand(), newTokenCommand(), newJoinCommand(), newCredentialsCommand(), newDeviceCommand(), newRingCommand(),
 		newPartitionCommand(), newEncryptionCommand(),

@@ -21,7 +21,8 @@ const defaultScenarioRate = 200
 func newScenarioCommand() *cobra.Command {
 	command := newGroupCommand("scenario", "Inject a failure under load, and check the client history and the disks", newHistoryCommand())
 	for _, s := range []*scenario.Scenario{
-		scenario.StaleReconstructor, scenario.ReturningNode, scenario.MisroutedPurge, scenario.PausedTransition, scenario.Chaos,
+		scenario.StaleReconstructor, scenario.ReturningNode, scenario.MisroutedPurge, scenario.PausedTransition, scenario.SiteFailover,
+		scenario.Chaos,
 	} {
 		command.AddCommand(newFailureCommand(s))
 	}

@@ -14,4 +14,6 @@ const (
 	ChecksPurgeOrders = true
 	// ChecksTransitions makes the commit of a transition require the copied version, a due rule and all fragments.
 	ChecksTransitions = true
+	// RemembersDeletions makes the commit of an imported or replicated version refuse one that either site has deleted.
+	RemembersDeletions = true
 )

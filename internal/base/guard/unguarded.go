@@ -6,10 +6,11 @@ import "os"
 
 // The environment variable REMOVED_GUARD selects the guard that this build lacks.
 var (
-	ChecksRemovals    = isKept("removals")
-	VoidsOldRecords   = isKept("old-records")
-	ChecksPurgeOrders = isKept("purge-orders")
-	ChecksTransitions = isKept("transitions")
+	ChecksRemovals     = isKept("removals")
+	VoidsOldRecords    = isKept("old-records")
+	ChecksPurgeOrders  = isKept("purge-orders")
+	ChecksTransitions  = isKept("transitions")
+	RemembersDeletions = isKept("deletions")
 )
 
 func isKept(name string) bool { return os.Getenv("REMOVED_GUARD") != name }

@@ -1,5 +1,7 @@
 package catalog
 
+import "fmt"
+
 //go:generate go tool msgp -file import.go -io=false -tests=false
 
 // ImportState is the stage of an Import. The values are part of the disk format.
@@ -32,6 +34,43 @@ type Import struct {
 	Endpoint, SourceBucket string
 	// Credential is like Target.Credential. It is nil unless the import is open.
 	Credential *AccessKey
+	// Link is nil unless the source is the other site of a replicated bucket.
+	Link *Link `msg:",omitempty"`
+}
+
+// Link pairs a bucket with one of another cluster, whose Import names this bucket in turn. It needs rpc.GateReplication.
+type Link struct {
+	// ID is random, and equal at both sites.
+	ID string
+	// CreatedAt is the cluster time, in Unix milliseconds, since which the link has had ID.
+	CreatedAt int64
+	// Target queues the changes for the other site.
+	Target TargetID
+	// TimestampParity, 0 or 1, differs between the sites, so that they never give two versions of a key one timestamp.
+	TimestampParity int64
+	// IsPrimary means that clients may write.
+	IsPrimary bool
+}
+
+// FormatBucketIdentity distinguishes a bucket from those of all clusters.
+func (m *Map) FormatBucketIdentity(id BucketID) string {
+	return fmt.Sprintf("ringstore/%v/%d", m.ClusterID, id)
+}
+
+// FindLink returns nil unless i, which may be nil, is open and has a Link.
+func (i *Import) FindLink() *Link {
+	if !i.IsOpen() {
+		return nil
+	}
+	return i.Link
+}
+
+// IsReplica reports whether only the other site creates versions. It accepts a nil i.
+func (i *Import) IsReplica() bool { return i.FindLink() != nil && !i.Link.IsPrimary }
+
+// AcceptsWrites reports whether the current run may change the bucket. A replica keeps following its primary during a comparison.
+func (i *Import) AcceptsWrites() bool {
+	return i.IsOpen() && !i.IsPaused && (!i.IsDryRun || i.IsReplica())
 }
 
 // IsOpen accepts a nil i.
@@ -41,7 +80,9 @@ func (i *Import) IsOpen() bool { return i != nil && i.State == ImportOpen }
 func (i *Import) PermitsRun(run Revision) bool { return i.IsOpen() && !i.IsPaused && i.Run == run }
 
 // SuspendsLifecycle accepts a nil i.
-func (i *Import) SuspendsLifecycle() bool { return i != nil && i.State != ImportFinished }
+func (i *Import) SuspendsLifecycle() bool {
+	return i != nil && i.State != ImportFinished && (i.Link == nil || !i.Link.IsPrimary)
+}
 
 // WithCredential returns a copy of i that has credential.
 func (i *Import) WithCredential(credential *AccessKey) *Import {

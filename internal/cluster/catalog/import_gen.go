@@ -9,48 +9,74 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
-	// string "State"
-	o = append(o, 0x89, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
-	o = msgp.AppendUint8(o, uint8(z.State))
-	// string "ID"
-	o = append(o, 0xa2, 0x49, 0x44)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
+	_ = zb0001Mask
+	if z.Link == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
-	// string "Run"
-	o = append(o, 0xa3, 0x52, 0x75, 0x6e)
-	o, err = z.Run.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Run")
-		return
-	}
-	// string "IsPaused"
-	o = append(o, 0xa8, 0x49, 0x73, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.IsPaused)
-	// string "IsDryRun"
-	o = append(o, 0xa8, 0x49, 0x73, 0x44, 0x72, 0x79, 0x52, 0x75, 0x6e)
-	o = msgp.AppendBool(o, z.IsDryRun)
-	// string "Concurrency"
-	o = append(o, 0xab, 0x43, 0x6f, 0x6e, 0x63, 0x75, 0x72, 0x72, 0x65, 0x6e, 0x63, 0x79)
-	o = msgp.AppendInt(o, z.Concurrency)
-	// string "Endpoint"
-	o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x70, 0x6f, 0x69, 0x6e, 0x74)
-	o = msgp.AppendString(o, z.Endpoint)
-	// string "SourceBucket"
-	o = append(o, 0xac, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
-	o = msgp.AppendString(o, z.SourceBucket)
-	// string "Credential"
-	o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x61, 0x6c)
-	if z.Credential == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Credential.MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "State"
+		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
+		o = msgp.AppendUint8(o, uint8(z.State))
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Credential")
+			err = msgp.WrapError(err, "ID")
 			return
+		}
+		// string "Run"
+		o = append(o, 0xa3, 0x52, 0x75, 0x6e)
+		o, err = z.Run.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Run")
+			return
+		}
+		// string "IsPaused"
+		o = append(o, 0xa8, 0x49, 0x73, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.IsPaused)
+		// string "IsDryRun"
+		o = append(o, 0xa8, 0x49, 0x73, 0x44, 0x72, 0x79, 0x52, 0x75, 0x6e)
+		o = msgp.AppendBool(o, z.IsDryRun)
+		// string "Concurrency"
+		o = append(o, 0xab, 0x43, 0x6f, 0x6e, 0x63, 0x75, 0x72, 0x72, 0x65, 0x6e, 0x63, 0x79)
+		o = msgp.AppendInt(o, z.Concurrency)
+		// string "Endpoint"
+		o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x70, 0x6f, 0x69, 0x6e, 0x74)
+		o = msgp.AppendString(o, z.Endpoint)
+		// string "SourceBucket"
+		o = append(o, 0xac, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+		o = msgp.AppendString(o, z.SourceBucket)
+		// string "Credential"
+		o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x61, 0x6c)
+		if z.Credential == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Credential.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Credential")
+				return
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Link"
+			o = append(o, 0xa4, 0x4c, 0x69, 0x6e, 0x6b)
+			if z.Link == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Link.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Link")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -143,6 +169,23 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Link":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Link = nil
+			} else {
+				if z.Link == nil {
+					z.Link = new(Link)
+				}
+				bts, err = z.Link.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Link")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -162,6 +205,12 @@ func (z *Import) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Credential.Msgsize()
+	}
+	s += 5
+	if z.Link == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Link.Msgsize()
 	}
 	return
 }
@@ -191,5 +240,97 @@ func (z *ImportState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ImportState) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Link) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "ID"
+	o = append(o, 0x85, 0xa2, 0x49, 0x44)
+	o = msgp.AppendString(o, z.ID)
+	// string "CreatedAt"
+	o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64, 0x41, 0x74)
+	o = msgp.AppendInt64(o, z.CreatedAt)
+	// string "Target"
+	o = append(o, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
+	o, err = z.Target.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Target")
+		return
+	}
+	// string "TimestampParity"
+	o = append(o, 0xaf, 0x54, 0x69, 0x6d, 0x65, 0x73, 0x74, 0x61, 0x6d, 0x70, 0x50, 0x61, 0x72, 0x69, 0x74, 0x79)
+	o = msgp.AppendInt64(o, z.TimestampParity)
+	// string "IsPrimary"
+	o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x72, 0x69, 0x6d, 0x61, 0x72, 0x79)
+	o = msgp.AppendBool(o, z.IsPrimary)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Link) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "CreatedAt":
+			z.CreatedAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CreatedAt")
+				return
+			}
+		case "Target":
+			bts, err = z.Target.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target")
+				return
+			}
+		case "TimestampParity":
+			z.TimestampParity, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TimestampParity")
+				return
+			}
+		case "IsPrimary":
+			z.IsPrimary, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsPrimary")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Link) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + msgp.Int64Size + 7 + z.Target.Msgsize() + 16 + msgp.Int64Size + 10 + msgp.BoolSize
 	return
 }

@@ -29,6 +29,8 @@ type Target struct {
 	BatchSize int
 	// IsRemoved means that only ID and Name remain. The entry stays, so that the queue is erased after any outage.
 	IsRemoved bool
+	// LinkedBucket, unless it is 0, is the bucket whose Link owns the target. No notification rule can name such a target.
+	LinkedBucket BucketID `msg:",omitempty"`
 }
 
 // QueueBucket owns the records of the targets' queues, which outlive the buckets of their events. No Map lists it.

@@ -9,46 +9,62 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
-	// string "ID"
-	o = append(o, 0x88, 0xa2, 0x49, 0x44)
-	o = msgp.AppendUint64(o, uint64(z.ID))
-	// string "Name"
-	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Tenants"
-	o = append(o, 0xa7, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Tenants)))
-	for za0001 := range z.Tenants {
-		o, err = z.Tenants[za0001].MarshalMsg(o)
+	// check for omitted fields
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
+	_ = zb0001Mask
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendUint64(o, uint64(z.ID))
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Tenants"
+		o = append(o, 0xa7, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Tenants)))
+		for za0001 := range z.Tenants {
+			o, err = z.Tenants[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Tenants", za0001)
+				return
+			}
+		}
+		// string "Endpoint"
+		o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x70, 0x6f, 0x69, 0x6e, 0x74)
+		o = msgp.AppendString(o, z.Endpoint)
+		// string "Credential"
+		o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x61, 0x6c)
+		if z.Credential == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Credential.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Credential")
+				return
+			}
+		}
+		// string "MaxBacklog"
+		o = append(o, 0xaa, 0x4d, 0x61, 0x78, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67)
+		o = msgp.AppendInt64(o, z.MaxBacklog)
+		// string "BatchSize"
+		o = append(o, 0xa9, 0x42, 0x61, 0x74, 0x63, 0x68, 0x53, 0x69, 0x7a, 0x65)
+		o = msgp.AppendInt(o, z.BatchSize)
+		// string "IsRemoved"
+		o = append(o, 0xa9, 0x49, 0x73, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.IsRemoved)
+		// string "LinkedBucket"
+		o = append(o, 0xac, 0x4c, 0x69, 0x6e, 0x6b, 0x65, 0x64, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+		o, err = z.LinkedBucket.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Tenants", za0001)
+			err = msgp.WrapError(err, "LinkedBucket")
 			return
 		}
 	}
-	// string "Endpoint"
-	o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x70, 0x6f, 0x69, 0x6e, 0x74)
-	o = msgp.AppendString(o, z.Endpoint)
-	// string "Credential"
-	o = append(o, 0xaa, 0x43, 0x72, 0x65, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x61, 0x6c)
-	if z.Credential == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Credential.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Credential")
-			return
-		}
-	}
-	// string "MaxBacklog"
-	o = append(o, 0xaa, 0x4d, 0x61, 0x78, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67)
-	o = msgp.AppendInt64(o, z.MaxBacklog)
-	// string "BatchSize"
-	o = append(o, 0xa9, 0x42, 0x61, 0x74, 0x63, 0x68, 0x53, 0x69, 0x7a, 0x65)
-	o = msgp.AppendInt(o, z.BatchSize)
-	// string "IsRemoved"
-	o = append(o, 0xa9, 0x49, 0x73, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.IsRemoved)
 	return
 }
 
@@ -146,6 +162,12 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsRemoved")
 				return
 			}
+		case "LinkedBucket":
+			bts, err = z.LinkedBucket.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LinkedBucket")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -170,7 +192,7 @@ func (z *Target) Msgsize() (s int) {
 	} else {
 		s += z.Credential.Msgsize()
 	}
-	s += 11 + msgp.Int64Size + 10 + msgp.IntSize + 10 + msgp.BoolSize
+	s += 11 + msgp.Int64Size + 10 + msgp.IntSize + 10 + msgp.BoolSize + 13 + z.LinkedBucket.Msgsize()
 	return
 }
 

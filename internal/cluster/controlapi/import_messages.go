@@ -13,6 +13,15 @@ type ImportChange struct {
 	MissingDocuments map[string][]byte
 	Finishes         bool
 	IsPaused         bool
+	// LinkMode starts a run of an import that has a catalog.Link.
+	LinkMode *LinkMode `msg:",omitempty"`
+}
+
+// LinkMode is the role of a site, and the kind of its next run. It needs rpc.GateReplication.
+type LinkMode struct {
+	// PreviousRun must be the current run.
+	PreviousRun                   catalog.Revision
+	IsPrimary, IsPaused, IsDryRun bool
 }
 
 // StartsWithCredential reports whether c, which may be nil, carries a secret.

@@ -11,38 +11,64 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Bucket"
-	o = append(o, 0x85, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
-	o, err = z.Bucket.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Bucket")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.LinkMode == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "Start"
-	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
-	if z.Start == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Start.MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Bucket"
+		o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+		o, err = z.Bucket.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Start")
+			err = msgp.WrapError(err, "Bucket")
 			return
 		}
+		// string "Start"
+		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+		if z.Start == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Start.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+		}
+		// string "MissingDocuments"
+		o = append(o, 0xb0, 0x4d, 0x69, 0x73, 0x73, 0x69, 0x6e, 0x67, 0x44, 0x6f, 0x63, 0x75, 0x6d, 0x65, 0x6e, 0x74, 0x73)
+		o = msgp.AppendMapHeader(o, uint32(len(z.MissingDocuments)))
+		for za0001, za0002 := range z.MissingDocuments {
+			o = msgp.AppendString(o, za0001)
+			o = msgp.AppendBytes(o, za0002)
+		}
+		// string "Finishes"
+		o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x73)
+		o = msgp.AppendBool(o, z.Finishes)
+		// string "IsPaused"
+		o = append(o, 0xa8, 0x49, 0x73, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.IsPaused)
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "LinkMode"
+			o = append(o, 0xa8, 0x4c, 0x69, 0x6e, 0x6b, 0x4d, 0x6f, 0x64, 0x65)
+			if z.LinkMode == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.LinkMode.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "LinkMode")
+					return
+				}
+			}
+		}
 	}
-	// string "MissingDocuments"
-	o = append(o, 0xb0, 0x4d, 0x69, 0x73, 0x73, 0x69, 0x6e, 0x67, 0x44, 0x6f, 0x63, 0x75, 0x6d, 0x65, 0x6e, 0x74, 0x73)
-	o = msgp.AppendMapHeader(o, uint32(len(z.MissingDocuments)))
-	for za0001, za0002 := range z.MissingDocuments {
-		o = msgp.AppendString(o, za0001)
-		o = msgp.AppendBytes(o, za0002)
-	}
-	// string "Finishes"
-	o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x73)
-	o = msgp.AppendBool(o, z.Finishes)
-	// string "IsPaused"
-	o = append(o, 0xa8, 0x49, 0x73, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.IsPaused)
 	return
 }
 
@@ -127,6 +153,23 @@ func (z *ImportChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsPaused")
 				return
 			}
+		case "LinkMode":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.LinkMode = nil
+			} else {
+				if z.LinkMode == nil {
+					z.LinkMode = new(LinkMode)
+				}
+				bts, err = z.LinkMode.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LinkMode")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -154,6 +197,94 @@ func (z *ImportChange) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.BytesPrefixSize + len(za0002)
 		}
 	}
-	s += 9 + msgp.BoolSize + 9 + msgp.BoolSize
+	s += 9 + msgp.BoolSize + 9 + msgp.BoolSize + 9
+	if z.LinkMode == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.LinkMode.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LinkMode) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "PreviousRun"
+	o = append(o, 0x84, 0xab, 0x50, 0x72, 0x65, 0x76, 0x69, 0x6f, 0x75, 0x73, 0x52, 0x75, 0x6e)
+	o, err = z.PreviousRun.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "PreviousRun")
+		return
+	}
+	// string "IsPrimary"
+	o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x72, 0x69, 0x6d, 0x61, 0x72, 0x79)
+	o = msgp.AppendBool(o, z.IsPrimary)
+	// string "IsPaused"
+	o = append(o, 0xa8, 0x49, 0x73, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsPaused)
+	// string "IsDryRun"
+	o = append(o, 0xa8, 0x49, 0x73, 0x44, 0x72, 0x79, 0x52, 0x75, 0x6e)
+	o = msgp.AppendBool(o, z.IsDryRun)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LinkMode) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "PreviousRun":
+			bts, err = z.PreviousRun.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PreviousRun")
+				return
+			}
+		case "IsPrimary":
+			z.IsPrimary, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsPrimary")
+				return
+			}
+		case "IsPaused":
+			z.IsPaused, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsPaused")
+				return
+			}
+		case "IsDryRun":
+			z.IsDryRun, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsDryRun")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LinkMode) Msgsize() (s int) {
+	s = 1 + 12 + z.PreviousRun.Msgsize() + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize
 	return
 }

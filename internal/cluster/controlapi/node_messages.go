@@ -195,6 +195,8 @@ type Report struct {
 	RefusedRemovalCount uint32 `msg:",omitempty"`
 	// Refund requires rpc.ClusterVersion3.
 	Refund *PermitRefund `msg:",omitempty"`
+	// Backfill, unless it is 0, is a linked bucket whose other site has lost events. It requires rpc.GateReplication.
+	Backfill catalog.BucketID `msg:",omitempty"`
 }
 
 // DrainReport states that a device of the node holds nothing that the cluster needs at a ring epoch.

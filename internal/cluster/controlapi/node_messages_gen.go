@@ -1581,8 +1581,8 @@ func (z *PurgeReport) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.FinishedMoves == nil {
 		zb0001Len--
@@ -1736,6 +1736,13 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		// string "Backfill"
+		o = append(o, 0xa8, 0x42, 0x61, 0x63, 0x6b, 0x66, 0x69, 0x6c, 0x6c)
+		o, err = z.Backfill.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Backfill")
+			return
 		}
 	}
 	return
@@ -2064,6 +2071,12 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Backfill":
+			bts, err = z.Backfill.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Backfill")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2109,6 +2122,7 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += z.Refund.Msgsize()
 	}
+	s += 9 + z.Backfill.Msgsize()
 	return
 }
 

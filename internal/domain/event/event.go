@@ -30,6 +30,9 @@ const (
 	TagsDeleted
 	ACLPut
 	Transitioned
+
+	// LockChanged has no name, so no rule selects it. Only the target of a catalog.Link receives it.
+	LockChanged Type = 128
 )
 
 var typeNames = [...]string{

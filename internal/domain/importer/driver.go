@@ -166,13 +166,16 @@ func (d *driver) startBatch(b *batch) {
 	})
 }
 
+func listServingNodes(m *catalog.Map) []*catalog.Node {
+	return slices.DeleteFunc(slices.Collect(m.AllNodes()), func(node *catalog.Node) bool {
+		return node.IsDown || node.IsRevoked || !slices.ContainsFunc(m.ListNodeDevices(node.ID), (*catalog.Device).IsInService)
+	})
+}
+
 // selectNode assigns a batch to one of the nodes with the fewest. failed, which may be nil, has just failed it.
 func (d *driver) selectNode(failed *catalog.Node) *catalog.Node {
 	m := d.environment.Maps.Current()
-	nodes := slices.DeleteFunc(slices.Collect(m.AllNodes()), func(node *catalog.Node) bool {
-		isInService := slices.ContainsFunc(m.ListNodeDevices(node.ID), (*catalog.Device).IsInService)
-		return node.IsDown || node.IsRevoked || !isInService || failed != nil && node.ID == failed.ID
-	})
+	nodes := slices.DeleteFunc(listServingNodes(m), func(node *catalog.Node) bool { return failed != nil && node.ID == failed.ID })
 	d.stateMutex.Lock()
 	defer d.stateMutex.Unlock()
 	selected := m.FindNode(d.node)

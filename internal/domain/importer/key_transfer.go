@@ -151,8 +151,13 @@ func (t *keyTransfer) importVersion(index int) error {
 	if stored := t.key.FindVersion(version); stored != nil {
 		return t.compareVersion(version, stored)
 	}
+	return t.copyVersion(index, t.bucket.Import.IsDryRun)
+}
+
+func (t *keyTransfer) copyVersion(index int, isDryRun bool) error {
+	version := t.history[index]
 	pending, err := t.key.PlanVersion(t.history, index)
-	if err != nil || t.bucket.Import.IsDryRun {
+	if err != nil || isDryRun {
 		return cmp.Or(err, errMissing)
 	}
 	counts := Counts{Imported: 1}
@@ -201,13 +206,20 @@ func (r *countingReader) Read(destination []byte) (int, error) {
 	return byteCount, err
 }
 
+// hasEqualTags ignores the order, which only a client's PUT keeps.
+func hasEqualTags(a, b []object.Tag) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(tag object.Tag) bool { return !slices.Contains(b, tag) })
+}
+
 // compareVersion also adopts the tags and the lock of the source, unless a client has changed them here.
 func (t *keyTransfer) compareVersion(version object.SourceVersion, stored *object.Info) error {
 	if !object.MatchesListing(stored, version) {
 		return fmt.Errorf("%w: size=%d etag=%s last_modified_ms=%d", errDifferent, version.Size, version.ETag, version.ModifiedAt)
 	}
 	counts := Counts{Unchanged: 1}
-	if !version.IsDeleteMarker {
+	// A primary that adopts the versions of the other site keeps its own tags and locks.
+	link := t.bucket.Import.Link
+	if isAdopting := link != nil && link.IsPrimary && !t.bucket.Import.IsDryRun; !version.IsDeleteMarker && !isAdopting {
 		source, err := t.source.ReadMetadata(t.name, version)
 		if err != nil {
 			return err
@@ -217,7 +229,7 @@ func (t *keyTransfer) compareVersion(version object.SourceVersion, stored *objec
 		switch {
 		case hasOtherChecksum || !slices.Equal(stored.Headers, expected.Headers):
 			return fmt.Errorf("%w: checksum=%v headers=%v", errDifferent, source.Checksum, expected.Headers)
-		case stored.Source.IsEdited || slices.Equal(stored.Tags, expected.Tags) && stored.Lock == expected.Lock:
+		case link == nil && stored.Source.IsEdited || hasEqualTags(stored.Tags, expected.Tags) && stored.Lock == expected.Lock:
 		case t.bucket.Import.IsDryRun:
 			return fmt.Errorf("%w: tags=%v lock=%+v", errDifferent, expected.Tags, expected.Lock)
 		default:

@@ -7,6 +7,8 @@ import (
 
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
 //msgp:vartuple keyHistory batch batchRequest batchReply progressRequest Progress Report Counts Finding
+//msgp:vartuple Changes KeyChanges Deletion changesRequest
+//msgp:replace machine.VersionID with:string
 //msgp:limit arrays:65536 maps:16
 
 // keyHistory holds the versions of a key, oldest first.
@@ -35,6 +37,43 @@ type batchRequest struct {
 type batchReply struct {
 	Report Report
 	IsDone bool
+	// IncompleteKeys holds the indexes in Changes.Keys of the keys with a version that the site has refused for good.
+	IncompleteKeys []int
+}
+
+// Changes is a message from one site of a catalog.Link to the other. It may arrive at any later time, and repeatedly.
+type Changes struct {
+	Link string
+	Keys []KeyChanges
+	// NeedsBackfill means that events are lost.
+	NeedsBackfill bool
+}
+
+// KeyChanges is the state of a key after some of its events.
+type KeyChanges struct {
+	Name string
+	// Sequencer is that of the latest event, so that messages for different events differ.
+	Sequencer []byte
+	// Versions holds the versions of the key, oldest first. A long history is divided among consecutive messages.
+	Versions []machine.SourceVersion
+	// Edited names the versions whose tags or lock have changed.
+	Edited  []machine.VersionID
+	Deleted []Deletion
+}
+
+// Deletion is the removal of one version by a client or a lifecycle rule.
+type Deletion struct {
+	ID machine.VersionID
+	// Time is in Unix milliseconds.
+	Time int64
+}
+
+// changesRequest starts the worker with ID unless it exists, and asks for its result.
+type changesRequest struct {
+	ID      uint64
+	Bucket  catalog.BucketID
+	Run     catalog.Revision
+	Changes Changes
 }
 
 type progressRequest struct {

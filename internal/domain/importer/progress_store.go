@@ -12,7 +12,7 @@ import (
 // formatVersion is the first byte of a progress record.
 const formatVersion = 1
 
-// makeProgressKey shares no shard with a queue, because the IDs of imports and targets are distinct revisions.
+// makeProgressKey shares a shard only with the queue of its own catalog.Link, because the other IDs are distinct revisions.
 func makeProgressKey(imported *catalog.Import) catalog.Key {
 	return catalog.MakeIndexKey(catalog.QueueBucket, uint64(imported.ID), "import")
 }

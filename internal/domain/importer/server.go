@@ -22,8 +22,9 @@ const (
 )
 
 var (
-	getProgressMethod = rpc.NewMethod[progressRequest, Progress](rpc.ImportMethods+0, "import.get_progress", rpc.RoleNode|rpc.RoleAdmin)
-	runBatchMethod    = rpc.NewMethod[batchRequest, batchReply](rpc.ImportMethods+1, "import.run_batch", rpc.RoleNode)
+	getProgressMethod  = rpc.NewMethod[progressRequest, Progress](rpc.ImportMethods+0, "import.get_progress", rpc.RoleNode|rpc.RoleAdmin)
+	runBatchMethod     = rpc.NewMethod[batchRequest, batchReply](rpc.ImportMethods+1, "import.run_batch", rpc.RoleNode)
+	applyChangesMethod = rpc.NewMethod[changesRequest, batchReply](rpc.ImportMethods+2, "import.apply_changes", rpc.RoleNode|rpc.RoleGateway)
 
 	retryBackoff = sched.Backoff{Initial: 50 * time.Millisecond, Max: 5 * time.Second}
 )
@@ -36,6 +37,8 @@ type Dependencies struct {
 	OpenSource SourceOpener
 	// SelectEncryption returns the default of a bucket.
 	SelectEncryption func(*catalog.Bucket) object.Encryption
+	// StartBackfill asks the controllers for a new run of a linked bucket.
+	StartBackfill func(catalog.BucketID) error
 	// MaxBatchKeyCount, unless it is 0, lets a simulation reach many batches with few keys.
 	MaxBatchKeyCount int
 }
@@ -84,6 +87,7 @@ func NewServer(
 	}
 	getProgressMethod.Handle(mux, s.handleGetProgress)
 	runBatchMethod.Handle(mux, s.handleRunBatch)
+	applyChangesMethod.Handle(mux, s.handleApplyChanges)
 	return s
 }
 

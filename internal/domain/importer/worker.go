@@ -35,10 +35,21 @@ type worker struct {
 	stateMutex sync.Mutex
 	polledAt   time.Time
 	report     Report
+	// incompleteKeys is batchReply.IncompleteKeys.
+	incompleteKeys []int
 }
 
 func (s *Server) handleRunBatch(_ rpc.Peer, request *batchRequest) (*batchReply, error) {
-	w, err := s.openWorker(request)
+	var execute func(*worker) error
+	if request.Batch != nil {
+		execute = func(w *worker) error { return w.runBatch(request.Batch) }
+	}
+	return s.pollWorker(request, execute)
+}
+
+// pollWorker starts execute, which may be nil, unless the worker of request exists.
+func (s *Server) pollWorker(request *batchRequest, execute func(*worker) error) (*batchReply, error) {
+	w, err := s.openWorker(request, execute)
 	if err != nil {
 		return nil, err
 	}
@@ -49,23 +60,26 @@ func (s *Server) handleRunBatch(_ rpc.Peer, request *batchRequest) (*batchReply,
 	w.stateMutex.Lock()
 	defer w.stateMutex.Unlock()
 	w.polledAt = s.environment.Runtime.Now()
-	return &batchReply{Report: w.report, IsDone: isDone}, nil
+	return &batchReply{Report: w.report, IsDone: isDone, IncompleteKeys: slices.Clone(w.incompleteKeys)}, nil
 }
 
-func (s *Server) openWorker(request *batchRequest) (*worker, error) {
+func (s *Server) openWorker(request *batchRequest, execute func(*worker) error) (*worker, error) {
 	bucket, runtime := s.findRunningBucket(request.Bucket, request.Run), s.environment.Runtime
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if w := s.workers[request.ID]; w != nil {
 		return w, nil
 	}
-	if bucket == nil || request.Batch == nil {
+	if bucket == nil || execute == nil {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "the node knows neither the batch nor a current run=%d of bucket_id=%d", request.Run, request.Bucket)
 	}
 	w := &worker{Server: s, bucket: bucket, polledAt: runtime.Now()}
 	s.workers[request.ID] = w
 	runtime.Go(func() {
-		w.err = w.runBatch(request.Batch)
+		w.source, w.err = w.getSource(bucket)
+		if w.err == nil {
+			w.err = execute(w)
+		}
 		w.done.Set()
 		s.closed.Wait(runtime, runtime.Now().Add(callTimeout))
 		s.mutex.Lock()
@@ -93,10 +107,7 @@ func (w *worker) addReport(report Report) {
 }
 
 // runBatch fails if the node cannot reach the source or the cluster. The batch then runs elsewhere.
-func (w *worker) runBatch(b *batch) (err error) {
-	if w.source, err = w.getSource(w.bucket); err != nil {
-		return err
-	}
+func (w *worker) runBatch(b *batch) error {
 	unlisted, err := w.listUnlistedKeys(b)
 	if err != nil {
 		return err

@@ -112,6 +112,8 @@ type GetOutput struct {
 	BodyChecksum checksum.Value
 	// Expiration is nil unless a lifecycle rule applies.
 	Expiration *lifecycle.Expiration
+	// ReplicationStatus is S3's x-amz-replication-status, or empty.
+	ReplicationStatus string
 	// Body is nil for Head and if IsNotModified. Otherwise the caller closes it.
 	Body *Body
 }

@@ -176,6 +176,9 @@ func (h *objectRequest) findVersion(id VersionID, withBlob bool) (*machine.Descr
 	if index < 0 {
 		return nil, nil, machine.CheckReadable(nil, s)
 	}
+	if link := h.configuration.Link; link != nil {
+		h.replicationStatus = value.GetReplicationStatus(link, &versions[index])
+	}
 	return &versions[index], copies, machine.CheckReadable(&versions[index], s)
 }
 
@@ -193,7 +196,7 @@ func (h *objectRequest) makeGetOutput(version *machine.Descriptor, input *GetInp
 	if output.IsNotModified, err = input.Conditions.evaluate(output.ETag, output.LastModified); err != nil || output.IsNotModified {
 		return output, err
 	}
-	output.Expiration = h.findExpiration(version)
+	output.Expiration, output.ReplicationStatus = h.findExpiration(version), h.replicationStatus
 	switch {
 	case input.PartNumber != 0:
 		err = h.selectPart(version, input.PartNumber, &output)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"io"
 	"slices"
-	"time"
 
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/cluster/catalog"
@@ -42,7 +41,7 @@ type KeyImport struct {
 	condition machine.ImportCondition
 	// value is as OpenImport has read it.
 	value machine.Value
-	// imported holds the imported versions of the key by their source digest.
+	// imported holds the imported versions of the key, or all in a replicated bucket, by their source digest.
 	imported map[uint64]*machine.Descriptor
 }
 
@@ -76,7 +75,7 @@ func (s *Service) OpenImport(target Target, run catalog.Revision) (*KeyImport, e
 	}
 	versions, err := h.readAllVersions(k.value.Versions, k.value.Pages)
 	for index := range versions {
-		if version := &versions[index]; version.Attributes.Source != nil {
+		if version := &versions[index]; version.Attributes.Source != nil || h.configuration.Link != nil {
 			k.imported[version.ComputeSourceDigest()] = version
 		}
 	}
@@ -174,6 +173,32 @@ func (k *KeyImport) PutVersion(pending PendingVersion, contents *SourceContents)
 	return err
 }
 
+// attachNewerVersions offers the paged versions that are newer than the imported one of m, and the next older one.
+func (h *objectRequest) attachNewerVersions(m *mutation, value *machine.Value) error {
+	offer, timestamp, size := &machine.Promotion{}, m.command.Put.Version.Timestamp, 0
+	m.command.Promotion = offer
+	for _, ref := range value.Pages {
+		raw, err := h.readRawPage(ref)
+		if err != nil {
+			return err
+		}
+		for index := range raw {
+			if ref.IsRemoved(index) {
+				continue
+			}
+			offer.Candidates = append(offer.Candidates, machine.PagedVersion{PageID: ref.Blob.ID, Version: &raw[index], Index: index})
+			size += raw[index].Msgsize()
+			if size >= machine.MaxRecordVersionsSize {
+				return machine.NewDeepPositionError()
+			}
+			if raw[index].Timestamp < timestamp {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
 func (k *KeyImport) putBlob(put *machine.PutCommand, listed SourceVersion, contents *SourceContents) error {
 	body, err := contents.OpenRange(0, listed.Size)
 	if err != nil {
@@ -213,5 +238,5 @@ func (k *KeyImport) UpdateVersion(version SourceVersion, attributes Attributes) 
 // MatchesListing reports whether info, a result of FindVersion, has the date, the size and the ETag of version.
 func MatchesListing(info *Info, version SourceVersion) bool {
 	return info.IsDeleteMarker == version.IsDeleteMarker && info.Size == version.Size && info.ETag == version.ETag &&
-		info.LastModified.Equal(time.UnixMilli(version.ModifiedAt))
+		info.LastModified.UnixMilli() == version.ModifiedAt
 }

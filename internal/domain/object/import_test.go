@@ -183,7 +183,13 @@ func TestImportedVersionStaysBelowLaterClientWrite(t *testing.T) {
 		f.deleteVersion(f.listVersions()[0].VersionID)
 		f.checkHistory(history...)
 		f.putVersions(machine.SpillVersionCount+1, 0)
-		f.importHistory(CodeImportConflict, append(history, makeSourceVersion("late", sourceDate+1))...)
+		history = append(history, makeSourceVersion("late", sourceDate+1))
+		f.importHistory("", history...)
+		if versions := f.listVersions(); len(versions) != machine.SpillVersionCount+5 || versions[machine.SpillVersionCount+1].VersionID != "late" {
+			t.Fatalf("versions=%+v, expected the late one between those of the client and the earlier imported ones", versions)
+		}
+		f.putVersions(256, 0)
+		f.importHistory(CodeImportConflict, append(history, makeSourceVersion("too-late", sourceDate+2))...)
 	})
 }
 

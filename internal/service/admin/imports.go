@@ -81,7 +81,7 @@ func (c *Client) ListImports(ctx context.Context) ([]Import, error) {
 	environment := connection.Environment
 	var buckets []*catalog.Bucket
 	for bucket := range environment.Maps.Current().AllBucketsByName() {
-		if bucket.Import != nil {
+		if bucket.Import != nil && bucket.Import.Link == nil {
 			buckets = append(buckets, bucket)
 		}
 	}

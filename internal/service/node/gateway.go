@@ -18,6 +18,7 @@ import (
 	"ringstore/internal/cluster/ratelimit"
 	"ringstore/internal/cluster/vault"
 	"ringstore/internal/domain/client"
+	"ringstore/internal/domain/importer"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/service/s3"
 	"ringstore/internal/service/s3/accesslog"
@@ -95,6 +96,9 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 		IsReady: func() bool { return ctx.Err() == nil && isReady() }, Keys: c.keys, TrustedProxies: trustedProxies,
 		Domains: settings.Domains, AccessLog: accessLog, Limits: admission.Limits{MaxBufferedBytes: int64(settings.MaxBufferedBytes)},
 		RateLimiter: ratelimit.NewLimiter(c.connection.Environment),
+		ApplyChanges: func(bucket *catalog.Bucket, message []byte) ([]byte, error) {
+			return importer.ApplyChanges(c.connection.Environment, bucket, message)
+		},
 	})
 	defer telemetry.RegisterSource(handler.CollectMetrics)()
 	defer telemetry.RegisterSource(c.collectCacheMetrics)()

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/member"
@@ -20,7 +21,6 @@ import (
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
-	"ringstore/internal/service/notification"
 	"ringstore/internal/service/s3"
 	"ringstore/internal/service/s3source"
 	"ringstore/internal/transport/rpc"
@@ -90,7 +90,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 		return disks.loadServices(Dependencies{
 			Environment: connection.Environment, Controller: connection.Client, Blobs: c.Blobs, Records: c.Records, Objects: c.Objects,
 			GetUsage: c.Listings.GetUsage, PlainCopyBytes: cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes) / 2,
-			ConfiguredDiskCount: len(settings.Devices), OpenConsumer: notification.NewOpener(c.keys.OpenSecret),
+			ConfiguredDiskCount: len(settings.Devices), OpenConsumer: c.openConsumer,
 		}, &object.Machine{ProjectClusterTime: connection.Follower.ProjectedClusterTime}, mux)
 	})
 	if err != nil {
@@ -99,6 +99,9 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 	defer services.Close()
 	imports := importer.NewServer(connection.Environment, c.Blobs.LocalNode, services.Records, c.Records, importer.Dependencies{
 		Objects: c.Objects, Listings: c.Listings, OpenSource: s3source.NewOpener(c.keys.OpenSecret), SelectEncryption: s3.SelectDefaultEncryption,
+		StartBackfill: func(bucket catalog.BucketID) error {
+			return connection.Client.Report(controlapi.Report{Backfill: bucket})
+		},
 	}, mux)
 	defer imports.Close()
 	devices.closeOmittedDevices()

@@ -48,6 +48,8 @@ type Dependencies struct {
 	RateLimiter *ratelimit.Limiter
 	// Keys opens the sealed secrets of the catalog.
 	Keys *keyring.Cache
+	// ApplyChanges is importer.ApplyChanges. It is used only for a replicated bucket.
+	ApplyChanges func(bucket *catalog.Bucket, message []byte) (reply []byte, _ error)
 	// IsReady answers GET /-/ready.
 	IsReady func() bool
 	// Domains holds the domains under which the host BUCKET.DOMAIN names a bucket.
@@ -75,6 +77,7 @@ type Handler struct {
 	maxSilence     time.Duration
 	trustedProxies addressRanges
 	rateLimiter    *ratelimit.Limiter
+	applyChanges   func(*catalog.Bucket, []byte) ([]byte, error)
 
 	verifier  sigv4.Verifier
 	admission *admission.Controller
@@ -93,7 +96,7 @@ func NewHandler(dependencies Dependencies) *Handler {
 	}
 	slices.SortFunc(domains, func(a, b string) int { return len(b) - len(a) })
 	return &Handler{
-		keys: dependencies.Keys, rateLimiter: dependencies.RateLimiter,
+		keys: dependencies.Keys, rateLimiter: dependencies.RateLimiter, applyChanges: dependencies.ApplyChanges,
 		catalog: dependencies.Catalog, controller: dependencies.Controller, objects: dependencies.Objects,
 		listings: dependencies.Listings, isReady: dependencies.IsReady, trustedProxies: dependencies.TrustedProxies,
 		admission:  admission.NewController(dependencies.Limits),

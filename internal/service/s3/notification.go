@@ -66,7 +66,7 @@ func bindTargets(rules []event.Rule, m *catalog.Map, tenant catalog.TenantID) er
 	for index := range rules {
 		name, hasPrefix := strings.CutPrefix(rules[index].ARN, m.FormatTargetARN(""))
 		target := m.FindTargetByName(name)
-		if !hasPrefix || !target.PermitsTenant(tenant) {
+		if !hasPrefix || !target.PermitsTenant(tenant) || target.LinkedBucket != 0 {
 			return newError(object.CodeInvalidArgument,
 				"The ARN %.200q names no target of the bucket's owner. An administrator registers one with `ringstore target add`.", rules[index].ARN)
 		}

@@ -125,6 +125,7 @@ func (h readHandler) setObjectHeaders(output *object.GetOutput, partNumber int) 
 		&output.Attributes) {
 		h.response.setHeader("x-amz-tagging-count", strconv.Itoa(len(output.Tags)))
 	}
+	h.response.setHeader("x-amz-replication-status", output.ReplicationStatus)
 	if output.StorageClass.IsCold() {
 		h.response.setHeader(storageClassHeader, output.StorageClass.String())
 	}

@@ -17,7 +17,7 @@ var (
 		abac accelerate analytics cors delete intelligent-tiering inventory lifecycle list-type location logging
 		metadataAnnotationTable metadataConfiguration metadataInventoryTable metadataJournalTable metadataTable metrics notification
 		object-lock ownershipControls policy policyStatus publicAccessBlock replication requestPayment session usage versioning
-		versions website`)
+		versions website site-changes`)
 	allSelectors = slices.Concat(objectSelectors, bucketSelectors)
 
 	// unimplementedHeaderPrefixes belong to features of S3 that an operation lacks unless it lists the header.

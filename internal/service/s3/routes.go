@@ -265,6 +265,8 @@ var operations = []operation{
 	{name: "CreateBucket", resource: bucketResource, method: "PUT", action: "CreateBucket", handle: bindBucket(bucketHandler.createBucket),
 		headers:         slices.Concat(aclHeaders, []string{"x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"}),
 		maxDocumentSize: smallDocumentSize},
+	{name: "ReplicateChanges", resource: bucketResource, method: "POST", subresource: "site-changes", action: "PutReplicationConfiguration",
+		handle: (*call).replicateChanges, maxDocumentSize: largeDocumentSize},
 	{name: "DeleteObjects", resource: bucketResource, method: "POST", subresource: "delete", action: "DeleteObject",
 		handle:             bindObject(objectHandler.deleteObjects),
 		authorizesDocument: true, headers: []string{bypassHeader}, maxDocumentSize: largeDocumentSize},

@@ -52,22 +52,27 @@ func (a *Address) MakeCredential() *catalog.AccessKey {
 
 // NewOpener returns the importer.SourceOpener of a node. openSecret takes a sealed credential.
 func NewOpener(openSecret func(*catalog.AccessKey) (string, error)) importer.SourceOpener {
-	return func(imported *catalog.Import) (_ importer.Source, err error) {
-		secret := imported.Credential.Secret
-		if imported.Credential.SealedSecret != nil {
-			if secret, err = openSecret(imported.Credential); err != nil {
-				return nil, err
-			}
-		}
-		var address Address
-		if err := json.Unmarshal([]byte(secret), &address); err != nil {
-			return nil, fmt.Errorf("decode the address of source_bucket=%q: %w", imported.SourceBucket, err)
-		}
-		return Open(address)
+	return func(imported *catalog.Import) (importer.Source, error) {
+		return OpenCredential(imported.Credential, openSecret)
 	}
 }
 
-// Source implements importer.Source. It never writes to its bucket.
+// OpenCredential is Open for a result of MakeCredential, which may be sealed.
+func OpenCredential(credential *catalog.AccessKey, openSecret func(*catalog.AccessKey) (string, error)) (_ *Source, err error) {
+	secret := credential.Secret
+	if credential.SealedSecret != nil {
+		if secret, err = openSecret(credential); err != nil {
+			return nil, err
+		}
+	}
+	var address Address
+	if err := json.Unmarshal([]byte(secret), &address); err != nil {
+		return nil, fmt.Errorf("decode the address of credential=%q: %w", credential.ID, err)
+	}
+	return Open(address)
+}
+
+// Source implements importer.Source. Only SendChanges writes to its bucket.
 type Source struct {
 	client        *s3.Client
 	bucket        *string

@@ -144,7 +144,13 @@ func (o *operator) drawHosts() []host {
 func (o *operator) executeBinary(result any, input string, arguments ...string) error {
 	ctx, cancel := context.WithTimeout(o.ctx, o.getStepTimeout())
 	defer cancel()
-	command := exec.CommandContext(ctx, o.cluster.Nodes()[0].Command[0], append(arguments, "--json")...)
+	return o.runBinary(ctx, result, input, nil, arguments...)
+}
+
+// runBinary adds variables to the environment.
+func (r *run) runBinary(ctx context.Context, result any, input string, variables []string, arguments ...string) error {
+	command := exec.CommandContext(ctx, r.cluster.Nodes()[0].Command[0], append(arguments, "--json")...)
+	command.Env = append(command.Environ(), variables...)
 	var messages bytes.Buffer
 	command.Stdin, command.Stderr, command.SysProcAttr = strings.NewReader(input), &messages, devcluster.MakeChildAttributes()
 	output, err := command.Output()

@@ -74,6 +74,9 @@ const (
 	// GateImport adds the import of a bucket, the identities of imported versions, and access keys with given credentials.
 	GateImport = Gate(ClusterVersion4)
 
+	// GateReplication adds the link of a bucket to one of another cluster, and mirrored deletes.
+	GateReplication = Gate(ClusterVersion4)
+
 	// GateStorageClasses adds the cold storage classes, anchor keys and transitions.
 	GateStorageClasses = Gate(ClusterVersion4)
 

@@ -25,7 +25,11 @@ func (u *update) addToTrash(version Descriptor) {
 	// A range with only this timestamp is from a DELETE that a restore has undone.
 	undone := TimestampRange{Oldest: version.Timestamp, Newest: version.Timestamp}
 	u.value.DeletedRanges = slices.DeleteFunc(u.value.DeletedRanges, func(r TimestampRange) bool { return r == undone })
-	version.TrashedAt, version.TrashedBy = max(u.input.ClusterTime.UnixMilli(), u.command.Remove.Permit.ClusterTime), u.command.Remove.Kind
+	if removal := u.command.Remove; removal != nil {
+		version.TrashedAt, version.TrashedBy = max(u.input.ClusterTime.UnixMilli(), removal.Permit.ClusterTime), removal.Kind
+	} else {
+		version.TrashedAt, version.TrashedBy = u.projectedTime.UnixMilli(), MirrorDelete
+	}
 	u.value.Trash = append(u.value.Trash, version)
 }
 

@@ -62,14 +62,14 @@ func (u *update) removeFromPage(pageIndex int, paged *PagedVersion) {
 	}
 }
 
-// promoteVersions moves the newest versions of the newest page to the record.
-func (u *update) promoteVersions() error {
+// promoteVersions moves the newest versions of the pages to the record, while isNeeded holds for their size so far.
+func (u *update) promoteVersions(isNeeded func(size int) bool) error {
 	var candidates []PagedVersion
 	if u.command.Promotion != nil {
 		candidates = u.command.Promotion.Candidates
 	}
 	size := 0
-	for index := 0; index < len(candidates) && size < PromotedVersionsSize && len(u.value.Pages) > 0; index++ {
+	for index := 0; index < len(candidates) && len(u.value.Pages) > 0 && isNeeded(size); index++ {
 		candidate, ref := &candidates[index], &u.value.Pages[0]
 		if candidate.PageID != ref.Blob.ID || ref.IsRemoved(candidate.Index) {
 			continue
@@ -95,7 +95,7 @@ func (u *update) removeVersion(target location, bypassGovernance bool) error {
 	}
 	u.noteAffectedVersion(target.version)
 	u.noteRemovedSource(target.version)
-	if u.command.Remove == nil {
+	if u.command.Remove == nil && !u.command.isMirrored() {
 		u.retireBlob(target.version.Blob)
 		u.retireUpload(target.version.Upload)
 		u.retireAnchors(&target.version.Attributes)
@@ -109,7 +109,7 @@ func (u *update) removeVersion(target location, bypassGovernance bool) error {
 	}
 	u.value.Versions = slices.Delete(u.value.Versions, target.index, target.index+1)
 	if !u.value.isPagingValid() {
-		if err := u.promoteVersions(); err != nil {
+		if err := u.promoteVersions(func(size int) bool { return size < PromotedVersionsSize }); err != nil {
 			return err
 		}
 	}
@@ -192,6 +192,9 @@ func (u *update) putVersion() error {
 // deleteVersion changes the record even if the version is missing: a DELETE always writes.
 func (u *update) deleteVersion() error {
 	request := u.command.Delete
+	if request.Mirror != nil {
+		return u.mirrorDeletion()
+	}
 	target, err := u.locateVersion(request.Selector)
 	if err != nil {
 		return err

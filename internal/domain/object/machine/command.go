@@ -52,6 +52,8 @@ type Command struct {
 	Request *event.Request
 	// PutAnchor needs rpc.GateStorageClasses.
 	PutAnchor *Anchor
+	// Only a node may issue Acknowledge. It needs rpc.GateReplication.
+	Acknowledge *Acknowledgment
 }
 
 // Selector names a version. The zero selector names the current one, and IsNull the null one.
@@ -133,6 +135,8 @@ type DeleteCommand struct {
 	Selector         Selector
 	Conditions       DeleteConditions
 	BypassGovernance bool
+	// Mirror is nil for a client's DELETE. It needs rpc.GateReplication.
+	Mirror *MirroredDeletion
 }
 
 // EditCommand changes the attributes of a version that are set in it.

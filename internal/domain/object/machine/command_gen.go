@@ -18,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendInt64(o, z.LocalTime)
 	o = msgp.AppendUint32(o, z.Nonce)
 	if z.Page == nil {
@@ -168,9 +168,16 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.DeletePaged)))
 	for za0002 := range z.DeletePaged {
-		o, err = z.DeletePaged[za0002].MarshalMsg(o)
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.DeletePaged[za0002].Delete.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "DeletePaged", za0002)
+			err = msgp.WrapError(err, "DeletePaged", za0002, "Delete")
+			return
+		}
+		o, err = z.DeletePaged[za0002].Page.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletePaged", za0002, "Page")
 			return
 		}
 	}
@@ -214,6 +221,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.PutAnchor.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "PutAnchor")
+			return
+		}
+	}
+	if z.Acknowledge == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Acknowledge.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Acknowledge")
 			return
 		}
 	}
@@ -640,10 +656,36 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.DeletePaged = make([]PagedDeletion, zb0007)
 		}
 		for za0002 := range z.DeletePaged {
-			bts, err = z.DeletePaged[za0002].UnmarshalMsg(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeletePaged", za0002)
 				return
+			}
+			for zb0008 > 0 {
+				bts, err = z.DeletePaged[za0002].Delete.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DeletePaged", za0002, "Delete")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				bts, err = z.DeletePaged[za0002].Page.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DeletePaged", za0002, "Page")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -678,27 +720,27 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.DropLost == nil {
 				z.DropLost = new(DropLostCommand)
 			}
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DropLost")
 				return
 			}
-			for zb0008 > 0 {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for zb0009 > 0 {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "DropLost", "Pages")
 					return
 				}
-				if zb0009 > z5439c54climitArrays {
+				if zb0010 > z5439c54climitArrays {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				if cap(z.DropLost.Pages) >= int(zb0009) {
-					z.DropLost.Pages = (z.DropLost.Pages)[:zb0009]
+				if cap(z.DropLost.Pages) >= int(zb0010) {
+					z.DropLost.Pages = (z.DropLost.Pages)[:zb0010]
 				} else {
-					z.DropLost.Pages = make([]blob.ID, zb0009)
+					z.DropLost.Pages = make([]blob.ID, zb0010)
 				}
 				for za0003 := range z.DropLost.Pages {
 					bts, err = z.DropLost.Pages[za0003].UnmarshalMsg(bts)
@@ -707,7 +749,7 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0009--; zb0009 == 0 {
 					break
 				}
 				z.DropLost.Deadline, bts, err = msgp.ReadInt64Bytes(bts)
@@ -715,10 +757,10 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "DropLost", "Deadline")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0009--; zb0009 == 0 {
 					break
 				}
-				for ; zb0008 > 0; zb0008-- {
+				for ; zb0009 > 0; zb0009-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -770,6 +812,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.PutAnchor.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PutAnchor")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Acknowledge = nil
+		} else {
+			if z.Acknowledge == nil {
+				z.Acknowledge = new(Acknowledgment)
+			}
+			bts, err = z.Acknowledge.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Acknowledge")
 				return
 			}
 		}
@@ -866,7 +927,7 @@ func (z *Command) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.DeletePaged {
-		s += z.DeletePaged[za0002].Msgsize()
+		s += 1 + z.DeletePaged[za0002].Delete.Msgsize() + z.DeletePaged[za0002].Page.Msgsize()
 	}
 	if z.RepageUploads == nil {
 		s += msgp.NilSize
@@ -892,6 +953,11 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.PutAnchor.Msgsize()
+	}
+	if z.Acknowledge == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Acknowledge.Msgsize()
 	}
 	return
 }
@@ -956,8 +1022,8 @@ func (z *CountPartCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeleteCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.Selector.IsNull)
@@ -969,6 +1035,15 @@ func (z *DeleteCommand) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.BypassGovernance)
+	if z.Mirror == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Mirror.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Mirror")
+			return
+		}
+	}
 	return
 }
 
@@ -1039,6 +1114,25 @@ func (z *DeleteCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Mirror = nil
+		} else {
+			if z.Mirror == nil {
+				z.Mirror = new(MirroredDeletion)
+			}
+			bts, err = z.Mirror.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mirror")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1054,6 +1148,11 @@ func (z *DeleteCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeleteCommand) Msgsize() (s int) {
 	s = 1 + 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size + z.Conditions.Msgsize() + msgp.BoolSize
+	if z.Mirror == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Mirror.Msgsize()
+	}
 	return
 }
 
@@ -1340,19 +1439,11 @@ func (z *PagedDeletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	// array header, size 3
-	o = append(o, 0x93)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendBool(o, z.Delete.Selector.IsNull)
-	o = msgp.AppendInt64(o, z.Delete.Selector.Timestamp)
-	o = msgp.AppendUint32(o, z.Delete.Selector.Nonce)
-	o, err = z.Delete.Conditions.MarshalMsg(o)
+	o, err = z.Delete.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Delete", "Conditions")
+		err = msgp.WrapError(err, "Delete")
 		return
 	}
-	o = msgp.AppendBool(o, z.Delete.BypassGovernance)
 	o, err = z.Page.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Page")
@@ -1370,78 +1461,10 @@ func (z *PagedDeletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Delete.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Delete")
 			return
-		}
-		for zb0002 > 0 {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Delete", "Selector")
-				return
-			}
-			for zb0003 > 0 {
-				z.Delete.Selector.IsNull, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Delete", "Selector", "IsNull")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Delete.Selector.Timestamp, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Delete", "Selector", "Timestamp")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Delete.Selector.Nonce, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Delete", "Selector", "Nonce")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Delete.Conditions.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Delete", "Conditions")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Delete.BypassGovernance, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Delete", "BypassGovernance")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1468,7 +1491,7 @@ func (z *PagedDeletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PagedDeletion) Msgsize() (s int) {
-	s = 1 + 1 + 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size + z.Delete.Conditions.Msgsize() + msgp.BoolSize + z.Page.Msgsize()
+	s = 1 + z.Delete.Msgsize() + z.Page.Msgsize()
 	return
 }
 

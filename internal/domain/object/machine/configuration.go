@@ -56,11 +56,13 @@ type Configuration struct {
 	Lifecycle *lifecycle.Configuration
 	// Notifications has no rules if its document is absent.
 	Notifications event.Configuration
+	// Link is nil unless the bucket is replicated.
+	Link *catalog.Link
 }
 
 // DecodeConfiguration decodes the documents of bucket. Service.GetConfiguration caches its result.
 func DecodeConfiguration(bucket *catalog.Bucket) (*Configuration, error) {
-	configuration := &Configuration{}
+	configuration := &Configuration{Link: bucket.Import.FindLink()}
 	var lock LockConfiguration
 	var rules lifecycle.Configuration
 	for _, document := range []struct {
@@ -95,6 +97,8 @@ func (c *Configuration) EncodeVersioning(state Versioning) ([]byte, error) {
 		return nil, NewError(CodeMalformedXML, "versioning state=%d is neither enabled nor suspended", state)
 	case state == VersioningSuspended && c.Lock != nil:
 		return nil, NewError(CodeInvalidBucketState, "versioning cannot be suspended in a bucket with Object Lock")
+	case state == VersioningSuspended && c.Link != nil:
+		return nil, NewError(CodeInvalidBucketState, "versioning cannot be suspended in a replicated bucket")
 	}
 	return Encode(state), nil
 }

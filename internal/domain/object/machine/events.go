@@ -5,9 +5,13 @@ import (
 	"ringstore/internal/replication/register"
 )
 
+func (c *Configuration) hasDestinations() bool {
+	return len(c.Notifications.Rules) > 0 || c.Link != nil
+}
+
 // noteAffectedVersion records a version that the command removes or edits.
 func (u *update) noteAffectedVersion(version *Descriptor) {
-	if len(u.configuration.Notifications.Rules) > 0 {
+	if u.configuration.hasDestinations() {
 		u.affected = append(u.affected, u.describeVersion(version))
 	}
 }
@@ -25,7 +29,7 @@ func (u *update) classifyEffect() (event.Type, []event.Version) {
 	c := &u.command
 	removalType, markerType := event.Deleted, event.DeleteMarkerCreated
 	switch {
-	case c.Put != nil && c.Put.Import != nil, c.Edit != nil && c.Edit.Import != nil:
+	case c.Put != nil && c.Put.Import != nil, c.Edit != nil && c.Edit.Import != nil, c.isMirrored():
 		return 0, nil
 	case c.Put != nil && c.Put.Version.Upload != nil:
 		return event.CreatedByUpload, []event.Version{u.describeVersion(u.value.FindCurrent())}
@@ -37,6 +41,8 @@ func (u *update) classifyEffect() (event.Type, []event.Version) {
 		return event.TagsPut, u.affected
 	case c.Edit != nil && c.Edit.ReplacesTags:
 		return event.TagsDeleted, u.affected
+	case c.Edit != nil:
+		return event.LockChanged, u.affected
 	case c.isTransition():
 		return event.Transitioned, u.affected
 	case c.Remove != nil && c.Remove.Kind == ExpireVersion:
@@ -52,12 +58,14 @@ func (u *update) classifyEffect() (event.Type, []event.Version) {
 
 // makeChange returns nil unless a rule selects the effect of the applied command.
 func (u *update) makeChange() *event.Change {
-	rules := &u.configuration.Notifications
-	if len(rules.Rules) == 0 {
+	if !u.configuration.hasDestinations() {
 		return nil
 	}
 	eventType, versions := u.classifyEffect()
-	destinations := rules.SelectDestinations(u.input.Map, u.bucket.Tenant, u.input.Key.Name(), eventType)
+	destinations := u.configuration.Notifications.SelectDestinations(u.input.Map, u.bucket.Tenant, u.input.Key.Name(), eventType)
+	if link := u.configuration.Link; link != nil && link.IsPrimary && eventType != event.ACLPut && eventType != event.Transitioned {
+		destinations = append(destinations, event.Destination{Target: link.Target})
+	}
 	if len(versions) == 0 || len(destinations) == 0 {
 		return nil
 	}

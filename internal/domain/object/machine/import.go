@@ -8,12 +8,13 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"ringstore/internal/base/guard"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/transport/rpc"
 )
 
 //go:generate go tool msgp -file import.go -io=false -tests=false -unexported
-//msgp:vartuple Source ImportMark removedSource ImportCondition
+//msgp:vartuple Source ImportMark removedSource ImportCondition MirroredDeletion Acknowledgment
 //msgp:replace VersionID with:string
 //msgp:limit arrays:4096 maps:16
 
@@ -46,6 +47,8 @@ type Source struct {
 	ModifiedAt int64
 	// IsEdited means that a client has changed the tags or the lock, which the import then no longer updates.
 	IsEdited bool
+	// IsReplica means that the version came from the other site of a catalog.Link.
+	IsReplica bool
 }
 
 // ImportMark keeps an import from reviving what clients have deleted. A record with a mark is no tombstone, and is never reclaimed.
@@ -58,11 +61,24 @@ type ImportMark struct {
 	RemovedThrough int64
 	// NullDeletedAt is the reference time, in Unix milliseconds, of a client's latest DELETE of the null version, present or not.
 	NullDeletedAt int64
+	Acknowledged  Acknowledgment
 }
+
+// Acknowledgment means that the other site of the catalog.Link that was created at LinkedAt has the versions up to Timestamp.
+type Acknowledgment struct{ LinkedAt, Timestamp int64 }
 
 type removedSource struct {
 	Digest     uint64
 	ModifiedAt int64
+	// DeletedAt is in Unix milliseconds, by the clock of the site at which the deletion began.
+	DeletedAt int64
+}
+
+// MirroredDeletion makes a Delete repeat one of the other site. The Selector names an exact version, which may be absent.
+type MirroredDeletion struct {
+	Condition ImportCondition
+	Removed   removedSource
+	IsNull    bool
 }
 
 // ImportCondition makes a Put or an Edit part of an import.
@@ -75,7 +91,7 @@ type ImportCondition struct {
 // ComputeSourceDigest identifies an imported version among those of its key. The source may reuse the null ID.
 func (d *Descriptor) ComputeSourceDigest() uint64 {
 	if d.IsNull {
-		return xxh3.HashString(strconv.FormatInt(d.Attributes.Source.ModifiedAt, 10) + "/" + d.FormatETag())
+		return xxh3.HashString(strconv.FormatInt(d.ModifiedAt().UnixMilli(), 10) + "/" + d.FormatETag())
 	}
 	return xxh3.HashString(string(d.FormatID()))
 }
@@ -88,8 +104,8 @@ func (v *Value) HasOnlyObsoleteMark(bucket *catalog.Bucket) bool {
 // CheckImport returns the refusal of version, which v does not hold.
 func (v *Value) CheckImport(version *Descriptor) error {
 	mark, modifiedAt, digest := cmp.Or(v.ImportMark, &ImportMark{}), version.Attributes.Source.ModifiedAt, version.ComputeSourceDigest()
-	isRemoved := slices.ContainsFunc(mark.Removed, func(removed removedSource) bool { return removed.Digest == digest })
-	if isRemoved || modifiedAt <= mark.RemovedThrough || version.IsNull && modifiedAt <= mark.NullDeletedAt {
+	isRemoved := mark.hasRemoved(digest)
+	if guard.RemembersDeletions && (isRemoved || modifiedAt <= mark.RemovedThrough || version.IsNull && modifiedAt <= mark.NullDeletedAt) {
 		return NewError(CodeImportDeleted, "a client has deleted the version")
 	}
 	if index := FindVersionIndex(v.Versions, Selector{IsNull: true}); version.IsNull && index >= 0 {
@@ -97,8 +113,33 @@ func (v *Value) CheckImport(version *Descriptor) error {
 			return NewError(CodeImportConflict, "the key has a null version that a client has written, or that is newer")
 		}
 	}
-	if !version.IsNull && len(v.Pages) > 0 && version.Timestamp <= v.Pages[0].Newest {
-		return NewError(CodeImportConflict, "the key already has a page of newer versions")
+	if v.isPositionPaged(version) && v.CountNewerVersions(version.Timestamp) >= maxRecordVersionCount {
+		return NewDeepPositionError()
+	}
+	return nil
+}
+
+// NewDeepPositionError refuses a version whose newer versions do not fit in the record together.
+func NewDeepPositionError() error {
+	return NewError(CodeImportConflict, "the key already has too many newer versions")
+}
+
+func (v *Value) isPositionPaged(version *Descriptor) bool {
+	return !version.IsNull && len(v.Pages) > 0 && version.Timestamp <= v.Pages[0].Newest
+}
+
+// promoteNewerVersions brings the position of version above all pages.
+func (u *update) promoteNewerVersions(version *Descriptor) error {
+	if !u.value.isPositionPaged(version) {
+		return nil
+	}
+	switch err := u.promoteVersions(func(int) bool { return u.value.isPositionPaged(version) }); {
+	case err != nil:
+		return err
+	case u.value.isFull():
+		return NewDeepPositionError()
+	case u.value.isPositionPaged(version):
+		return &Error{Code: CodeNeedsPromotion}
 	}
 	return nil
 }
@@ -114,7 +155,7 @@ func (u *update) admitImport(condition *ImportCondition) error {
 	switch {
 	case u.input.Caller != rpc.RoleNode:
 		return rpc.Errorf(rpc.CodeForbidden, "role=%v may not import key=%v", u.input.Caller, u.input.Key)
-	case !u.bucket.Import.PermitsRun(condition.Run) || u.bucket.Import.IsDryRun:
+	case !u.bucket.Import.PermitsRun(condition.Run) || !u.bucket.Import.AcceptsWrites():
 		return NewError(CodeImportFenced, "run=%d may not write to bucket_id=%d", condition.Run, u.bucket.ID)
 	case condition.Sequence != mark.Sequence:
 		return NewError(CodeImportStale, "the key has import_sequence=%d, expected %d", mark.Sequence, condition.Sequence)
@@ -124,24 +165,29 @@ func (u *update) admitImport(condition *ImportCondition) error {
 }
 
 func (u *update) checkImportedVersion(version *Descriptor) error {
-	isColliding := func(other Descriptor) bool {
-		return other.Timestamp == version.Timestamp && (!other.IsNull || !version.IsNull)
-	}
 	switch modifiedAt := ConvertTimestamp(version.Timestamp); {
 	case version.Attributes.Source == nil || version.Timestamp <= 0:
 		return rpc.Errorf(rpc.CodeInvalid, "the import of key=%v has no source or no timestamp", u.input.Key)
-	case modifiedAt.After(u.input.ReferenceTime.Add(maxSourceClockOffset)):
+	// The other site of a link has issued that date itself, and a refusal would stop all later changes until then.
+	case u.configuration.Link == nil && modifiedAt.After(u.input.ReferenceTime.Add(maxSourceClockOffset)):
 		return NewError(CodeInvalidArgument, "last_modified=%s is in the future", modifiedAt.UTC().Format(time.RFC3339))
 	case !version.IsNull && u.configuration.Versioning == Unversioned:
 		return NewError(CodeInvalidBucketState, "the version has an ID, and the bucket has no versioning")
 	case version.Attributes.Lock != Lock{} && u.configuration.Lock == nil:
 		return NewMissingLockError()
-	case slices.ContainsFunc(u.value.Versions, isColliding):
-		return NewError(CodeImportConflict, "another version of the key has timestamp=%d", version.Timestamp)
 	case u.value.isFull():
 		return &Error{Code: CodeNeedsSpill}
 	}
-	return u.value.CheckImport(version)
+	if err := cmp.Or(u.value.CheckImport(version), u.promoteNewerVersions(version)); err != nil {
+		return err
+	}
+	isColliding := func(other Descriptor) bool {
+		return other.Timestamp == version.Timestamp && (!other.IsNull || !version.IsNull)
+	}
+	if slices.ContainsFunc(u.value.Versions, isColliding) {
+		return NewError(CodeImportConflict, "another version of the key has timestamp=%d", version.Timestamp)
+	}
+	return nil
 }
 
 // importVersion inserts the version of the Put at the position of its own Timestamp, with its own lock.
@@ -168,6 +214,7 @@ func (u *update) importVersion() error {
 	} else if current := value.FindCurrent(); current != nil {
 		current.NoncurrentSince = version.Timestamp
 	}
+	version.Attributes.Source.IsReplica = u.configuration.Link != nil
 	if version.IsDeleteMarker {
 		version.MarkerOrigin = markerOriginClient
 	}
@@ -185,19 +232,25 @@ func (u *update) importVersion() error {
 
 // checkImportedEdit applies to an Edit of version, which the source has changed.
 func (u *update) checkImportedEdit(condition *ImportCondition, version *Descriptor) error {
-	if source := version.Attributes.Source; source == nil || source.IsEdited {
+	if source := version.Attributes.Source; !u.bucket.Import.IsReplica() && (source == nil || source.IsEdited) {
 		return NewError(CodeImportConflict, "a client has changed the tags or the lock of the version")
 	}
 	return u.admitImport(condition)
 }
 
-// noteRemovedSource applies to every version that leaves the key.
+// noteRemovedSource applies to every version that leaves the key. The other site of a catalog.Link may hold any of them.
 func (u *update) noteRemovedSource(version *Descriptor) {
-	if version.Attributes.Source == nil {
-		return
+	if (version.Attributes.Source != nil || u.configuration.Link != nil) && !u.command.isMirrored() {
+		u.openImportMark().addRemoved(removedSource{version.ComputeSourceDigest(), version.ModifiedAt().UnixMilli(), u.input.ReferenceTime.UnixMilli()})
 	}
-	mark := u.openImportMark()
-	mark.Removed = append(mark.Removed, removedSource{Digest: version.ComputeSourceDigest(), ModifiedAt: version.Attributes.Source.ModifiedAt})
+}
+
+func (mark *ImportMark) hasRemoved(digest uint64) bool {
+	return slices.ContainsFunc(mark.Removed, func(removed removedSource) bool { return removed.Digest == digest })
+}
+
+func (mark *ImportMark) addRemoved(removed removedSource) {
+	mark.Removed = append(mark.Removed, removed)
 	if len(mark.Removed) > MaxRemovedSourceCount {
 		slices.SortFunc(mark.Removed, func(a, b removedSource) int { return cmp.Compare(a.ModifiedAt, b.ModifiedAt) })
 		mark.RemovedThrough, mark.Removed = max(mark.RemovedThrough, mark.Removed[0].ModifiedAt), mark.Removed[1:]

@@ -13,6 +13,59 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z Acknowledgment) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.LinkedAt)
+	o = msgp.AppendInt64(o, z.Timestamp)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Acknowledgment) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.LinkedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LinkedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Timestamp, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Timestamp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Acknowledgment) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ImportCondition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -72,18 +125,23 @@ func (z *ImportCondition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportMark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Removed)))
 	for za0001 := range z.Removed {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint64(o, z.Removed[za0001].Digest)
 		o = msgp.AppendInt64(o, z.Removed[za0001].ModifiedAt)
+		o = msgp.AppendInt64(o, z.Removed[za0001].DeletedAt)
 	}
 	o = msgp.AppendInt64(o, z.RemovedThrough)
 	o = msgp.AppendInt64(o, z.NullDeletedAt)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Acknowledged.LinkedAt)
+	o = msgp.AppendInt64(o, z.Acknowledged.Timestamp)
 	return
 }
 
@@ -143,6 +201,14 @@ func (z *ImportMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
+				z.Removed[za0001].DeletedAt, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Removed", za0001, "DeletedAt")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
 				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -171,6 +237,40 @@ func (z *ImportMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Acknowledged")
+			return
+		}
+		for zb0004 > 0 {
+			z.Acknowledged.LinkedAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Acknowledged", "LinkedAt")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Acknowledged.Timestamp, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Acknowledged", "Timestamp")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -185,19 +285,153 @@ func (z *ImportMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportMark) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Removed) * (19 + msgp.Uint64Size + msgp.Int64Size)) + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Removed) * (29 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size)) + msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *MirroredDeletion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Condition.Run.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Condition", "Run")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Condition.Sequence)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Removed.Digest)
+	o = msgp.AppendInt64(o, z.Removed.ModifiedAt)
+	o = msgp.AppendInt64(o, z.Removed.DeletedAt)
+	o = msgp.AppendBool(o, z.IsNull)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MirroredDeletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Condition")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Condition.Run.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Condition", "Run")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Condition.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Condition", "Sequence")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Removed")
+			return
+		}
+		for zb0003 > 0 {
+			z.Removed.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Removed", "Digest")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Removed.ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Removed", "ModifiedAt")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Removed.DeletedAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Removed", "DeletedAt")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsNull, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsNull")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MirroredDeletion) Msgsize() (s int) {
+	s = 1 + 1 + z.Condition.Run.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Source) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, string(z.ID))
 	o = msgp.AppendString(o, z.ETag)
 	o = msgp.AppendInt64(o, z.ModifiedAt)
 	o = msgp.AppendBool(o, z.IsEdited)
+	o = msgp.AppendBool(o, z.IsReplica)
 	return
 }
 
@@ -246,6 +480,14 @@ func (z *Source) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsReplica, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsReplica")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -260,17 +502,18 @@ func (z *Source) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Source) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.ID)) + msgp.StringPrefixSize + len(z.ETag) + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(string(z.ID)) + msgp.StringPrefixSize + len(z.ETag) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z removedSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Digest)
 	o = msgp.AppendInt64(o, z.ModifiedAt)
+	o = msgp.AppendInt64(o, z.DeletedAt)
 	return
 }
 
@@ -299,6 +542,14 @@ func (z *removedSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DeletedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -313,6 +564,6 @@ func (z *removedSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z removedSource) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }

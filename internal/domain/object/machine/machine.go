@@ -143,6 +143,7 @@ func (c *Command) selectOperation() (selected operation, keyKind catalog.KeyKind
 	consider(c.Remove != nil && c.Remove.Kind == ClearPart, (*update).clearPart, catalog.KindPart, permitNode)
 	consider(c.PutAnchor != nil, (*update).putAnchor, catalog.KindAnchor, permitClient)
 	consider(c.Remove != nil && c.Remove.Kind == ReleaseAnchor, (*update).releaseAnchor, catalog.KindAnchor, permitNode)
+	consider(c.Acknowledge != nil, applyAcknowledge, catalog.KindObject, permitNode)
 	if count != 1 ||
 		c.Put != nil && !c.Put.Version.Checksum.Algorithm.IsValid() ||
 		c.PutPart != nil && !c.PutPart.Checksum.Algorithm.IsValid() ||
@@ -166,6 +167,7 @@ var (
 	applyRepageTrash   = modifyObject((*update).movePagedTrash)
 	applyRemove        = modifyObject((*update).executeRemoval)
 	applyDropLost      = modifyObject((*update).dropLostPages)
+	applyAcknowledge   = modifyObject((*update).acknowledgeVersions)
 	applyRestore       = modifyObject((*update).restoreVersions)
 )
 
@@ -176,6 +178,9 @@ func modifyObject(modify func(u *update) error) operation {
 			return nil, err
 		}
 		canSpillUploads := u.value.CanSpillUploads()
+		if err := u.checkSiteRole(); err != nil {
+			return nil, err
+		}
 		if err := modify(u); err != nil {
 			return nil, err
 		}
@@ -216,6 +221,9 @@ func (u *update) issueTimestamp() int64 {
 	reference, offset := u.input.ReferenceTime.UnixMicro(), MaxClockOffset.Microseconds()
 	clamped := max(min(u.command.LocalTime, reference+offset), reference-offset)
 	u.value.LastTimestamp = max(clamped, u.projectedTime.UnixMicro(), u.value.LastTimestamp+1)
+	if link := u.configuration.Link; link != nil && u.value.LastTimestamp%2 != link.TimestampParity {
+		u.value.LastTimestamp++
+	}
 	u.result.Timestamp = u.value.LastTimestamp
 	return u.value.LastTimestamp
 }

@@ -32,12 +32,14 @@ const (
 	ReleaseAnchor
 	// TransitionVersion gives a version a colder storage class, and replaces its replicas with anchored blobs.
 	TransitionVersion
+	// MirrorDelete is the Descriptor.TrashedBy of a version that the other site of a catalog.Link has deleted. No Removal has it.
+	MirrorDelete
 )
 
 var RemovalKindNames = [...]string{
 	ExpireVersion: "expire-version", PurgeVersion: "purge-version", ExpireUpload: "expire-upload",
 	PurgeUpload: "purge-upload", ClearPart: "clear-part", EmptyTrash: "empty-trash", ReleaseAnchor: "release-anchor",
-	TransitionVersion: "transition-version",
+	TransitionVersion: "transition-version", MirrorDelete: "mirror-delete",
 }
 
 func (k RemovalKind) String() string {

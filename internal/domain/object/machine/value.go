@@ -19,7 +19,7 @@ const (
 	spillInterval     = 16
 	// At either of these bounds, no version is added until a spill has succeeded.
 	maxRecordVersionCount = 256
-	maxRecordVersionsSize = 48 << 10
+	MaxRecordVersionsSize = 48 << 10
 	// At this bound, the trash moves to a page before it takes another version.
 	MaxRecordTrashSize = 16 << 10
 
@@ -157,7 +157,7 @@ func (v *Value) shouldSpill() bool {
 }
 
 func (v *Value) isFull() bool {
-	return len(v.Versions) >= maxRecordVersionCount || v.CanSpill() && SumSizes(v.Versions) >= maxRecordVersionsSize
+	return len(v.Versions) >= maxRecordVersionCount || v.CanSpill() && SumSizes(v.Versions) >= MaxRecordVersionsSize
 }
 
 func (v *Value) IsTrashFull() bool {

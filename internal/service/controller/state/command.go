@@ -114,6 +114,8 @@ type Report struct {
 	// BucketCounts, which holds only changed counts, and Refund are set from rpc.ClusterVersion3.
 	BucketCounts []controlapi.BucketObjectCount `msg:",omitempty"`
 	Refund       *controlapi.PermitRefund       `msg:",omitempty"`
+	// Backfill is set from rpc.GateReplication.
+	Backfill catalog.BucketID `msg:",omitempty"`
 }
 
 // TenantObjectCount is the number of objects of one tenant that one node has counted.

@@ -26,11 +26,22 @@ func (t *transaction) changeImport(change *controlapi.ImportChange) error {
 	switch {
 	case bucket.State != catalog.BucketActive:
 		return rpc.Errorf(rpc.CodeConflict, "bucket=%q has state=%v, expected active", bucket.Name, bucket.State)
+	case change.Start != nil && change.Start.Link != nil:
+		if bucket, err = t.linkBucket(bucket, change); err != nil {
+			return err
+		}
+	case change.LinkMode != nil:
+		if bucket, err = t.setLinkMode(bucket, *change.LinkMode); err != nil {
+			return err
+		}
+	case existing.FindLink() != nil && !change.Finishes:
+		return rpc.Errorf(rpc.CodeConflict, "bucket=%q is replicated: use `ringstore replication`", bucket.Name)
 	case existing == nil && change.Start == nil:
 		return rpc.Errorf(rpc.CodeNotFound, "bucket=%q has no import", bucket.Name)
 	case existing != nil && !existing.IsOpen() && !change.Finishes:
 		return rpc.Errorf(rpc.CodeConflict, "the import of bucket=%q has ended, and another could revive deleted objects", bucket.Name)
 	case change.Finishes:
+		t.removeLinkTarget(existing.Link)
 		bucket = endImport(bucket, catalog.ImportFinished)
 	case change.Start != nil:
 		if bucket, err = t.startImport(bucket, change); err != nil {

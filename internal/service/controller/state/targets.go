@@ -53,6 +53,8 @@ func (t *transaction) putTarget(target *catalog.Target) error {
 		return err
 	}
 	switch {
+	case target.LinkedBucket != 0 || existing != nil && existing.LinkedBucket != 0:
+		return newLinkTargetError(target.Name)
 	case existing != nil && existing.ID != target.ID:
 		return rpc.Errorf(rpc.CodeConflict, "target=%q already exists", target.Name)
 	case existing == nil && target.ID != 0:
@@ -72,6 +74,9 @@ func (t *transaction) removeTarget(name string) error {
 	target := t.current.FindTargetByName(name)
 	if target == nil {
 		return rpc.Errorf(rpc.CodeNotFound, "target=%.140q does not exist", name)
+	}
+	if bucket := t.current.FindBucket(target.LinkedBucket); bucket != nil && bucket.Import.FindLink() != nil {
+		return newLinkTargetError(name)
 	}
 	t.editCatalog().Targets, t.result.IsRestricting = []*catalog.Target{{ID: target.ID, Name: name, IsRemoved: true}}, true
 	return nil

@@ -45,7 +45,7 @@ func CheckDisks(m *catalog.Map, disks []*Disk, report Reporter) (summary Summary
 			report("lost-object", fmt.Sprintf("key=%v: %v", entry.Key, err))
 		}
 		for _, ref := range references.Blobs {
-			policy, owner := m.FindBucket(entry.Key.Bucket()).Policy, ref.ResolveOwner(entry.Key)
+			policy, owner := m.FindKeyBucket(entry.Key).Policy, ref.ResolveOwner(entry.Key)
 			if ref.IsAnchored {
 				policy, summary.AnchoredBlobCount = ring.Cold, summary.AnchoredBlobCount+1
 				if !hasLiveRecord(entries, owner) {
@@ -94,7 +94,7 @@ func selectChosenRecords(m *catalog.Map, disks []*Disk, report Reporter) (entrie
 			continue
 		}
 		chosen, holderCount := selectChosenRecord(records, placement.Partition, checkpoints[placement.Partition])
-		if chosen == nil || m.FindBucket(key.Bucket()).IsFinished() {
+		if chosen == nil || m.FindKeyBucket(key).IsFinished() {
 			continue
 		}
 		if expected := placement.Partition.Policy().QuorumSize(); chosen.IsLive() && holderCount < expected {

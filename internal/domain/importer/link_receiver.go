@@ -1,0 +1,129 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/domain/object/machine"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// changesTimeout is the time after which ApplyChanges asks for a repetition, which joins the same worker.
+	changesTimeout = 20 * time.Second
+	// maxChangesNodeCount bounds the nodes on which one call of ApplyChanges tries its message.
+	maxChangesNodeCount = 3
+)
+
+// decodeChanges refuses a message of a Sender that names no link of bucket, or that bucket does not accept now.
+func decodeChanges(bucket *catalog.Bucket, message []byte) (changes Changes, _ error) {
+	_, err := changes.UnmarshalMsg(message)
+	switch link := bucket.Import.FindLink(); {
+	case err != nil:
+		return changes, machine.NewError(object.CodeInvalidRequest, "the body is no message of another site")
+	case link == nil || link.ID != changes.Link:
+		return changes, machine.NewError(object.CodeInvalidBucketState, "bucket=%q is not linked to the sender", bucket.Name)
+	case !bucket.Import.AcceptsWrites():
+		return changes, machine.NewError(object.CodeInvalidBucketState, "bucket=%q accepts no changes until `ringstore replication failback`",
+			bucket.Name)
+	}
+	return changes, nil
+}
+
+// ApplyChanges has a node execute the message of the other site's Sender. A reply means that it is durable.
+func ApplyChanges(environment catalog.Environment, bucket *catalog.Bucket, message []byte) ([]byte, error) {
+	changes, err := decodeChanges(bucket, message)
+	if err != nil {
+		return nil, err
+	}
+	runtime, run := environment.Runtime, bucket.Import.Run
+	request := changesRequest{ID: xxh3.HashSeed(message, uint64(run)), Bucket: bucket.ID, Run: run, Changes: changes}
+	nodes, deadline := listServingNodes(environment.Maps.Current()), runtime.Now().Add(changesTimeout)
+	cause := errors.New("no node is in service")
+	for failureCount := 0; failureCount < min(len(nodes), maxChangesNodeCount) && runtime.Now().Before(deadline); {
+		node := nodes[(int(request.ID>>32)+failureCount)%len(nodes)]
+		reply, err := applyChangesMethod.Call(runtime, environment.Transport, rpc.NodePeer(uint32(node.ID)), new(request), runtime.Now().Add(callTimeout))
+		switch {
+		case err != nil:
+			cause, failureCount = fmt.Errorf("node=%s: %w", node.Name, err), failureCount+1
+		case reply.IsDone:
+			return reply.MarshalMsg(nil)
+		default:
+			cause = fmt.Errorf("node=%s is still transferring, at byte_count=%d", node.Name, reply.Report.Counts.ByteCount)
+		}
+	}
+	return nil, machine.NewError(object.CodeServiceUnavailable, "%v", cause)
+}
+
+func (s *Server) handleApplyChanges(_ rpc.Peer, request *changesRequest) (*batchReply, error) {
+	return s.pollWorker(&batchRequest{ID: request.ID, Bucket: request.Bucket, Run: request.Run}, func(w *worker) error {
+		if request.Changes.NeedsBackfill {
+			return s.StartBackfill(request.Bucket)
+		}
+		keys := request.Changes.Keys
+		return sched.TryEach(s.environment.Runtime, len(keys), maxChangedKeyConcurrency, func(index int) error {
+			isComplete, err := w.applyKeyChanges(&keys[index])
+			if err != nil {
+				return fmt.Errorf("key=%.200q: %w", keys[index].Name, err)
+			}
+			if !isComplete {
+				w.stateMutex.Lock()
+				defer w.stateMutex.Unlock()
+				w.incompleteKeys = append(w.incompleteKeys, index)
+			}
+			return nil
+		})
+	})
+}
+
+// applyKeyChanges skips only what no repetition can achieve. The versions precede the deletions, because a key with many
+// deletions refuses every older version.
+func (w *worker) applyKeyChanges(changes *KeyChanges) (isComplete bool, _ error) {
+	t := keyTransfer{worker: w, name: changes.Name, history: changes.Versions}
+	isComplete = true
+	for index, version := range changes.Versions {
+		var isPresent bool
+		err := t.retryStep(func() error {
+			isPresent = t.key.FindVersion(version) != nil
+			if !isPresent {
+				return t.copyVersion(index, false)
+			}
+			if !slices.Contains(changes.Edited, version.ID) || !w.bucket.Import.IsReplica() {
+				return nil
+			}
+			// Equal values are written too, which fences a worker that has read others in between.
+			source, err := t.source.ReadMetadata(t.name, version)
+			if err != nil {
+				return err
+			}
+			return t.key.UpdateVersion(version, source.Attributes)
+		})
+		switch {
+		case err == nil, errors.Is(err, ErrVanished), object.GetCode(err) == object.CodeImportDeleted:
+		case errors.Is(err, ErrUnreadable), classifyFailure(err) == kindConflicting:
+			w.addFinding(classifyFailure(err), t.name, version.ID, err)
+			isComplete = isComplete && isPresent
+		default:
+			return false, err
+		}
+	}
+	for _, deletion := range changes.Deleted {
+		err := t.retryStep(func() error { return t.key.MirrorDeletion(deletion.ID, deletion.Time) })
+		if object.GetCode(err) == object.CodeAccessDenied {
+			w.addFinding(kindExtra, t.name, deletion.ID, err)
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return isComplete, t.retryStep(func() error {
+		t.key.AbortStaleUploads()
+		return nil
+	})
+}

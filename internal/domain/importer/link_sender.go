@@ -1,0 +1,137 @@
+package importer
+
+import (
+	"fmt"
+	"slices"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/event"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/domain/stream"
+)
+
+const (
+	// maxChangedKeyConcurrency is the number of keys of one message that a site reads or transfers at a time.
+	maxChangedKeyConcurrency = 64
+	// maxMessageVersionCount keeps a message with the longest IDs and ETags within the size of a request.
+	maxMessageVersionCount = 2048
+)
+
+// Peer is the bucket at the other site of a catalog.Link.
+type Peer interface {
+	// SendChanges returns the result of the other site's ApplyChanges, in bounded time.
+	SendChanges(message []byte) (reply []byte, _ error)
+	Close()
+}
+
+// Sender is the stream.Consumer of a catalog.Link. It tells the other site what to fetch and what was deleted.
+type Sender struct {
+	Peer
+	Runtime sched.Runtime
+	Objects *object.Service
+	Bucket  catalog.BucketID
+}
+
+func (s *Sender) sendMessage(m *catalog.Map, changes Changes) (reply batchReply, _ error) {
+	changes.Link = m.FindBucket(s.Bucket).Import.Link.ID
+	// The generated encoder of a struct of plain fields cannot fail.
+	message, _ := changes.MarshalMsg(nil)
+	encoded, err := s.SendChanges(message)
+	if err != nil {
+		return reply, err
+	}
+	if _, err := reply.UnmarshalMsg(encoded); err != nil || !reply.IsDone {
+		return reply, fmt.Errorf("the endpoint has answered with %.64q, expected the reply of a ringstore gateway", encoded)
+	}
+	return reply, nil
+}
+
+// DeliverGap implements stream.Consumer.
+func (s *Sender) DeliverGap(m *catalog.Map, _ stream.Gap) error {
+	_, err := s.sendMessage(m, Changes{NeedsBackfill: true})
+	return err
+}
+
+// groupEvents returns the keys of events, without their Versions.
+func groupEvents(events []event.Event) (keys []KeyChanges) {
+	indexes := map[string]int{}
+	for _, e := range events {
+		if _, found := indexes[e.Name]; !found {
+			indexes[e.Name], keys = len(keys), append(keys, KeyChanges{Name: e.Name})
+		}
+		key, id := &keys[indexes[e.Name]], object.VersionID(e.Version.ID)
+		key.Sequencer = []byte(max(string(key.Sequencer), string(e.Sequencer)))
+		switch e.Type {
+		case event.Deleted, event.Expired:
+			key.Deleted = append(key.Deleted, Deletion{id, e.Time})
+		case event.TagsPut, event.TagsDeleted, event.LockChanged:
+			key.Edited = append(key.Edited, id)
+		default:
+		}
+	}
+	return keys
+}
+
+// DeliverEvents implements stream.Consumer.
+func (s *Sender) DeliverEvents(m *catalog.Map, events []event.Event) error {
+	bucket, keys := m.FindBucket(s.Bucket), groupEvents(events)
+	histories := make([]object.History, len(keys))
+	err := sched.TryEach(s.Runtime, len(keys), maxChangedKeyConcurrency, func(index int) (err error) {
+		if !bucket.IsFinished() {
+			histories[index], err = s.Objects.ReadHistory(catalog.MakeObjectKey(s.Bucket, keys[index].Name))
+		}
+		// A restore of the trash has undone the removal of a version that is present.
+		keys[index].Deleted = slices.DeleteFunc(keys[index].Deleted, func(deletion Deletion) bool {
+			return slices.ContainsFunc(histories[index].Versions, func(version object.SourceVersion) bool { return version.ID == deletion.ID })
+		})
+		if bucket.Import.IsOpen() {
+			// Otherwise the bucket is being purged, and the other site can fetch nothing.
+			keys[index].Versions = histories[index].Versions
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	isIncomplete, err := s.sendKeys(m, keys)
+	if err != nil || !bucket.Import.IsOpen() {
+		return err
+	}
+	return sched.TryEach(s.Runtime, len(keys), maxChangedKeyConcurrency, func(index int) error {
+		if name := keys[index].Name; !isIncomplete[name] {
+			return s.Objects.AcknowledgeHistory(catalog.MakeObjectKey(s.Bucket, name), bucket.Import.Link, histories[index])
+		}
+		return nil
+	})
+}
+
+// sendKeys returns the names of the keys with a version that the other site has refused for good.
+func (s *Sender) sendKeys(m *catalog.Map, keys []KeyChanges) (isIncomplete map[string]bool, _ error) {
+	isIncomplete = map[string]bool{}
+	for _, message := range divideKeys(keys) {
+		reply, err := s.sendMessage(m, Changes{Keys: message})
+		if err != nil {
+			return nil, err
+		}
+		for index, key := range message {
+			isIncomplete[key.Name] = isIncomplete[key.Name] || slices.Contains(reply.IncompleteKeys, index)
+		}
+	}
+	return isIncomplete, nil
+}
+
+// divideKeys puts the deletions of a key after all of its versions.
+func divideKeys(keys []KeyChanges) (messages [][]KeyChanges) {
+	var message []KeyChanges
+	freeCount := maxMessageVersionCount
+	for _, key := range keys {
+		for len(key.Versions) > freeCount {
+			head := key
+			head.Versions, head.Deleted, key.Versions = key.Versions[:freeCount], nil, key.Versions[freeCount:]
+			messages, message, freeCount = append(messages, append(message, head)), nil, maxMessageVersionCount
+		}
+		message, freeCount = append(message, key), freeCount-len(key.Versions)
+	}
+	return append(messages, message)
+}

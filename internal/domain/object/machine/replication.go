@@ -1,0 +1,100 @@
+package machine
+
+import (
+	"slices"
+
+	"ringstore/internal/base/encryption"
+	"ringstore/internal/cluster/catalog"
+)
+
+func (c *Command) isMirrored() bool { return c.Delete != nil && c.Delete.Mirror != nil }
+
+// checkSiteRole refuses a client's command that would give a replica a version or tags of its own, or a primary one that the
+// other site cannot read.
+func (u *update) checkSiteRole() error {
+	switch c, link := &u.command, u.configuration.Link; {
+	case link == nil:
+	case c.Put != nil && c.Put.Version.Attributes.Envelope.Mode() == encryption.ModeCustomer,
+		c.CreateUpload != nil && c.CreateUpload.Attributes.Envelope.Mode() == encryption.ModeCustomer:
+		return NewError(CodeInvalidRequest, "bucket=%q is replicated, and the other site cannot read an object under SSE-C", u.bucket.Name)
+	case link.IsPrimary:
+	case c.Put != nil && c.Put.Import == nil, c.CreateUpload != nil && c.CreateUpload.Attributes.Source == nil,
+		c.Delete != nil && c.Delete.Selector == Selector{}, c.Edit != nil && c.Edit.ReplacesTags && c.Edit.Import == nil:
+		return NewError(CodeInvalidBucketState, "bucket=%q is a replica: write to its primary site", u.bucket.Name)
+	}
+	return nil
+}
+
+// MakeMirroredDeletion describes the removal of the version id at deletedAt, in Unix milliseconds. stored is nil if the key lacks it.
+func MakeMirroredDeletion(condition ImportCondition, id VersionID, deletedAt int64, stored *Descriptor) *MirroredDeletion {
+	// Only an ID of this store reveals the date of an absent version. Any other has the latest possible one.
+	if stored == nil {
+		stored = new(SourceVersion{ID: id, ModifiedAt: deletedAt}.MakeDescriptor())
+		stored.Attributes.Source.ModifiedAt = ConvertTimestamp(stored.Timestamp).UnixMilli()
+	}
+	return &MirroredDeletion{condition, removedSource{stored.ComputeSourceDigest(), stored.ModifiedAt().UnixMilli(), deletedAt}, id == NullVersion}
+}
+
+// mirrorDeletion moves the version to the trash if it is present. In any case, no import adds it afterwards.
+func (u *update) mirrorDeletion() error {
+	request := u.command.Delete
+	mirror, m := request.Mirror, u.input.Map
+	if err := u.admitImport(&mirror.Condition); err != nil {
+		return err
+	}
+	mark := u.value.ImportMark
+	// A restore of the trash may have followed the first delivery.
+	if slices.ContainsFunc(mark.Removed, func(r removedSource) bool {
+		return r.Digest == mirror.Removed.Digest && r.DeletedAt >= mirror.Removed.DeletedAt
+	}) {
+		return nil
+	}
+	mark.addRemoved(mirror.Removed)
+	if mirror.IsNull {
+		mark.NullDeletedAt = max(mark.NullDeletedAt, mirror.Removed.DeletedAt)
+	}
+	u.freesSpace = true
+	target, err := u.locateVersion(request.Selector)
+	switch {
+	case err != nil || target.version == nil:
+		return err
+	case m.AreRemovalsPaused || m.IsTrashFrozen(u.bucket):
+		return NewError(CodeSlowDown, "a mirrored delete waits while removals are paused or a circuit breaker is tripped")
+	case u.value.IsTrashFull():
+		return &Error{Code: CodeNeedsTrashSpill}
+	}
+	return u.removeVersion(target, false)
+}
+
+// acknowledgeVersions only serves Value.GetReplicationStatus.
+func (u *update) acknowledgeVersions() error {
+	request := u.command.Acknowledge
+	if link := u.configuration.Link; link == nil || link.CreatedAt != request.LinkedAt {
+		return NewError(CodeImportFenced, "bucket_id=%d has no link with created_at=%d", u.bucket.ID, request.LinkedAt)
+	}
+	if !u.value.IsAcknowledged(*request) {
+		u.openImportMark().Acknowledged = *request
+	}
+	return nil
+}
+
+// IsAcknowledged reports whether an earlier Acknowledgment covers a.
+func (v *Value) IsAcknowledged(a Acknowledgment) bool {
+	return v.ImportMark != nil && v.ImportMark.Acknowledged.LinkedAt == a.LinkedAt && v.ImportMark.Acknowledged.Timestamp >= a.Timestamp
+}
+
+// GetReplicationStatus returns S3's x-amz-replication-status of version, which v holds, or "" if only a backfill covers it.
+func (v *Value) GetReplicationStatus(link *catalog.Link, version *Descriptor) string {
+	switch source := version.Attributes.Source; {
+	case source != nil && source.IsReplica:
+		return "REPLICA"
+	case v.ImportMark != nil && v.ImportMark.hasRemoved(version.ComputeSourceDigest()):
+		// The version has returned from the trash, which no event tells the other site.
+		return "FAILED"
+	case v.IsAcknowledged(Acknowledgment{link.CreatedAt, version.Timestamp}):
+		return "COMPLETED"
+	case ConvertTimestamp(version.Timestamp).UnixMilli() >= link.CreatedAt:
+		return "PENDING"
+	}
+	return ""
+}

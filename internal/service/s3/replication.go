@@ -1,0 +1,23 @@
+package s3
+
+import "ringstore/internal/domain/object"
+
+// replicateChanges takes a message of the other site of a replicated bucket. An empty one asks for the identity of the bucket.
+func (c *call) replicateChanges() error {
+	if len(c.request.document) == 0 {
+		return c.sendBytes([]byte(c.requester.catalog.FormatBucketIdentity(c.target.bucket.ID)))
+	}
+	if c.target.bucket.Import.FindLink() == nil {
+		return newError(object.CodeInvalidBucketState, "The bucket is not replicated.")
+	}
+	reply, err := c.handler.applyChanges(c.target.bucket, c.request.document)
+	if err != nil {
+		return err
+	}
+	return c.sendBytes(reply)
+}
+
+func (c *call) sendBytes(body []byte) error {
+	c.response.setIntegerHeader("Content-Length", int64(len(body)))
+	return c.response.send(200, body)
+}

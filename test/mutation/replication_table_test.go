@@ -1,0 +1,29 @@
+package mutation_test
+
+var replicationGroups = []mutationGroup{
+	{[]string{"test/simulation"}, []mutation{
+		{"replica-is-read-only", "domain/object/machine", "checkSiteRole", "c.Put != nil && c.Put.Import == nil,", "false,"},
+		{"replica-takes-no-marker", "domain/object/machine", "checkSiteRole", "c.Delete.Selector == Selector{}", "false"},
+		{"mirrored-delete-marks-absent-version", "domain/object/machine", "mirrorDeletion", "mark.addRemoved(mirror.Removed)", ""},
+		{"mirrored-delete-applies-once", "domain/object/machine", "mirrorDeletion", "r.DeletedAt >= mirror.Removed.DeletedAt", "false"},
+		{"mirrored-delete-waits-for-pause", "domain/object/machine", "mirrorDeletion", "m.AreRemovalsPaused || ", ""},
+		{"mirrored-delete-uses-trash", "domain/object/machine", "removeVersion", " && !u.command.isMirrored()", ""},
+		{"primary-marks-its-deletions", "domain/object/machine", "noteRemovedSource", " || u.configuration.Link != nil", ""},
+		{"sites-have-distinct-timestamps", "domain/object/machine", "issueTimestamp", "u.value.LastTimestamp%2 != link.TimestampParity", "false"},
+		{"import-promotes-newer-versions", "domain/object/machine", "promoteNewerVersions", "!u.value.isPositionPaged(version)", "true"},
+		{"comparing-primary-takes-no-changes", "cluster/catalog", "AcceptsWrites", "i.IsReplica()", "i.Link != nil"},
+		{"changes-need-their-link", "domain/importer", "decodeChanges", " || link.ID != changes.Link", ""},
+		{"edit-event-fences-older-reads", "domain/importer", "applyKeyChanges", "return t.key.UpdateVersion(version, source.Attributes)",
+			"if source.Attributes.Lock == t.key.FindVersion(version).Lock && len(source.Attributes.Tags) == 0 {\nreturn nil\n}\n" +
+				"return t.key.UpdateVersion(version, source.Attributes)"},
+		{"gap-starts-backfill", "service/controller/state", "startBackfill", "bucket == nil", "true"},
+	}},
+	{[]string{"internal/service/controller/state"}, []mutation{
+		{"link-mode-needs-current-run", "service/controller/state", "setLinkMode", "bucket.Import.Run != mode.PreviousRun", "false"},
+		{"link-keeps-its-role", "service/controller/state", "linkBucket", "existing.Link.IsPrimary != link.IsPrimary", "false"},
+		{"link-keeps-its-queue", "service/controller/state", "removeTarget", "bucket.Import.FindLink() != nil", "false"},
+		{"link-target-is-fixed", "service/controller/state", "putTarget", "existing.LinkedBucket != 0", "false"},
+	}},
+}
+
+func init() { groups = append(groups, replicationGroups...) }
