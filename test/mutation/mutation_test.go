@@ -24,7 +24,7 @@ var groups = slices.Concat(confirmationGroups, siteGroups,
 	proposalGroups, barrierGroups, registerGroups, startGroups, removalGroups, requestGroups, accessGroups,
 	controllerGroups, controlPlaneGroups, breakerGroups, verdictGroups, storageGroups, gatewayGroups, healthGroups, hangGroups,
 	overloadGroups, writeGroups, restoreGroups, witnessGroups, continuityGroups, keyringGroups, eventGroups, importGroups,
-	storageClassGroups, encryptionGroups)
+	storageClassGroups, credentialGroups, encryptionGroups)
 
 func runForMutations(t *testing.T, test func(t *testing.T, m mutation, packages []string)) {
 	for _, group := range groups {

@@ -17,11 +17,11 @@ import (
 
 const (
 	bucketHeader = "BUCKET\tID\tTENANT\tPOLICY\tSTATE"
-	keyHeader    = "ACCESS KEY\tTENANT\tACCESS\tBUCKETS\tPREFIXES"
+	keyHeader    = "ACCESS KEY\tTENANT\tACCESS\tBUCKETS\tPREFIXES\tCREATED\tEXPIRES\tLABEL"
 )
 
 func newTenantCommand() *cobra.Command {
-	return newGroupCommand("tenant", "Create and list tenants",
+	return newGroupCommand("tenant", "Create, list and suspend tenants",
 		newAdminCommand("create NAME", "Create a tenant and its root key", func(in *invocation) error {
 			return in.printNewKey(in.client.AddTenant(in.arguments[0]))
 		}),
@@ -31,22 +31,45 @@ func newTenantCommand() *cobra.Command {
 				return err
 			}
 			return printList(in.Command, "tenants", tenants, "TENANT\tID\tBUCKETS\tKEYS\tSTATE", func(tenant admin.Tenant) []any {
-				return []any{tenant.Name, tenant.ID, tenant.BucketCount, tenant.KeyCount, selectText(tenant.IsPurging, "purging", "active")}
+				state := selectText(tenant.IsPurging, "purging", selectText(tenant.IsSuspended, "suspended", "active"))
+				return []any{tenant.Name, tenant.ID, tenant.BucketCount, tenant.KeyCount, state}
 			})
 		}),
+		newSuspensionCommand("suspend NAME", "Refuse all access keys of a tenant, and keep its data", true),
+		newSuspensionCommand("resume NAME", "End the suspension of a tenant", false),
 	)
+}
+
+func newSuspensionCommand(usage, summary string, isSuspended bool) *cobra.Command {
+	return newAdminCommand(usage, summary, func(in *invocation) error {
+		change, err := in.client.PlanSuspension(in.Context(), in.arguments[0], isSuspended)
+		if err != nil {
+			return err
+		}
+		return in.applyChange(change, selectText(isSuspended, "Suspended ", "Resumed ")+in.arguments[0]+".")
+	})
 }
 
 func newKeyCommand() *cobra.Command {
 	var scope admin.KeyScope
-	var accessKey, secretPath string
+	var accessKey, secretPath, label string
+	var lifetime time.Duration
 	create := newAdminCommand("create TENANT", "Create an access key", func(in *invocation) error {
 		secret, err := readExistingSecret(accessKey, secretPath)
 		if err != nil {
 			return err
 		}
-		return in.printNewKey(in.client.CreateKey(in.Context(), in.arguments[0], admin.Key{AccessKey: accessKey, SecretKey: secret, KeyScope: scope}))
+		requested := admin.Key{AccessKey: accessKey, SecretKey: secret, Label: label, KeyScope: scope}
+		if in.Flags().Changed("expires-in") {
+			if lifetime <= 0 {
+				return newUsageError("--expires-in=%v is not positive", lifetime)
+			}
+			requested.ExpiresAt = time.Now().Add(lifetime).Truncate(time.Millisecond).UTC()
+		}
+		return in.printNewKey(in.client.CreateKey(in.Context(), in.arguments[0], requested))
 	})
+	create.Flags().StringVar(&label, "label", "", "`text` that describes the key in listings")
+	create.Flags().DurationVar(&lifetime, "expires-in", 0, "lifetime of the key, such as 720h (default: no expiry)")
 	create.Flags().StringVar(&accessKey, "access-key", "", "`ID` of an existing key, such as that of another store (default: generate one)")
 	create.Flags().StringVar(&secretPath, "secret-file", "", "with --access-key, `file` with its secret key, such as /dev/stdin")
 	create.Flags().BoolVar(&scope.IsReadOnly, "read-only", false, "permit only operations that change nothing")
@@ -85,7 +108,11 @@ func readExistingSecret(accessKey, path string) (string, error) {
 func listKeyCells(key admin.Key) []any {
 	buckets := cmp.Or(strings.Join(key.BucketNames, ", "), "(all)")
 	prefixes := selectText(len(key.Prefixes) == 0, "(all)", strings.Trim(fmt.Sprintf("%q", key.Prefixes), "[]"))
-	return []any{key.AccessKey, key.TenantName, describeKeyAccess(key.KeyScope), buckets, prefixes}
+	formatTime := func(moment time.Time) string { return selectText(moment.IsZero(), "-", moment.Format(time.RFC3339)) }
+	return []any{
+		key.AccessKey, key.TenantName, describeKeyAccess(key.KeyScope), buckets, prefixes,
+		formatTime(key.CreatedAt), formatTime(key.ExpiresAt), cmp.Or(key.Label, "-"),
+	}
 }
 
 func describeKeyAccess(scope admin.KeyScope) string {
@@ -128,6 +155,9 @@ func (in *invocation) printNewKey(key admin.Key, err error) error {
 		writeRow(writer, "tenant", key.TenantName)
 		writeRow(writer, "tenant_id", key.TenantID)
 		writeRow(writer, "access_key", key.AccessKey)
+		if !key.ExpiresAt.IsZero() {
+			writeRow(writer, "expires_at", key.ExpiresAt.Format(time.RFC3339))
+		}
 		if key.SecretKey != "" {
 			writeRow(writer, "secret_key", key.SecretKey)
 			fmt.Fprintln(writer, "\nStore the secret key now: no command shows it again.")

@@ -2,6 +2,9 @@ package catalog
 
 import (
 	"slices"
+	"strings"
+	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"ringstore/internal/transport/rpc"
@@ -11,6 +14,7 @@ const (
 	maxKeyBucketCount  = 1000
 	maxKeyPrefixCount  = 32
 	maxKeyPrefixLength = 1024
+	maxKeyLabelLength  = 128
 )
 
 // CoversBucket reports whether the scope of the key includes bucket.
@@ -41,6 +45,32 @@ func (k *AccessKey) CheckScope() error {
 		return rpc.Errorf(rpc.CodeInvalid, "a read-only or append-only key cannot configure buckets or bypass locks")
 	case len(k.Prefixes) > 0 && k.MayConfigure:
 		return rpc.Errorf(rpc.CodeInvalid, "a key with a prefix cannot configure buckets, because that affects every object")
+	}
+	return nil
+}
+
+// HasExpired reports whether the key is invalid at now.
+func (k *AccessKey) HasExpired(now time.Time) bool {
+	return k.ExpiresAt != 0 && now.UnixMilli() >= k.ExpiresAt
+}
+
+// CheckProperties refuses an invalid label or expiry, and either of them unless version permits it.
+func (k *AccessKey) CheckProperties(version rpc.ClusterVersion) error {
+	switch {
+	case len(k.Label) > maxKeyLabelLength || !utf8.ValidString(k.Label) || strings.ContainsFunc(k.Label, unicode.IsControl):
+		return rpc.Errorf(rpc.CodeInvalid, "label=%.140q is not at most %d bytes of UTF-8 without control characters", k.Label, maxKeyLabelLength)
+	case k.ExpiresAt != 0 && k.ExpiresAt <= k.CreatedAt:
+		return rpc.Errorf(rpc.CodeInvalid, "expires_at=%s is not in the future", time.UnixMilli(k.ExpiresAt).UTC().Format(time.RFC3339))
+	case k.Label != "" || k.ExpiresAt != 0:
+		return CheckCredentialsGate(version)
+	}
+	return nil
+}
+
+// CheckCredentialsGate returns an error unless version permits rpc.GateCredentials.
+func CheckCredentialsGate(version rpc.ClusterVersion) error {
+	if !version.Permits(rpc.GateCredentials) {
+		return rpc.Errorf(rpc.CodeConflict, "this change of credentials needs cluster_version=%d, but %d is active", rpc.GateCredentials, version)
 	}
 	return nil
 }

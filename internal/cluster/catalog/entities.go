@@ -116,6 +116,8 @@ type Tenant struct {
 	// IsPurging means that an administrator has ordered all of its buckets purged. It creates no more.
 	IsPurging bool
 	Quota     Quota
+	// IsSuspended makes gateways refuse all of its access keys. It needs rpc.GateCredentials.
+	IsSuspended bool `msg:",omitempty"`
 }
 
 // Quota limits the usage of a tenant or bucket. A field that is 0 sets no limit.
@@ -157,6 +159,12 @@ type AccessKey struct {
 	MayBypassLocks bool
 	// SealedSecret, unless it is nil, replaces Secret. It needs rpc.GateEncryption.
 	SealedSecret *SealedSecret `msg:",omitempty"`
+
+	// The remaining fields need rpc.GateCredentials.
+	Label string `msg:",omitempty"`
+	// CreatedAt and ExpiresAt are in Unix milliseconds, or 0. Gateways compare ExpiresAt with their wall clock, because cluster time can stop.
+	CreatedAt int64 `msg:",omitempty"`
+	ExpiresAt int64 `msg:",omitempty"`
 }
 
 // BucketState is the stage of a bucket's life. The values are part of the disk format.

@@ -10,12 +10,24 @@ import (
 func (z *AccessKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.SealedSecret == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Label == "" {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
+	if z.CreatedAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
+	if z.ExpiresAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -70,6 +82,21 @@ func (z *AccessKey) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Label"
+			o = append(o, 0xa5, 0x4c, 0x61, 0x62, 0x65, 0x6c)
+			o = msgp.AppendString(o, z.Label)
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "CreatedAt"
+			o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendInt64(o, z.CreatedAt)
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "ExpiresAt"
+			o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
+			o = msgp.AppendInt64(o, z.ExpiresAt)
 		}
 	}
 	return
@@ -204,6 +231,24 @@ func (z *AccessKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Label":
+			z.Label, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Label")
+				return
+			}
+		case "CreatedAt":
+			z.CreatedAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CreatedAt")
+				return
+			}
+		case "ExpiresAt":
+			z.ExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpiresAt")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -228,6 +273,7 @@ func (z *AccessKey) Msgsize() (s int) {
 	} else {
 		s += z.SealedSecret.Msgsize()
 	}
+	s += 6 + msgp.StringPrefixSize + len(z.Label) + 10 + msgp.Int64Size + 10 + msgp.Int64Size
 	return
 }
 
@@ -1440,28 +1486,46 @@ func (z Revision) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Tenant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "ID"
-	o = append(o, 0x86, 0xa2, 0x49, 0x44)
-	o = msgp.AppendUint64(o, uint64(z.ID))
-	// string "Name"
-	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Revision"
-	o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.Revision))
-	// string "CreationRevision"
-	o = append(o, 0xb0, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, uint64(z.CreationRevision))
-	// string "IsPurging"
-	o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x75, 0x72, 0x67, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.IsPurging)
-	// string "Quota"
-	o = append(o, 0xa5, 0x51, 0x75, 0x6f, 0x74, 0x61)
-	o, err = z.Quota.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Quota")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.IsSuspended == false {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendUint64(o, uint64(z.ID))
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Revision"
+		o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.Revision))
+		// string "CreationRevision"
+		o = append(o, 0xb0, 0x43, 0x72, 0x65, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.CreationRevision))
+		// string "IsPurging"
+		o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x75, 0x72, 0x67, 0x69, 0x6e, 0x67)
+		o = msgp.AppendBool(o, z.IsPurging)
+		// string "Quota"
+		o = append(o, 0xa5, 0x51, 0x75, 0x6f, 0x74, 0x61)
+		o, err = z.Quota.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Quota")
+			return
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "IsSuspended"
+			o = append(o, 0xab, 0x49, 0x73, 0x53, 0x75, 0x73, 0x70, 0x65, 0x6e, 0x64, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.IsSuspended)
+		}
 	}
 	return
 }
@@ -1532,6 +1596,12 @@ func (z *Tenant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Quota")
 				return
 			}
+		case "IsSuspended":
+			z.IsSuspended, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsSuspended")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1546,7 +1616,7 @@ func (z *Tenant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Tenant) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(z.Name) + 9 + msgp.Uint64Size + 17 + msgp.Uint64Size + 10 + msgp.BoolSize + 6 + z.Quota.Msgsize()
+	s = 1 + 3 + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(z.Name) + 9 + msgp.Uint64Size + 17 + msgp.Uint64Size + 10 + msgp.BoolSize + 6 + z.Quota.Msgsize() + 12 + msgp.BoolSize
 	return
 }
 

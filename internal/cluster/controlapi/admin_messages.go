@@ -29,6 +29,9 @@ type AdminChange struct {
 	// RevokeAccessKey holds the ID of the key.
 	RevokeAccessKey string       `msg:",omitempty"`
 	SetQuota        *QuotaChange `msg:",omitempty"`
+	// SuspendTenant and ResumeTenant need rpc.GateCredentials.
+	SuspendTenant catalog.TenantID `msg:",omitempty"`
+	ResumeTenant  catalog.TenantID `msg:",omitempty"`
 
 	AbortMoves *MoveAbort `msg:",omitempty"`
 	// ResumeMoves lets the partitions that AbortMoves holds back move again.

@@ -19,8 +19,8 @@ const (
 func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(23)
-	var zb0001Mask uint32 /* 23 bits */
+	zb0001Len := uint32(25)
+	var zb0001Mask uint32 /* 25 bits */
 	_ = zb0001Mask
 	if z.AuthorityProof == nil {
 		zb0001Len--
@@ -60,55 +60,55 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.AbortMoves == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400
+		zb0001Mask |= 0x1000
 	}
 	if z.ResumeMoves == false {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask |= 0x2000
 	}
 	if z.PauseRemovals == false {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x4000
 	}
 	if z.ResumeRemovals == false {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x8000
 	}
 	if z.ResetBreaker == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000
+		zb0001Mask |= 0x10000
 	}
 	if z.OrderPurge == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000
+		zb0001Mask |= 0x20000
 	}
 	if z.CancelPurge == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x40000
 	}
 	if z.StepClusterTime == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x20000
+		zb0001Mask |= 0x80000
 	}
 	if z.OrderRebuild == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000
+		zb0001Mask |= 0x100000
 	}
 	if z.DeclareLost == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask |= 0x200000
 	}
 	if z.PutTarget == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x400000
 	}
 	if z.RemoveTarget == "" {
 		zb0001Len--
-		zb0001Mask |= 0x200000
+		zb0001Mask |= 0x800000
 	}
 	if z.ChangeImport == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000
+		zb0001Mask |= 0x1000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -233,7 +233,21 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		// string "SuspendTenant"
+		o = append(o, 0xad, 0x53, 0x75, 0x73, 0x70, 0x65, 0x6e, 0x64, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74)
+		o, err = z.SuspendTenant.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SuspendTenant")
+			return
+		}
+		// string "ResumeTenant"
+		o = append(o, 0xac, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74)
+		o, err = z.ResumeTenant.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ResumeTenant")
+			return
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "AbortMoves"
 			o = append(o, 0xaa, 0x41, 0x62, 0x6f, 0x72, 0x74, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 			if z.AbortMoves == nil {
@@ -255,22 +269,22 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "ResumeMoves"
 			o = append(o, 0xab, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.ResumeMoves)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "PauseRemovals"
 			o = append(o, 0xad, 0x50, 0x61, 0x75, 0x73, 0x65, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x73)
 			o = msgp.AppendBool(o, z.PauseRemovals)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "ResumeRemovals"
 			o = append(o, 0xae, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x73)
 			o = msgp.AppendBool(o, z.ResumeRemovals)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "ResetBreaker"
 			o = append(o, 0xac, 0x52, 0x65, 0x73, 0x65, 0x74, 0x42, 0x72, 0x65, 0x61, 0x6b, 0x65, 0x72)
 			if z.ResetBreaker == nil {
@@ -289,7 +303,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.ResetBreaker.Allowance)
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "OrderPurge"
 			o = append(o, 0xaa, 0x4f, 0x72, 0x64, 0x65, 0x72, 0x50, 0x75, 0x72, 0x67, 0x65)
 			if z.OrderPurge == nil {
@@ -315,7 +329,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.OrderPurge.IsAllowed)
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "CancelPurge"
 			o = append(o, 0xab, 0x43, 0x61, 0x6e, 0x63, 0x65, 0x6c, 0x50, 0x75, 0x72, 0x67, 0x65)
 			if z.CancelPurge == nil {
@@ -341,12 +355,12 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.CancelPurge.IsAllowed)
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "StepClusterTime"
 			o = append(o, 0xaf, 0x53, 0x74, 0x65, 0x70, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
 			o = msgp.AppendDuration(o, z.StepClusterTime)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "OrderRebuild"
 			o = append(o, 0xac, 0x4f, 0x72, 0x64, 0x65, 0x72, 0x52, 0x65, 0x62, 0x75, 0x69, 0x6c, 0x64)
 			if z.OrderRebuild == nil {
@@ -368,7 +382,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.OrderRebuild.Reason)
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "DeclareLost"
 			o = append(o, 0xab, 0x44, 0x65, 0x63, 0x6c, 0x61, 0x72, 0x65, 0x4c, 0x6f, 0x73, 0x74)
 			if z.DeclareLost == nil {
@@ -390,7 +404,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.DeclareLost.LostIncarnationSum)
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "PutTarget"
 			o = append(o, 0xa9, 0x50, 0x75, 0x74, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
 			if z.PutTarget == nil {
@@ -403,12 +417,12 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "RemoveTarget"
 			o = append(o, 0xac, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
 			o = msgp.AppendString(o, z.RemoveTarget)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "ChangeImport"
 			o = append(o, 0xac, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74)
 			if z.ChangeImport == nil {
@@ -666,6 +680,18 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					}
 				}
+			}
+		case "SuspendTenant":
+			bts, err = z.SuspendTenant.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SuspendTenant")
+				return
+			}
+		case "ResumeTenant":
+			bts, err = z.ResumeTenant.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ResumeTenant")
+				return
 			}
 		case "AbortMoves":
 			if msgp.IsNil(bts) {
@@ -1142,7 +1168,7 @@ func (z *AdminChange) Msgsize() (s int) {
 	} else {
 		s += 1 + 7 + z.SetQuota.Bucket.Msgsize() + 7 + z.SetQuota.Tenant.Msgsize() + 6 + z.SetQuota.Quota.Msgsize()
 	}
-	s += 11
+	s += 14 + z.SuspendTenant.Msgsize() + 13 + z.ResumeTenant.Msgsize() + 11
 	if z.AbortMoves == nil {
 		s += msgp.NilSize
 	} else {

@@ -17,6 +17,7 @@ type Tenant struct {
 	BucketCount int    `json:"buckets"`
 	KeyCount    int    `json:"keys"`
 	IsPurging   bool   `json:"purging"`
+	IsSuspended bool   `json:"suspended"`
 }
 
 // Key describes an access key. Only the call that creates a key returns its SecretKey.
@@ -25,6 +26,10 @@ type Key struct {
 	TenantName string `json:"tenant"`
 	AccessKey  string `json:"access_key"`
 	SecretKey  string `json:"secret_key,omitempty"`
+	Label      string `json:"label,omitempty"`
+	// CreatedAt is zero for a key that is older than rpc.GateCredentials, and in the result of the creation.
+	CreatedAt time.Time `json:"created_at,omitzero"`
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	KeyScope
 }
 
@@ -83,7 +88,33 @@ func (c *Client) fetchTenantFilter(ctx context.Context, name string) (*catalog.M
 // AddTenant creates a tenant and returns its first key.
 func (c *Client) AddTenant(name string) (Key, error) {
 	key, err := c.CreateTenant(name)
-	return Key{key.Tenant.String(), name, key.ID, key.Secret, KeyScope{IsRoot: true}}, err
+	return Key{TenantID: key.Tenant.String(), TenantName: name, AccessKey: key.ID, SecretKey: key.Secret, KeyScope: KeyScope{IsRoot: true}}, err
+}
+
+// PlanSuspension returns the change that suspends or resumes a tenant.
+func (c *Client) PlanSuspension(ctx context.Context, name string, isSuspended bool) (change controlapi.AdminChange, _ error) {
+	m, err := c.FetchMap(ctx)
+	if err != nil {
+		return change, err
+	}
+	tenant, err := findTenant(m, name)
+	if err != nil {
+		return change, err
+	}
+	if isSuspended {
+		change.SuspendTenant = tenant.ID
+	} else {
+		change.ResumeTenant = tenant.ID
+	}
+	return change, catalog.CheckCredentialsGate(m.ClusterVersion)
+}
+
+// convertOptionalTime returns the zero time for 0.
+func convertOptionalTime(unixMilliseconds int64) time.Time {
+	if unixMilliseconds == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(unixMilliseconds).UTC()
 }
 
 // ListTenants returns the tenants in order of creation.
@@ -103,7 +134,7 @@ func (c *Client) ListTenants(ctx context.Context) ([]Tenant, error) {
 	for tenant := range m.AllTenants() {
 		tenants = append(tenants, Tenant{
 			ID: tenant.ID.String(), Name: tenant.Name, BucketCount: bucketCounts[tenant.ID], KeyCount: keyCounts[tenant.ID],
-			IsPurging: tenant.IsPurging,
+			IsPurging: tenant.IsPurging, IsSuspended: tenant.IsSuspended,
 		})
 	}
 	return tenants, nil
@@ -122,7 +153,10 @@ func describeKey(m *catalog.Map, key *catalog.AccessKey) Key {
 		}
 		scope.BucketNames = append(scope.BucketNames, name)
 	}
-	return Key{TenantID: key.Tenant.String(), TenantName: m.FindTenant(key.Tenant).Name, AccessKey: key.ID, KeyScope: scope}
+	return Key{
+		TenantID: key.Tenant.String(), TenantName: m.FindTenant(key.Tenant).Name, AccessKey: key.ID, KeyScope: scope,
+		Label: key.Label, CreatedAt: convertOptionalTime(key.CreatedAt), ExpiresAt: convertOptionalTime(key.ExpiresAt),
+	}
 }
 
 // CreateKey adds an access key to a tenant. It generates and returns credentials unless requested has some.
@@ -148,8 +182,18 @@ func (c *Client) CreateKey(ctx context.Context, tenantName string, requested Key
 		}
 		key.Buckets = append(key.Buckets, bucket.ID)
 	}
+	key.Label = requested.Label
+	if !requested.ExpiresAt.IsZero() {
+		key.ExpiresAt = requested.ExpiresAt.UnixMilli()
+	}
+	// A controller of the previous release would ignore the properties.
+	if err := key.CheckProperties(m.ClusterVersion); err != nil {
+		return Key{}, err
+	}
 	_, err = c.Administer(controlapi.AdminChange{CreateAccessKey: &key})
-	return Key{tenant.String(), tenantName, key.ID, generatedSecret, scope}, err
+	created := requested
+	created.TenantID, created.TenantName, created.AccessKey, created.SecretKey = tenant.String(), tenantName, key.ID, generatedSecret
+	return created, err
 }
 
 // FetchKey returns an access key without its secret.

@@ -205,7 +205,11 @@ func (l *leader) proposeAccessKey(command state.Command) (state.Result, error) {
 	} else if target := command.Administer.PutTarget; accessKey == nil {
 		accessKey, checkSecret = target.Credential, state.CheckTargetCredential
 	}
-	accessKey.SealedSecret = nil
+	accessKey.SealedSecret, accessKey.CreatedAt = nil, 0
+	isS3Key := command.Administer.CreateAccessKey != nil || command.Administer.CreateTenant != nil
+	if isS3Key && l.machine.getMap().ClusterVersion.Permits(rpc.GateCredentials) {
+		accessKey.CreatedAt = l.getReferenceTime()
+	}
 	if id := l.machine.getMap().MasterKey; id != 0 {
 		sealed, err := l.masterKey.Key().SealSecret(id, accessKey)
 		if err := cmp.Or(checkSecret(accessKey), err); err != nil {

@@ -62,14 +62,14 @@ func (r *requester) verifySignature() error {
 	return r.handler.verifier.Verify(&r.request.signature, &r.request.Request, r.secret)
 }
 
-// findCredential refreshes r.catalog once before it reports that the signature's key does not exist.
+// findCredential refreshes r.catalog once before it reports that the signature's key does not exist, or that its tenant is suspended.
 func (r *requester) findCredential() error {
 	r.credential = anonymousCredential
 	if r.request.signature.Scheme == sigv4.Anonymous {
 		return nil
 	}
 	r.credential = r.catalog.FindAccessKey(r.request.signature.AccessKeyID)
-	if r.credential != nil {
+	if r.credential != nil && !r.isSuspended(r.catalog) {
 		return r.loadSecret()
 	}
 	if err := r.runAnonymously(r.syncCatalog); err != nil {
@@ -98,10 +98,20 @@ func (r *requester) openSecret(accessKey *catalog.AccessKey) (string, error) {
 	return secret, nil
 }
 
-// checkCredential verifies that m still has the access key that signed the request.
+func (r *requester) isSuspended(m *catalog.Map) bool {
+	tenant := m.FindTenant(r.tenant())
+	return tenant != nil && tenant.IsSuspended
+}
+
+// checkCredential verifies that the access key that signed the request had not expired at its start, and is still valid in m.
 func (r *requester) checkCredential(m *catalog.Map) error {
-	if r.credential == anonymousCredential {
+	switch {
+	case r.credential == anonymousCredential:
 		return nil
+	case r.credential.HasExpired(r.request.startedAt):
+		return errExpiredAccessKey
+	case r.isSuspended(m):
+		return errTenantSuspended
 	}
 	current := m.FindAccessKey(r.credential.ID)
 	if current == r.credential {

@@ -10,6 +10,8 @@ import (
 
 var (
 	errUnknownAccessKey = newError("InvalidAccessKeyId", "The access key does not exist.")
+	errExpiredAccessKey = newError("InvalidAccessKeyId", "The access key has expired.")
+	errTenantSuspended  = newError("AccountProblem", "The tenant is suspended.")
 	errBucketDeleting   = newError(object.CodeServiceUnavailable, "A deletion of the bucket is in progress. Retry the request.")
 	errAccessChanged    = newError(object.CodeServiceUnavailable, "The bucket's configuration changed during the request. Retry the request.")
 )

@@ -22,6 +22,7 @@ const (
 var statusByCode = map[object.Code]int{
 	"AccessForbidden":                      403,
 	"QuotaExceeded":                        403,
+	"AccountProblem":                       403,
 	"InvalidAccessKeyId":                   403,
 	"RequestTimeTooSkewed":                 403,
 	"SignatureDoesNotMatch":                403,

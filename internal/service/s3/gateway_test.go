@@ -53,7 +53,7 @@ func TestGateway(t *testing.T) {
 		"oversized":    testOversizedRequests,
 		"slow-clients": testSlowClients, "admission": testAdmission,
 		"isolation": testTenantIsolation, "key-scopes": testKeyScopes, "revocation": testRevocationDuringUpload, "policy": testPolicy,
-		"acls":            testACLs,
+		"acls": testACLs, "key-expiry": testKeyExpiry, "suspension": testTenantSuspension,
 		"query-encodings": testQueryEncodings, "copy-sources": testCopySources, "part-lists": testPartListForms,
 		"condition-precedence": testConditionPrecedence,
 		"stored-headers":       testStoredHeaders, "presigned-checksum": testPresignedChecksum,

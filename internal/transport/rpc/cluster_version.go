@@ -83,6 +83,9 @@ const (
 	// GateRateLimits adds request and bandwidth limits to quotas.
 	GateRateLimits = Gate(ClusterVersion4)
 
+	// GateCredentials adds the label, creation time and expiry of an access key, and the suspension of a tenant.
+	GateCredentials = Gate(ClusterVersion4)
+
 	// GateDeviceFormat5 upgrades each device to format 5 of package storage.
 	GateDeviceFormat5 = Gate(ClusterVersion4)
 )

@@ -48,6 +48,8 @@ func (t *transaction) administer(change *controlapi.AdminChange) error {
 		bindOperation(change.CreateAccessKey, t.createAccessKey),
 		bindOperation(change.RevokeAccessKey, t.revokeAccessKey),
 		bindOperation(change.SetQuota, t.setQuota),
+		operation{change.SuspendTenant != 0, func() error { return t.setTenantSuspended(change.SuspendTenant, true) }},
+		operation{change.ResumeTenant != 0, func() error { return t.setTenantSuspended(change.ResumeTenant, false) }},
 		bindOperation(change.AbortMoves, t.abortMoves),
 		operation{change.ResumeMoves, t.resumeMoves},
 		bindOperation(change.PauseRemovals, t.setRemovalsPaused),

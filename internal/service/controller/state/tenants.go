@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/transport/rpc"
@@ -34,6 +36,16 @@ func (t *transaction) restrictTenant(tenant *catalog.Tenant) {
 	tenant.Revision = delta.Revision
 	delta.Tenants = append(delta.Tenants, tenant)
 	t.result.IsRestricting = true
+}
+
+func (t *transaction) setTenantSuspended(id catalog.TenantID, isSuspended bool) error {
+	tenant, err := t.copyTenant(id)
+	if err := cmp.Or(catalog.CheckCredentialsGate(t.current.ClusterVersion), err); err != nil {
+		return err
+	}
+	tenant.IsSuspended = isSuspended
+	t.restrictTenant(tenant)
+	return nil
 }
 
 func (t *transaction) createTenant(creation *controlapi.TenantCreation) error {
@@ -87,7 +99,7 @@ func (t *transaction) addAccessKey(accessKey *catalog.AccessKey) error {
 	if t.persistent.RevokedKeys[accessKey.ID] && t.current.ClusterVersion.Permits(rpc.GateImport) {
 		return rpc.Errorf(rpc.CodeConflict, "access_key=%q was revoked, and its signed requests must stay invalid", accessKey.ID)
 	}
-	if err := accessKey.CheckScope(); err != nil {
+	if err := cmp.Or(accessKey.CheckScope(), accessKey.CheckProperties(t.current.ClusterVersion)); err != nil {
 		return err
 	}
 	for _, id := range accessKey.Buckets {
