@@ -16,6 +16,14 @@ A scripted test gives the same error. The logs of that run name no coordinator, 
 | A loading session appends to a random slot of the log | Pages would still wait for the copy. Not built |
 | **It asks the current primaries to take over, every 0.5 s until it has the copy** | Chosen: the write and a listing take under 2 s, instead of failing after 6 s. No new message |
 
+**Result.** 14 local nodes with 7 million seeded objects in 16 partitions, at 500 requests per second on a busy machine. One node was killed and removed, and no daemon ran, so the moves stayed open.
+Up to six nodes were then paused together for 0.45 s, eight times. Three runs with 3 million objects and running daemons, two of them without the change, had no error.
+
+| Two alternating runs | Errors | Slowest hot PUT, ms | Slowest hot LIST, ms |
+|---|---|---|---|
+| Before | 4, of both kinds; 0 | 6,455; 2,949 | 6,750; 2,785 |
+| After | 0; 0 | 1,147; 881 | 1,147; 485 |
+
 **Not changed.** With about 4 writes per second on each shard, most writes cause a commit of their own. A delay of 1 s instead of 200 ms would save under 2% of the CPU time, by calculation.
 
 **Test.** `TestWritesDoNotWaitForInstallOfArrivingCoordinator`.
