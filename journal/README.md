@@ -293,6 +293,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The fixed cost is that of starting on cold caches](performance/fixed-cost.md)
 - [A budget for hedges](performance/hedge-budget.md)
 - [One hedging engine](performance/hedging-engine.md)
+- [Index reads are polled](performance/index-reads-without-a-thread.md)
 - [Large objects](performance/large-object-transfers.md)
 - [No setting halves the cost of a small request](performance/limits-of-the-request-cost.md)
 - [24 devices on each node](performance/many-devices.md)

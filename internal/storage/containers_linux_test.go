@@ -62,6 +62,6 @@ func TestSequentialReadCachesWholeRun(t *testing.T) {
 	defer source.release()
 	testutil.RequireNoError(t, readSequentially(device, "a1"))
 	testutil.RequireNoError(t, waitUntil("the end of the run is cached", func() bool {
-		return directio.ReadCached(source.handle.descriptor, make([]byte, 1), source.address.getEnd()-1)
+		return directio.ReadCached(source.handle.descriptor, make([]byte, 1), source.address.getEnd()-1) == directio.CacheHit
 	}))
 }

@@ -228,14 +228,14 @@ func TestReadCachedRefusesPagesThatAreNotCached(t *testing.T) {
 	file := testutil.MustSucceed(newEnvironment(Options{}).fs.Open(path))
 	defer file.Close()
 	descriptor, data := directio.EnableCachedReads(file), make([]byte, 9000)
-	if !directio.ReadCached(descriptor, data, 5001) || !bytes.Equal(data, expected[5001:][:len(data)]) {
+	if directio.ReadCached(descriptor, data, 5001) != directio.CacheHit || !bytes.Equal(data, expected[5001:][:len(data)]) {
 		t.Error("readCached() has not returned the cached bytes")
 	}
-	if directio.ReadCached(descriptor, data, int64(len(expected)-len(data)+1)) {
+	if directio.ReadCached(descriptor, data, int64(len(expected)-len(data)+1)) == directio.CacheHit {
 		t.Error("readCached() = true past the end of the file")
 	}
 	testutil.RequireNoError(t, errors.Join(file.Sync(), unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED)))
-	if directio.ReadCached(descriptor, data, 5001) {
+	if directio.ReadCached(descriptor, data, 5001) == directio.CacheHit {
 		t.Error("readCached() = true for pages that are only on the disk")
 	}
 }

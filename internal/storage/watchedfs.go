@@ -169,6 +169,16 @@ func (f *watchedFile) Prefetch(offset, length int64) error {
 func (f *watchedFile) Fd() uintptr  { return f.file.Fd() }
 func (f *watchedFile) Close() error { return f.watchdog.runClose(f.openClass, f.path, f.file.Close) }
 
+// tryCachedRead counts as a call, because a page can be evicted during it, and a read-ahead can wait for the queue of the disk.
+func (w *watchdog) tryCachedRead(path string, descriptor uintptr, data []byte, offset int64) directio.CacheState {
+	index, err := w.beginCall(readCall, path)
+	if err != nil {
+		return directio.CacheUnusable
+	}
+	defer w.endCall(readCall, index)
+	return directio.ReadCached(descriptor, data, offset)
+}
+
 // closeWriter keeps writer open while an abandoned request may use it.
 func (w *watchdog) closeWriter(writer *directio.AsyncWriter) {
 	if !w.isStalled() {

@@ -25,6 +25,9 @@ var stateCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 
 var isBusy atomic.Bool
 
+// IsBatching reports whether one processor runs all requests. Its timers then fire at each poll of the network.
+func IsBatching() bool { return currentSleepTime.Load() != 0 }
+
 // IsBusy reports whether the process has used over a third of its processors in the last sample.
 func IsBusy() bool { return isBusy.Load() }
 

@@ -72,3 +72,16 @@ func (w Writer) WriteBlocks(file vfs.File, offset int64, pieces ...[]byte) error
 		}
 	}
 }
+
+// CacheState is the result of ReadCached.
+type CacheState uint8
+
+const (
+	// CacheUnusable means that the kernel or the filesystem refuses the read.
+	CacheUnusable CacheState = iota
+	// CacheMiss means that a page is absent, and CachePending that its read may be in progress.
+	CacheMiss
+	CachePending
+	// CacheHit means that ReadCached has filled its data.
+	CacheHit
+)

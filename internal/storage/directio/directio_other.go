@@ -24,7 +24,7 @@ func (*AsyncWriter) Close() {}
 
 func EnableCachedReads(vfs.File) uintptr { return vfs.InvalidFd }
 
-func ReadCached(uintptr, []byte, int64) bool { return false }
+func ReadCached(uintptr, []byte, int64) CacheState { return CacheUnusable }
 
 // deallocateRange does nothing, so the space of a file returns only with its removal.
 func deallocateRange(uintptr, int64, int64) error { return nil }
