@@ -6,18 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// RecoverIndex builds a new index for a device that has lost its own. docs/containers.md gives the steps.
+// RecoverIndex builds a new index for a device that has lost its own. docs/index-recovery.md gives the steps.
 //
 // Invariants:
 //   - The new index has no key-value entry, and Open reports it as lost data. So the device holds no more than an old disk would.
 //   - Open refuses the index until the last file is scanned, because it would free the space of every blob that is not indexed yet.
 //   - A flush holds whole files and their cursor. A blob that was indexed twice at one location would count as discarded.
 const (
-	// pendingIndexName exists in Options.IndexDirectory while the empty index is created.
+	// pendingIndexName is the directory in which the empty index is created. RecoverIndex removes no other.
 	pendingIndexName = "index.pending"
 	// recoveryCursorKey leads to the encoded location of the last scanned file, until the recovery has finished.
 	recoveryCursorKey = "\x00r"
@@ -145,24 +143,13 @@ func (r *indexRecovery) listFiles() (files []fileName, _ error) {
 
 // createIndexIfMissing makes an empty index durable, with its cursor, a write-ahead log that reports the loss, and a new segment.
 func (r *indexRecovery) createIndexIfMissing(files []fileName) error {
-	markerPath := r.fs.PathJoin(r.options.IndexDirectory, pendingIndexName)
-	hasMarker, markerErr := r.paths.hasPath(markerPath)
-	hasIndex, indexErr := r.paths.hasPath(r.paths.getIndexPath())
-	if err := errors.Join(markerErr, indexErr); err != nil || hasIndex && !hasMarker {
+	if hasIndex, err := r.paths.hasPath(r.paths.getIndexPath()); err != nil || hasIndex {
 		return err
 	}
-	marker, err := r.fs.OpenReadWrite(markerPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(marker.Close(), r.paths.syncDirectory(r.options.IndexDirectory)); err != nil {
-		return err
-	}
-	if err := r.fs.RemoveAll(r.paths.getIndexPath()); err != nil {
-		return err
-	}
-	if err := r.paths.createDirectory(r.paths.getIndexPath()); err != nil {
-		return err
+	innerPath := r.paths.getPath(indexDirectoryName)
+	if hasInnerIndex, err := r.paths.hasPath(innerPath); err != nil || hasInnerIndex {
+		return cmp.Or(err, fmt.Errorf("the device has an index at path=%q; move it to %q, or remove it if it is outdated",
+			innerPath, r.paths.getIndexPath()))
 	}
 	var maxSegmentID uint64
 	for _, name := range files {
@@ -170,10 +157,21 @@ func (r *indexRecovery) createIndexIfMissing(files []fileName) error {
 			maxSegmentID = name.id
 		}
 	}
-	if err := newDevice(r.environment).writeRecoveryState(maxSegmentID + lostSegmentCount); err != nil {
+	// This environment is separate because it pins the directory that is renamed.
+	pending := newEnvironment(r.hooks.Options)
+	defer pending.life.stop()
+	pending.salt, pending.paths.indexName = r.salt, pendingIndexName
+	pending.isFormat5.Store(true)
+	if err := r.fs.RemoveAll(pending.paths.getIndexPath()); err != nil {
 		return err
 	}
-	return r.fs.Remove(markerPath)
+	if err := r.paths.createDirectory(pending.paths.getIndexPath()); err != nil {
+		return err
+	}
+	if err := newDevice(pending).writeRecoveryState(maxSegmentID + lostSegmentCount); err != nil {
+		return err
+	}
+	return r.fs.Rename(pending.paths.getIndexPath(), r.paths.getIndexPath())
 }
 
 func (d *Device) writeRecoveryState(segmentID uint64) (err error) {
@@ -196,7 +194,7 @@ func (d *Device) writeRecoveryState(segmentID uint64) (err error) {
 
 // openIndex returns the last file that an earlier call has scanned.
 func (r *indexRecovery) openIndex() (cursor fileName, _ error) {
-	// The marker must not reappear after a power loss, because it permits the removal of the index.
+	// The rename of the index may come from a process that was killed before this sync.
 	if err := r.paths.syncDirectory(r.options.IndexDirectory); err != nil {
 		return cursor, err
 	}

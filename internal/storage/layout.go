@@ -33,12 +33,14 @@ const (
 type layout struct {
 	fs                        vfs.FS
 	directory, indexDirectory string
+	// indexName is the entry of indexDirectory that holds the index.
+	indexName string
 }
 
 func (l layout) getPath(name string) string { return l.fs.PathJoin(l.directory, name) }
 
 func (l layout) getIndexPath() string {
-	return l.fs.PathJoin(l.indexDirectory, indexDirectoryName)
+	return l.fs.PathJoin(l.indexDirectory, l.indexName)
 }
 
 func (l layout) getBlobDirectoryPath(directoryID uint64) string {

@@ -121,6 +121,6 @@ func newEnvironment(options Options) *environment {
 	}
 	e.disk.life, e.watchdog = &e.life, newWatchdog(&e.life, options)
 	e.fs = watchedFS{FS: cmp.Or[vfs.FS](options.FS, &pinnedFS{FS: systemFS, life: &e.life}), watchdog: e.watchdog}
-	e.paths = layout{fs: e.fs, directory: options.Directory, indexDirectory: options.IndexDirectory}
+	e.paths = layout{fs: e.fs, directory: options.Directory, indexDirectory: options.IndexDirectory, indexName: indexDirectoryName}
 	return e
 }

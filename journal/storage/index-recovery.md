@@ -31,3 +31,13 @@ Only the last was built.
 
 One run on an emulated disk with XFS, after half of 60 objects of 32 MiB were deleted: 252 MB of live copies took 1.58 busy seconds, or 160 MB/s. Without any daemon, `verify` then found no degraded object.
 The deletes had freed 1,540 MiB in the 14 containers, all of which kept live records. That matches the deleted objects, as far as their mix of hot and cold follows from the sizes.
+
+## Two ways to destroy an intact index
+
+An independent test found both. Each cost a device its records and votes, although its index was whole.
+
+- **A marker file permitted the removal of `index`** while the empty index was created. It stayed if the hard disk refused the first segment, and no later `Open` or format removed it.
+  So a later run, which should have printed `unchanged`, deleted whichever index was there by then. Removing the marker in `Open` would have missed a restored index that was not opened yet.
+  The empty index is now created in `index.pending` and renamed, and the command never removes `index`.
+- **An `index_directory` that was added without moving the index** looks like a lost one. The recovery made the device refuse the index that was still inside `directory`.
+  An operator who did that on every host would have lost all records. The command now refuses.
