@@ -11,7 +11,8 @@ import (
 )
 
 // ListOwners returns the first limit keys in [lower, upper) under which a device of placement holds a copy, in order. It
-// fails if so many devices that are up do not answer that they could hold a readable blob.
+// fails if the devices that do not answer could hold a readable blob. Devices that are down cause no failure by themselves,
+// because a move must be able to replace them.
 func (c *Client) ListOwners(
 	placement ring.Placement, lower, upper catalog.Key, limit int, pageTimeout time.Duration,
 ) ([]catalog.Key, error) {
@@ -21,8 +22,9 @@ func (c *Client) ListOwners(
 		owners[index], errs[index] = c.listDeviceOwners(placement, devices[index], lower, upper, limit, pageTimeout)
 	})
 	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
-	if len(errs) >= CountDataFragments(placement.Partition.Policy()) {
-		return nil, rpc.Errorf(rpc.CodeUnavailable, "device_count=%d of partition=%v listed no copies: %v", len(errs), placement.Partition, errs[0])
+	silentCount := len(placement.Devices()) - len(devices) + len(errs)
+	if len(errs) > 0 && silentCount >= CountDataFragments(placement.Partition.Policy()) {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "device_count=%d of partition=%v listed no copies: %v", silentCount, placement.Partition, errs[0])
 	}
 	merged := slices.Compact(slices.Sorted(slices.Values(slices.Concat(owners...))))
 	return merged[:min(len(merged), limit)], nil
