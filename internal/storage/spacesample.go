@@ -5,6 +5,14 @@ import "time"
 // maxSampleWait is the time after the start of a sample from which callers use the previous one.
 const maxSampleWait = 100 * time.Millisecond
 
+// MeasureStatus is Store.Status with a new sample of the filesystems, also of an idle device. So IsOffline shows an unmounted disk.
+func MeasureStatus(store Store) Status {
+	if device, isDevice := store.(*Device); isDevice {
+		device.space.measure()
+	}
+	return store.Status()
+}
+
 // refreshSampleLocked samples the filesystems if the latest sample is older than maxAge, and reports whether it has waited for that.
 // It releases the mutex meanwhile, and does not wait for a statfs that hangs, because Status and Commit must not block.
 func (s *spaceAccount) refreshSampleLocked(maxAge time.Duration) (isNewSample bool) {

@@ -28,6 +28,9 @@ The changes were measured together. Their shares are those of the first profile.
 
 **Not removed:** the probe, every 15 s. Without it an idle disk that hangs would count as healthy.
 
+**Restored:** one sample for each heartbeat. An independent test renamed the directory of an idle device, which stayed online for 12 s, until its probe.
+`status` and `node can-stop` rely on a new heartbeat, so that must be as recent as before. The figures above lack this sample, which is a quarter of the former ones.
+
 **Space.** 5,760 logs of 8 MiB and reserves of 2 MiB are 57 GB. A log that grows on demand would lose its reason, which is that a commit allocates nothing. So the size became
 a key, and `ringstore dev` divides one log among a node's devices.
 

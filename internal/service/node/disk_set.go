@@ -367,7 +367,7 @@ func (s *DiskSet) makeHeartbeat() controlapi.Heartbeat {
 	s.witness.storePositions(disks)
 	heartbeat := controlapi.Heartbeat{Witnessed: s.witness.listPositions()}
 	for _, disk := range disks {
-		status := disk.Store.Status()
+		status := storage.MeasureStatus(disk.Store)
 		heartbeat.Devices = append(heartbeat.Devices, controlapi.DeviceHeartbeat{
 			Device: disk.ID, Position: controlapi.Position{Incarnation: disk.Incarnation, Sequence: status.Sequence},
 			UsedBytes: int64(status.UsedBytes), CapacityBytes: int64(status.UsedBytes + status.FreeBytes), IsOffline: status.IsOffline,
