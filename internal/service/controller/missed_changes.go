@@ -57,8 +57,13 @@ func (t *gatedTransport) recognizeNewVoter(call raft.RPC) {
 	case *raft.RequestVoteRequest:
 		header, candidateLog = &request.RPCHeader, logPosition{request.LastLogTerm, request.LastLogIndex}
 	}
+	if header == nil {
+		return
+	}
+	// Earlier releases send their local address in place of the result of EncodePeer.
+	header.Addr = header.ID
 	owner := t.owner.Load()
-	if header == nil || owner == nil || candidateLog.compare(parseLogEnd(owner.Stats())) <= 0 {
+	if owner == nil || candidateLog.compare(parseLogEnd(owner.Stats())) <= 0 {
 		return
 	}
 	if ids := listVoterIDs(owner); len(ids) > 0 && !slices.Contains(ids, parseServerID(string(header.ID))) {

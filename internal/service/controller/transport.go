@@ -155,6 +155,10 @@ func (t *gatedTransport) admitCall(call raft.RPC) (isAdmitted bool) {
 	return isAdmitted
 }
 
+// EncodePeer implements raft.Transport. Raft identifies a vote and a leader by this value, so it must differ between controllers.
+// The local address does not: it is [::]:PORT on each host that listens on all interfaces.
+func (t *gatedTransport) EncodePeer(id raft.ServerID, _ raft.ServerAddress) []byte { return []byte(id) }
+
 // Consumer implements raft.Transport.
 func (t *gatedTransport) Consumer() <-chan raft.RPC { return t.admitted }
 
