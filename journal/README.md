@@ -359,6 +359,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A PUT got 503 just after two paused nodes resumed](protocol/unknown-outcome-after-resume.md)
 - [One skipped key let the failed write of another take effect](protocol/unproven-range-completed-a-failed-write.md)
 - [An emptied disk whose partitions left before it recovered voted as intact after a restore](protocol/unrecovered-disk-losses.md)
+- [Controllers that listened on all interfaces were one candidate](protocol/votes-by-controller-id.md)
 - [Work that can wait between its check and its effect](protocol/work-that-waits.md)
 - [A write in progress could take effect after a revocation](protocol/write-in-progress-outlives-revocation.md)
 - [A write built on the coordinator's silently older record](protocol/write-on-older-record.md)

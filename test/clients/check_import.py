@@ -35,6 +35,7 @@ SOURCE = boto3.client(
 )
 TARGET = boto3.client("s3", endpoint_url=TARGET_URL, config=CONFIG)
 PART_SIZE = 5 << 20
+LOCK_END_TIMEOUT_SECONDS = 20
 COMPARED_PREFIXES = ("ETag", "LastModified", "Content", "CacheControl", "Expires", "Metadata", "ObjectLock")
 
 
@@ -216,9 +217,10 @@ def check_history() -> None:
 
 
 def check_locks() -> None:
-    bucket, now = "locked", datetime.datetime.now(datetime.UTC).replace(microsecond=0)
+    bucket = "locked"
     SOURCE.create_bucket(Bucket=bucket, ObjectLockEnabledForBucket=True)
     TARGET.create_bucket(Bucket=bucket)
+    now = datetime.datetime.now(datetime.UTC).replace(microsecond=0)
     locks: dict[str, Document] = {
         "compliance": {"ObjectLockMode": "COMPLIANCE", "ObjectLockRetainUntilDate": now + datetime.timedelta(days=9)},
         "ended": {"ObjectLockMode": "GOVERNANCE", "ObjectLockRetainUntilDate": now + datetime.timedelta(seconds=2)},
@@ -232,10 +234,18 @@ def check_locks() -> None:
     SOURCE.put_object_legal_hold(Bucket=bucket, Key="later", LegalHold={"Status": "ON"})
     check_counts(run_import(bucket), updated=1)
     compare_buckets(bucket)
-    for key, version_id, *_ in list_versions(TARGET, bucket)["Versions"]:
-        assert get_error_code(TARGET.delete_object, Bucket=bucket, Key=key, VersionId=version_id) == (
-            "" if key == "ended" else "AccessDenied"
-        )
+    version_ids = {key: version_id for key, version_id, *_ in list_versions(TARGET, bucket)["Versions"]}
+
+    def delete_version(key: str) -> str:
+        return get_error_code(TARGET.delete_object, Bucket=bucket, Key=key, VersionId=version_ids[key])
+
+    # A retention ends by cluster time, which a node receives only with each poll of the controllers.
+    deadline = time.monotonic() + LOCK_END_TIMEOUT_SECONDS
+    while (code := delete_version("ended")) == "AccessDenied" and time.monotonic() < deadline:
+        time.sleep(0.2)
+    codes = {"ended": code} | {key: delete_version(key) for key in locks if key != "ended"}
+    expected = dict.fromkeys(locks, "AccessDenied") | {"ended": ""}
+    assert codes == expected, f"the error codes of DELETE by key are {codes}, expected {expected}"
 
 
 def check_cut_over() -> None:
