@@ -54,12 +54,13 @@ func newKeyCommand() *cobra.Command {
 	var scope admin.KeyScope
 	var accessKey, secretPath, label string
 	var lifetime time.Duration
+	var webIdentity admin.WebIdentity
 	create := newAdminCommand("create TENANT", "Create an access key", func(in *invocation) error {
 		secret, err := readExistingSecret(accessKey, secretPath)
 		if err != nil {
 			return err
 		}
-		requested := admin.Key{AccessKey: accessKey, SecretKey: secret, Label: label, KeyScope: scope}
+		requested := admin.Key{AccessKey: accessKey, SecretKey: secret, Label: label, WebIdentity: webIdentity, KeyScope: scope}
 		if in.Flags().Changed("expires-in") {
 			if lifetime <= 0 {
 				return newUsageError("--expires-in=%v is not positive", lifetime)
@@ -68,6 +69,9 @@ func newKeyCommand() *cobra.Command {
 		}
 		return in.printNewKey(in.client.CreateKey(in.Context(), in.arguments[0], requested))
 	})
+	create.Flags().StringVar(&webIdentity.Issuer, "oidc-issuer", "", "`URL` of an OpenID Connect provider whose ID tokens obtain temporary credentials")
+	create.Flags().StringVar(&webIdentity.Audience, "oidc-audience", "", "with --oidc-issuer, the required aud `claim`")
+	create.Flags().StringVar(&webIdentity.Subject, "oidc-subject", "", "with --oidc-issuer, the `pattern` of the sub claim, with * and ?")
 	create.Flags().StringVar(&label, "label", "", "`text` that describes the key in listings")
 	create.Flags().DurationVar(&lifetime, "expires-in", 0, "lifetime of the key, such as 720h (default: no expiry)")
 	create.Flags().StringVar(&accessKey, "access-key", "", "`ID` of an existing key, such as that of another store (default: generate one)")
@@ -110,7 +114,7 @@ func listKeyCells(key admin.Key) []any {
 	prefixes := selectText(len(key.Prefixes) == 0, "(all)", strings.Trim(fmt.Sprintf("%q", key.Prefixes), "[]"))
 	formatTime := func(moment time.Time) string { return selectText(moment.IsZero(), "-", moment.Format(time.RFC3339)) }
 	return []any{
-		key.AccessKey, key.TenantName, describeKeyAccess(key.KeyScope), buckets, prefixes,
+		key.AccessKey, key.TenantName, describeKeyAccess(key.KeyScope) + selectText(key.WebIdentity.Issuer == "", "", ", OIDC"), buckets, prefixes,
 		formatTime(key.CreatedAt), formatTime(key.ExpiresAt), cmp.Or(key.Label, "-"),
 	}
 }
@@ -155,6 +159,9 @@ func (in *invocation) printNewKey(key admin.Key, err error) error {
 		writeRow(writer, "tenant", key.TenantName)
 		writeRow(writer, "tenant_id", key.TenantID)
 		writeRow(writer, "access_key", key.AccessKey)
+		if key.WebIdentity.Issuer != "" {
+			writeRow(writer, "role_arn", "arn:aws:iam::"+key.TenantID+":role/"+key.AccessKey)
+		}
 		if !key.ExpiresAt.IsZero() {
 			writeRow(writer, "expires_at", key.ExpiresAt.Format(time.RFC3339))
 		}

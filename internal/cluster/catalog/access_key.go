@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"cmp"
+	"net"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +17,7 @@ const (
 	maxKeyBucketCount  = 1000
 	maxKeyPrefixCount  = 32
 	maxKeyPrefixLength = 1024
+	maxClaimLength     = 512
 	maxKeyLabelLength  = 128
 )
 
@@ -54,13 +58,17 @@ func (k *AccessKey) HasExpired(now time.Time) bool {
 	return k.ExpiresAt != 0 && now.UnixMilli() >= k.ExpiresAt
 }
 
-// CheckProperties refuses an invalid label or expiry, and either of them unless version permits it.
+// CheckProperties refuses an invalid label, expiry or web identity, and each of them unless version permits it.
 func (k *AccessKey) CheckProperties(version rpc.ClusterVersion) error {
 	switch {
 	case len(k.Label) > maxKeyLabelLength || !utf8.ValidString(k.Label) || strings.ContainsFunc(k.Label, unicode.IsControl):
 		return rpc.Errorf(rpc.CodeInvalid, "label=%.140q is not at most %d bytes of UTF-8 without control characters", k.Label, maxKeyLabelLength)
 	case k.ExpiresAt != 0 && k.ExpiresAt <= k.CreatedAt:
 		return rpc.Errorf(rpc.CodeInvalid, "expires_at=%s is not in the future", time.UnixMilli(k.ExpiresAt).UTC().Format(time.RFC3339))
+	case k.WebIdentity != nil && k.IsRoot:
+		return rpc.Errorf(rpc.CodeInvalid, "a root key cannot have a web identity")
+	case k.WebIdentity != nil:
+		return cmp.Or(k.WebIdentity.validate(), CheckCredentialsGate(version))
 	case k.Label != "" || k.ExpiresAt != 0:
 		return CheckCredentialsGate(version)
 	}
@@ -71,6 +79,18 @@ func (k *AccessKey) CheckProperties(version rpc.ClusterVersion) error {
 func CheckCredentialsGate(version rpc.ClusterVersion) error {
 	if !version.Permits(rpc.GateCredentials) {
 		return rpc.Errorf(rpc.CodeConflict, "this change of credentials needs cluster_version=%d, but %d is active", rpc.GateCredentials, version)
+	}
+	return nil
+}
+
+func (w *WebIdentity) validate() error {
+	if slices.ContainsFunc([]string{w.Issuer, w.Audience, w.Subject}, func(claim string) bool { return claim == "" || len(claim) > maxClaimLength }) {
+		return rpc.Errorf(rpc.CodeInvalid, "a web identity needs an issuer, an audience and a subject, each of 1 to %d bytes", maxClaimLength)
+	}
+	issuer, err := url.Parse(w.Issuer)
+	if err != nil || issuer.Host == "" || issuer.User != nil ||
+		issuer.Scheme != "https" && (issuer.Scheme != "http" || !net.ParseIP(issuer.Hostname()).IsLoopback()) {
+		return rpc.Errorf(rpc.CodeInvalid, "issuer=%q is neither an https URL nor an http URL with a loopback address", w.Issuer)
 	}
 	return nil
 }

@@ -165,6 +165,16 @@ type AccessKey struct {
 	// CreatedAt and ExpiresAt are in Unix milliseconds, or 0. Gateways compare ExpiresAt with their wall clock, because cluster time can stop.
 	CreatedAt int64 `msg:",omitempty"`
 	ExpiresAt int64 `msg:",omitempty"`
+	// WebIdentity, unless it is nil, lets the holder of a matching ID token obtain temporary credentials of this key.
+	WebIdentity *WebIdentity `msg:",omitempty"`
+}
+
+// WebIdentity selects ID tokens of an OpenID Connect provider by their claims iss, aud and sub.
+type WebIdentity struct {
+	Issuer   string
+	Audience string
+	// Subject may contain the wildcards * and ?.
+	Subject string
 }
 
 // BucketState is the stage of a bucket's life. The values are part of the disk format.

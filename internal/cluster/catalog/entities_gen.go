@@ -10,8 +10,8 @@ import (
 func (z *AccessKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.SealedSecret == nil {
 		zb0001Len--
@@ -28,6 +28,10 @@ func (z *AccessKey) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ExpiresAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.WebIdentity == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -97,6 +101,24 @@ func (z *AccessKey) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "ExpiresAt"
 			o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
 			o = msgp.AppendInt64(o, z.ExpiresAt)
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "WebIdentity"
+			o = append(o, 0xab, 0x57, 0x65, 0x62, 0x49, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x74, 0x79)
+			if z.WebIdentity == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "Issuer"
+				o = append(o, 0x83, 0xa6, 0x49, 0x73, 0x73, 0x75, 0x65, 0x72)
+				o = msgp.AppendString(o, z.WebIdentity.Issuer)
+				// string "Audience"
+				o = append(o, 0xa8, 0x41, 0x75, 0x64, 0x69, 0x65, 0x6e, 0x63, 0x65)
+				o = msgp.AppendString(o, z.WebIdentity.Audience)
+				// string "Subject"
+				o = append(o, 0xa7, 0x53, 0x75, 0x62, 0x6a, 0x65, 0x63, 0x74)
+				o = msgp.AppendString(o, z.WebIdentity.Subject)
+			}
 		}
 	}
 	return
@@ -249,6 +271,58 @@ func (z *AccessKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ExpiresAt")
 				return
 			}
+		case "WebIdentity":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.WebIdentity = nil
+			} else {
+				if z.WebIdentity == nil {
+					z.WebIdentity = new(WebIdentity)
+				}
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "WebIdentity")
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "WebIdentity")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Issuer":
+						z.WebIdentity.Issuer, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "WebIdentity", "Issuer")
+							return
+						}
+					case "Audience":
+						z.WebIdentity.Audience, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "WebIdentity", "Audience")
+							return
+						}
+					case "Subject":
+						z.WebIdentity.Subject, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "WebIdentity", "Subject")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "WebIdentity")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -273,7 +347,12 @@ func (z *AccessKey) Msgsize() (s int) {
 	} else {
 		s += z.SealedSecret.Msgsize()
 	}
-	s += 6 + msgp.StringPrefixSize + len(z.Label) + 10 + msgp.Int64Size + 10 + msgp.Int64Size
+	s += 6 + msgp.StringPrefixSize + len(z.Label) + 10 + msgp.Int64Size + 10 + msgp.Int64Size + 12
+	if z.WebIdentity == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 7 + msgp.StringPrefixSize + len(z.WebIdentity.Issuer) + 9 + msgp.StringPrefixSize + len(z.WebIdentity.Audience) + 8 + msgp.StringPrefixSize + len(z.WebIdentity.Subject)
+	}
 	return
 }
 
@@ -1645,5 +1724,75 @@ func (z *TenantID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z TenantID) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z WebIdentity) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Issuer"
+	o = append(o, 0x83, 0xa6, 0x49, 0x73, 0x73, 0x75, 0x65, 0x72)
+	o = msgp.AppendString(o, z.Issuer)
+	// string "Audience"
+	o = append(o, 0xa8, 0x41, 0x75, 0x64, 0x69, 0x65, 0x6e, 0x63, 0x65)
+	o = msgp.AppendString(o, z.Audience)
+	// string "Subject"
+	o = append(o, 0xa7, 0x53, 0x75, 0x62, 0x6a, 0x65, 0x63, 0x74)
+	o = msgp.AppendString(o, z.Subject)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WebIdentity) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Issuer":
+			z.Issuer, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Issuer")
+				return
+			}
+		case "Audience":
+			z.Audience, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Audience")
+				return
+			}
+		case "Subject":
+			z.Subject, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Subject")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z WebIdentity) Msgsize() (s int) {
+	s = 1 + 7 + msgp.StringPrefixSize + len(z.Issuer) + 9 + msgp.StringPrefixSize + len(z.Audience) + 8 + msgp.StringPrefixSize + len(z.Subject)
 	return
 }

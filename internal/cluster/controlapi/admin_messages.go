@@ -29,6 +29,8 @@ type AdminChange struct {
 	// RevokeAccessKey holds the ID of the key.
 	RevokeAccessKey string       `msg:",omitempty"`
 	SetQuota        *QuotaChange `msg:",omitempty"`
+	// RootKeyID is set if a root key, and no administrator, requests CreateAccessKey or RevokeAccessKey. It needs rpc.GateCredentials.
+	RootKeyID string `msg:",omitempty"`
 	// SuspendTenant and ResumeTenant need rpc.GateCredentials.
 	SuspendTenant catalog.TenantID `msg:",omitempty"`
 	ResumeTenant  catalog.TenantID `msg:",omitempty"`
@@ -58,6 +60,15 @@ type AdminChange struct {
 	RemoveTarget string          `msg:",omitempty"`
 
 	ChangeImport *ImportChange `msg:",omitempty"`
+}
+
+// TenantKeyChange holds one change that the root key RootKeyID requests through a gateway.
+type TenantKeyChange struct {
+	ID        RequestID
+	RootKeyID string
+	Create    *catalog.AccessKey `msg:",omitempty"`
+	// Revoke holds the ID of the key.
+	Revoke string `msg:",omitempty"`
 }
 
 // ClusterSpec describes a new cluster.

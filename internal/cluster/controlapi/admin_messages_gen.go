@@ -19,8 +19,8 @@ const (
 func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(25)
-	var zb0001Mask uint32 /* 25 bits */
+	zb0001Len := uint32(26)
+	var zb0001Mask uint32 /* 26 bits */
 	_ = zb0001Mask
 	if z.AuthorityProof == nil {
 		zb0001Len--
@@ -58,57 +58,61 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.AbortMoves == nil {
+	if z.RootKeyID == "" {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x400
 	}
-	if z.ResumeMoves == false {
+	if z.AbortMoves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.PauseRemovals == false {
+	if z.ResumeMoves == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.ResumeRemovals == false {
+	if z.PauseRemovals == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.ResetBreaker == nil {
+	if z.ResumeRemovals == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.OrderPurge == nil {
+	if z.ResetBreaker == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.CancelPurge == nil {
+	if z.OrderPurge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.StepClusterTime == 0 {
+	if z.CancelPurge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.OrderRebuild == nil {
+	if z.StepClusterTime == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.DeclareLost == nil {
+	if z.OrderRebuild == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.PutTarget == nil {
+	if z.DeclareLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.RemoveTarget == "" {
+	if z.PutTarget == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.ChangeImport == nil {
+	if z.RemoveTarget == "" {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
+	}
+	if z.ChangeImport == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -233,6 +237,11 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "RootKeyID"
+			o = append(o, 0xa9, 0x52, 0x6f, 0x6f, 0x74, 0x4b, 0x65, 0x79, 0x49, 0x44)
+			o = msgp.AppendString(o, z.RootKeyID)
+		}
 		// string "SuspendTenant"
 		o = append(o, 0xad, 0x53, 0x75, 0x73, 0x70, 0x65, 0x6e, 0x64, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74)
 		o, err = z.SuspendTenant.MarshalMsg(o)
@@ -247,7 +256,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ResumeTenant")
 			return
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "AbortMoves"
 			o = append(o, 0xaa, 0x41, 0x62, 0x6f, 0x72, 0x74, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 			if z.AbortMoves == nil {
@@ -269,22 +278,22 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "ResumeMoves"
 			o = append(o, 0xab, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.ResumeMoves)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "PauseRemovals"
 			o = append(o, 0xad, 0x50, 0x61, 0x75, 0x73, 0x65, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x73)
 			o = msgp.AppendBool(o, z.PauseRemovals)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "ResumeRemovals"
 			o = append(o, 0xae, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x73)
 			o = msgp.AppendBool(o, z.ResumeRemovals)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "ResetBreaker"
 			o = append(o, 0xac, 0x52, 0x65, 0x73, 0x65, 0x74, 0x42, 0x72, 0x65, 0x61, 0x6b, 0x65, 0x72)
 			if z.ResetBreaker == nil {
@@ -303,7 +312,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.ResetBreaker.Allowance)
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "OrderPurge"
 			o = append(o, 0xaa, 0x4f, 0x72, 0x64, 0x65, 0x72, 0x50, 0x75, 0x72, 0x67, 0x65)
 			if z.OrderPurge == nil {
@@ -329,7 +338,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.OrderPurge.IsAllowed)
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "CancelPurge"
 			o = append(o, 0xab, 0x43, 0x61, 0x6e, 0x63, 0x65, 0x6c, 0x50, 0x75, 0x72, 0x67, 0x65)
 			if z.CancelPurge == nil {
@@ -355,12 +364,12 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.CancelPurge.IsAllowed)
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "StepClusterTime"
 			o = append(o, 0xaf, 0x53, 0x74, 0x65, 0x70, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
 			o = msgp.AppendDuration(o, z.StepClusterTime)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "OrderRebuild"
 			o = append(o, 0xac, 0x4f, 0x72, 0x64, 0x65, 0x72, 0x52, 0x65, 0x62, 0x75, 0x69, 0x6c, 0x64)
 			if z.OrderRebuild == nil {
@@ -382,7 +391,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.OrderRebuild.Reason)
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "DeclareLost"
 			o = append(o, 0xab, 0x44, 0x65, 0x63, 0x6c, 0x61, 0x72, 0x65, 0x4c, 0x6f, 0x73, 0x74)
 			if z.DeclareLost == nil {
@@ -404,7 +413,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.DeclareLost.LostIncarnationSum)
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "PutTarget"
 			o = append(o, 0xa9, 0x50, 0x75, 0x74, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
 			if z.PutTarget == nil {
@@ -417,12 +426,12 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "RemoveTarget"
 			o = append(o, 0xac, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
 			o = msgp.AppendString(o, z.RemoveTarget)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "ChangeImport"
 			o = append(o, 0xac, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74)
 			if z.ChangeImport == nil {
@@ -680,6 +689,12 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					}
 				}
+			}
+		case "RootKeyID":
+			z.RootKeyID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RootKeyID")
+				return
 			}
 		case "SuspendTenant":
 			bts, err = z.SuspendTenant.UnmarshalMsg(bts)
@@ -1168,7 +1183,7 @@ func (z *AdminChange) Msgsize() (s int) {
 	} else {
 		s += 1 + 7 + z.SetQuota.Bucket.Msgsize() + 7 + z.SetQuota.Tenant.Msgsize() + 6 + z.SetQuota.Quota.Msgsize()
 	}
-	s += 14 + z.SuspendTenant.Msgsize() + 13 + z.ResumeTenant.Msgsize() + 11
+	s += 10 + msgp.StringPrefixSize + len(z.RootKeyID) + 14 + z.SuspendTenant.Msgsize() + 13 + z.ResumeTenant.Msgsize() + 11
 	if z.AbortMoves == nil {
 		s += msgp.NilSize
 	} else {
@@ -3801,5 +3816,138 @@ func (z *TenantCreation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TenantCreation) Msgsize() (s int) {
 	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 10 + z.AccessKey.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TenantKeyChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Create == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.Revoke == "" {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		// string "RootKeyID"
+		o = append(o, 0xa9, 0x52, 0x6f, 0x6f, 0x74, 0x4b, 0x65, 0x79, 0x49, 0x44)
+		o = msgp.AppendString(o, z.RootKeyID)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Create"
+			o = append(o, 0xa6, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65)
+			if z.Create == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Create.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Create")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Revoke"
+			o = append(o, 0xa6, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65)
+			o = msgp.AppendString(o, z.Revoke)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TenantKeyChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > z10c84a7elimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			bts, err = z.ID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "RootKeyID":
+			z.RootKeyID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RootKeyID")
+				return
+			}
+		case "Create":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Create = nil
+			} else {
+				if z.Create == nil {
+					z.Create = new(catalog.AccessKey)
+				}
+				bts, err = z.Create.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Create")
+					return
+				}
+			}
+		case "Revoke":
+			z.Revoke, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revoke")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TenantKeyChange) Msgsize() (s int) {
+	s = 1 + 3 + z.ID.Msgsize() + 10 + msgp.StringPrefixSize + len(z.RootKeyID) + 7
+	if z.Create == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Create.Msgsize()
+	}
+	s += 7 + msgp.StringPrefixSize + len(z.Revoke)
 	return
 }

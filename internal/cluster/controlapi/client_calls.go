@@ -41,6 +41,12 @@ func (c *Client) Administer(change AdminChange) (*ChangeReply, error) {
 	return checkInForce(callLeader(c, AdministerMethod, &change, changeAttemptTimeout))
 }
 
+// ChangeTenantKey commits change and waits until the nodes have applied it.
+func (c *Client) ChangeTenantKey(change TenantKeyChange) (*ChangeReply, error) {
+	change.ID = c.makeRequestID()
+	return checkInForce(callLeader(c, ChangeTenantKeyMethod, &change, changeAttemptTimeout))
+}
+
 // PreviewMembership checks change and reports what it would move, without applying it.
 func (c *Client) PreviewMembership(change MembershipChange) (*Preview, error) {
 	return callLeader(c, PreviewMethod, &change, c.timeout)

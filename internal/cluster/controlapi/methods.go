@@ -35,6 +35,10 @@ var (
 	FetchBackupMethod = rpc.NewMethod[SnapshotRequest, SnapshotReply](rpc.ControllerMethods+15, "control.fetch_backup", rpc.RoleAdmin)
 	UploadMethod      = rpc.NewMethod[UploadRequest, rpc.Empty](rpc.ControllerMethods+16, "control.upload", rpc.RoleAdmin|rpc.RoleNode)
 	RestoreMethod     = rpc.NewMethod[RestoreRequest, ChangeReply](rpc.ControllerMethods+17, "control.restore", rpc.RoleAdmin)
+
+	// ChangeTenantKeyMethod needs rpc.GateCredentials.
+	ChangeTenantKeyMethod = rpc.NewMethod[TenantKeyChange, ChangeReply](rpc.ControllerMethods+19, "control.change_tenant_key",
+		rpc.RoleNode|rpc.RoleGateway)
 )
 
 // FirstInternalMethod is the first ID of the methods that controllers call on each other.

@@ -28,9 +28,17 @@ type Key struct {
 	SecretKey  string `json:"secret_key,omitempty"`
 	Label      string `json:"label,omitempty"`
 	// CreatedAt is zero for a key that is older than rpc.GateCredentials, and in the result of the creation.
-	CreatedAt time.Time `json:"created_at,omitzero"`
-	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	CreatedAt   time.Time   `json:"created_at,omitzero"`
+	ExpiresAt   time.Time   `json:"expires_at,omitzero"`
+	WebIdentity WebIdentity `json:"oidc,omitzero"`
 	KeyScope
+}
+
+// WebIdentity is a catalog.WebIdentity. The zero value stands for none.
+type WebIdentity struct {
+	Issuer   string `json:"issuer"`
+	Audience string `json:"audience"`
+	Subject  string `json:"subject"`
 }
 
 // KeyScope describes what an access key may do, as catalog.AccessKey defines it.
@@ -153,9 +161,13 @@ func describeKey(m *catalog.Map, key *catalog.AccessKey) Key {
 		}
 		scope.BucketNames = append(scope.BucketNames, name)
 	}
+	var webIdentity WebIdentity
+	if key.WebIdentity != nil {
+		webIdentity = WebIdentity(*key.WebIdentity)
+	}
 	return Key{
 		TenantID: key.Tenant.String(), TenantName: m.FindTenant(key.Tenant).Name, AccessKey: key.ID, KeyScope: scope,
-		Label: key.Label, CreatedAt: convertOptionalTime(key.CreatedAt), ExpiresAt: convertOptionalTime(key.ExpiresAt),
+		Label: key.Label, CreatedAt: convertOptionalTime(key.CreatedAt), ExpiresAt: convertOptionalTime(key.ExpiresAt), WebIdentity: webIdentity,
 	}
 }
 
@@ -183,6 +195,10 @@ func (c *Client) CreateKey(ctx context.Context, tenantName string, requested Key
 		key.Buckets = append(key.Buckets, bucket.ID)
 	}
 	key.Label = requested.Label
+	if requested.WebIdentity != (WebIdentity{}) {
+		// The secret only derives temporary credentials, so nobody receives it.
+		key.WebIdentity, generatedSecret = new(catalog.WebIdentity(requested.WebIdentity)), ""
+	}
 	if !requested.ExpiresAt.IsZero() {
 		key.ExpiresAt = requested.ExpiresAt.UnixMilli()
 	}

@@ -40,6 +40,10 @@ func (l *leader) changeBucket(_ rpc.Peer, change *controlapi.BucketChange) (*con
 
 func (l *leader) administer(caller rpc.Peer, change *controlapi.AdminChange) (*controlapi.ChangeReply, error) {
 	command, propose := state.Command{ID: change.ID, Administrator: caller.String(), Administer: change}, l.propose
+	if change.RootKeyID != "" {
+		// The state authorizes the root key. The caller may be a node, which is no revocable identity.
+		command.Administrator = ""
+	}
 	if change.Initialize != nil {
 		command = state.Command{
 			ID: change.ID, Initialize: &state.Initialization{Spec: *change.Initialize, ClusterID: l.options.Credentials.ClusterID()},
@@ -77,6 +81,15 @@ func (l *leader) administer(caller rpc.Peer, change *controlapi.AdminChange) (*c
 	// A repeated order with an allowance changes no catalog entry, and the first may not be in force.
 	result.IsRestricting = result.IsRestricting || change.OrderPurge != nil
 	return l.waitForChange(result, 0)
+}
+
+func (l *leader) changeTenantKey(caller rpc.Peer, change *controlapi.TenantKeyChange) (*controlapi.ChangeReply, error) {
+	if change.RootKeyID == "" {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "root_key_id is empty")
+	}
+	return l.administer(caller, &controlapi.AdminChange{
+		ID: change.ID, RootKeyID: change.RootKeyID, CreateAccessKey: change.Create, RevokeAccessKey: change.Revoke,
+	})
 }
 
 func (l *leader) waitForNodes(result state.Result) (*controlapi.ChangeReply, error) {

@@ -20,6 +20,9 @@ func (c *call) logAccess(operationName, result string, duration time.Duration) {
 	if c.requester.credential != nil && c.requester.credential != anonymousCredential {
 		entry.AccessKeyID, entry.TenantID = c.requester.credential.ID, uint64(c.requester.credential.Tenant)
 	}
+	if session := c.requester.session; session != nil {
+		entry.Session, entry.Subject = session.accessKeyID+"/"+session.name, session.subject
+	}
 	if r.operation != nil && r.operation.isCopy {
 		if bucketName, key, versionID, err := parseCopySource(r.header(copySourceHeader)); err == nil {
 			entry.SourceBucket, entry.SourceKey = bucketName, key

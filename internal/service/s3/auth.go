@@ -24,6 +24,12 @@ type requester struct {
 	credential *catalog.AccessKey
 	// secret is the opened secret of credential.
 	secret string
+	// session is nil unless the request has temporary credentials, whose parent is then credential.
+	session *session
+	// sessionPolicy is nil if the session has none. It is set once the signature is verified.
+	sessionPolicy *access.SessionPolicy
+	// verifiedSubject is that of the ID token of AssumeRoleWithWebIdentity.
+	verifiedSubject string
 	// catalog is the Map under which the request was authorized.
 	catalog *catalog.Map
 	// hadCatalogLease is the result of HoldsCatalogLease before the first Map of the request was read.
@@ -56,26 +62,35 @@ func (r *requester) identify() error {
 
 func (r *requester) verifySignature() error {
 	// The signature of a form covers its fields, and authenticateForm has verified it.
-	if r.request.form != nil || r.request.signature.Scheme == sigv4.Anonymous {
-		return nil
+	if r.request.form == nil && r.request.signature.Scheme != sigv4.Anonymous {
+		if err := r.handler.verifier.Verify(&r.request.signature, &r.request.Request, r.signingSecret()); err != nil {
+			return err
+		}
 	}
-	return r.handler.verifier.Verify(&r.request.signature, &r.request.Request, r.secret)
+	return r.applySession()
 }
 
-// findCredential refreshes r.catalog once before it reports that the signature's key does not exist, or that its tenant is suspended.
 func (r *requester) findCredential() error {
 	r.credential = anonymousCredential
 	if r.request.signature.Scheme == sigv4.Anonymous {
 		return nil
 	}
-	r.credential = r.catalog.FindAccessKey(r.request.signature.AccessKeyID)
+	if token := r.request.getSessionToken(); token != "" {
+		return r.findSession(token)
+	}
+	return r.findAccessKey(r.request.signature.AccessKeyID)
+}
+
+// findAccessKey refreshes r.catalog once before it reports that the key does not exist, or finds its tenant suspended.
+func (r *requester) findAccessKey(id string) error {
+	r.credential = r.catalog.FindAccessKey(id)
 	if r.credential != nil && !r.isSuspended(r.catalog) {
 		return r.loadSecret()
 	}
 	if err := r.runAnonymously(r.syncCatalog); err != nil {
 		return err
 	}
-	r.credential = r.catalog.FindAccessKey(r.request.signature.AccessKeyID)
+	r.credential = r.catalog.FindAccessKey(id)
 	if r.credential == nil {
 		return errUnknownAccessKey
 	}
@@ -202,7 +217,8 @@ func (r *requester) authorizeTenantAction(action access.Action) error {
 	if err := r.checkCredential(r.catalog); err != nil {
 		return err
 	}
-	if r.tenant() == access.Anonymous || action.IsWrite() && (r.credential.IsRestricted() || r.catalog.FindTenant(r.tenant()).IsPurging) {
+	if r.tenant() == access.Anonymous || action.IsWrite() && (r.credential.IsRestricted() || r.catalog.FindTenant(r.tenant()).IsPurging) ||
+		!r.isTenantActionInSession(action) {
 		return newError(object.CodeAccessDenied, "The requester may not perform s3:%s.", action)
 	}
 	return nil

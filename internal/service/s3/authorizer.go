@@ -53,7 +53,7 @@ func (a *authorizer) start() error {
 	a.sharing = sharing
 	tenant := a.requester.tenant()
 	a.needsVersion = sharing.DependsOnVersion(tenant, a.action) ||
-		a.action.UsesVersion() && (tenant != a.bucket.Tenant || sharing.Policy != nil && !a.mayListKey(&sharing.Rules))
+		a.action.UsesVersion() && (tenant != a.bucket.Tenant || a.requester.isSubjectToPolicy(&sharing.Rules) && !a.mayListKey(&sharing.Rules))
 	_, err = a.Authorize(a.requester.catalog)
 	return err
 }
@@ -111,7 +111,7 @@ func (a *authorizer) checkCatalog(m *catalog.Map) error {
 	sharing, err := a.getSharing(bucket)
 	switch {
 	case err != nil:
-	case a.isProvisional && sharing.Policy != nil:
+	case a.isProvisional && a.requester.isSubjectToPolicy(&sharing.Rules):
 		if !sharing.MayAllow(new(a.makeRequest(nil))) {
 			err = a.newDenial(a.action)
 		}
@@ -222,7 +222,7 @@ func (a *authorizer) hasLostListing(current *sharing) bool {
 
 // checkRules takes a nil version if it is unknown.
 func (a *authorizer) checkRules(rules *access.Rules, version *object.Attributes) (err error) {
-	if rules.Policy == nil && rules.Owner == a.requester.tenant() {
+	if !a.requester.isSubjectToPolicy(rules) && rules.Owner == a.requester.tenant() {
 		return nil
 	}
 	request := a.makeRequest(dereference(version).Tags)
@@ -241,7 +241,7 @@ func (a *authorizer) checkRules(rules *access.Rules, version *object.Attributes)
 func (a *authorizer) makeRequest(existingTags []object.Tag) access.Request {
 	return access.Request{
 		Action: a.action, Tenant: a.requester.tenant(), AccessKeyID: a.requester.credential.ID, BucketName: a.bucket.Name, Key: a.key,
-		IsRootKey:   a.requester.credential.IsRoot,
+		IsRootKey:   a.requester.isRootKey(),
 		IsNewTenant: dereference(a.requester.catalog.FindTenant(a.requester.tenant())).CreationRevision > 0,
 		Conditions:  &a.requester.conditions, CandidateValues: a.uploadHeaders,
 		FindValue: func(key access.Key) (string, bool) {

@@ -12,7 +12,7 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-type unreachableController struct{}
+type unreachableController struct{ Controller }
 
 func (unreachableController) ChangeBucket(controlapi.BucketChange) (*controlapi.ChangeReply, error) {
 	return nil, rpc.Errorf(rpc.CodeUnreachable, "no controller is reachable")

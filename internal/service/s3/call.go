@@ -59,7 +59,11 @@ func (c *call) answer() {
 	default:
 		// The reservation has ended, and the write can block.
 		c.request.document = nil
-		_ = c.response.sendError(err)
+		if c.request.isQueryCall() {
+			_ = c.response.sendQueryError(err)
+		} else {
+			_ = c.response.sendError(err)
+		}
 		c.recordResult(string(convertError(err).Code))
 	}
 }
@@ -71,6 +75,9 @@ func (c *call) run() error {
 	c.requester.hadCatalogLease = c.handler.catalog.HoldsCatalogLease()
 	c.requester.catalog = c.handler.catalog.Current()
 	c.target.initialRevision = c.requester.catalog.Revision
+	if c.request.isQueryCall() {
+		return c.runQueryCall()
+	}
 	cors := corsHandler{request: &c.request, requester: &c.requester, response: &c.response}
 	if c.request.Method == "OPTIONS" {
 		return c.requester.runAnonymously(cors.answerPreflight)

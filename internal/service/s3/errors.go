@@ -31,6 +31,8 @@ var statusByCode = map[object.Code]int{
 	"NoSuchCORSConfiguration":              404,
 	"NoSuchPublicAccessBlockConfiguration": 404,
 	"OwnershipControlsNotFoundError":       404,
+	"NoSuchEntity":                         404,
+	"LimitExceeded":                        409,
 	"NoSuchTagSet":                         404,
 	codeNoEncryption:                       404,
 	codeNoReplication:                      404,

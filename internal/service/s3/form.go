@@ -113,7 +113,7 @@ func (r *requester) authenticateForm() error {
 	}
 	encodedPolicy := r.request.form.fields.Get("policy")
 	if r.request.signature.Scheme != sigv4.Anonymous {
-		if err := r.handler.verifier.VerifyPolicy(&r.request.signature, encodedPolicy, r.secret); err != nil {
+		if err := r.handler.verifier.VerifyPolicy(&r.request.signature, encodedPolicy, r.signingSecret()); err != nil {
 			return err
 		}
 	}

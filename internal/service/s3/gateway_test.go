@@ -54,6 +54,8 @@ func TestGateway(t *testing.T) {
 		"slow-clients": testSlowClients, "admission": testAdmission,
 		"isolation": testTenantIsolation, "key-scopes": testKeyScopes, "revocation": testRevocationDuringUpload, "policy": testPolicy,
 		"acls": testACLs, "key-expiry": testKeyExpiry, "suspension": testTenantSuspension,
+		"sessions": testSessions, "session-policy": testSessionPolicy, "session-lifetime": testSessionLifetime, "query-calls": testInvalidQueryCalls,
+		"web-identity": testWebIdentity, "tenant-keys": testTenantKeys,
 		"query-encodings": testQueryEncodings, "copy-sources": testCopySources, "part-lists": testPartListForms,
 		"condition-precedence": testConditionPrecedence,
 		"stored-headers":       testStoredHeaders, "presigned-checksum": testPresignedChecksum,
@@ -140,6 +142,8 @@ type fixture struct {
 	transport        *http.Transport
 	endpoint, bucket string
 	key              catalog.AccessKey
+	// sessionToken is set if key holds temporary credentials.
+	sessionToken string
 }
 
 func checkEqual[Value comparable](t testing.TB, name string, actual, expected Value) {
@@ -171,7 +175,7 @@ func (f *fixture) startTLSServer() {
 
 func (f *fixture) withKey(key catalog.AccessKey) *fixture {
 	other := *f
-	other.key = key
+	other.key, other.sessionToken = key, ""
 	return &other
 }
 
@@ -195,7 +199,7 @@ func (f *fixture) administer(change controlapi.AdminChange) {
 func (f *fixture) newSDKClient() *sdk.Client {
 	return sdk.NewFromConfig(aws.Config{
 		Region: devcluster.Region, BaseEndpoint: &f.endpoint, HTTPClient: &http.Client{Transport: f.transport},
-		Credentials:                credentials.NewStaticCredentialsProvider(f.key.ID, f.key.Secret, ""),
+		Credentials:                credentials.NewStaticCredentialsProvider(f.key.ID, f.key.Secret, f.sessionToken),
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,
 	}, func(options *sdk.Options) { options.UsePathStyle = true })
@@ -217,7 +221,7 @@ func (f *fixture) newRequest(method, target, body string, headers ...string) *ht
 		payloadHash := cmp.Or(request.Header.Get("x-amz-content-sha256"), sigv4.UnsignedPayload)
 		request.Header.Set("x-amz-content-sha256", payloadHash)
 		testutil.RequireNoError(f,
-			v4.NewSigner().SignHTTP(f.Context(), aws.Credentials{AccessKeyID: f.key.ID, SecretAccessKey: f.key.Secret}, request,
+			v4.NewSigner().SignHTTP(f.Context(), f.makeCredentials(), request,
 				payloadHash, "s3", devcluster.Region, time.Now(), func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }))
 	}
 	return request

@@ -33,9 +33,10 @@ type Catalog interface {
 	HoldsCatalogLease() bool
 }
 
-// Controller changes buckets. controlapi.Client implements it.
+// Controller changes buckets and access keys. controlapi.Client implements it.
 type Controller interface {
 	ChangeBucket(change controlapi.BucketChange) (*controlapi.ChangeReply, error)
+	ChangeTenantKey(change controlapi.TenantKeyChange) (*controlapi.ChangeReply, error)
 }
 
 // Dependencies holds what a Handler needs. Only Domains, TrustedProxies, Logger, AccessLog, Limits and MaxSilence are optional.
@@ -80,6 +81,7 @@ type Handler struct {
 	applyChanges   func(*catalog.Bucket, []byte) ([]byte, error)
 
 	verifier  sigv4.Verifier
+	providers providerCache
 	admission *admission.Controller
 	sharings  *lru.Cache[catalog.BucketID, *sharing]
 	usages    usageCache

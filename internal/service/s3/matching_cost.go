@@ -60,8 +60,11 @@ func (r *requester) evaluateFormPolicy(encoded string) (policyErr error) {
 	return policyErr
 }
 
-// evaluateRules is rules.Allows with a bound on the processors that the requester's tenant uses.
+// evaluateRules is rules.Allows within the session policy, with a bound on the processors that the requester's tenant uses.
 func (r *requester) evaluateRules(rules *access.Rules, request *access.Request) (isAllowed bool) {
+	if !r.sessionPolicy.Allows(request) {
+		return false
+	}
 	if rules.Policy == nil || rules.Policy.Size()*(r.request.measureInput()+measureCandidates(request)) <= maxSharedMatchCost {
 		return rules.Allows(request)
 	}

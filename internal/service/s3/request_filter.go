@@ -103,8 +103,9 @@ func (o *operation) checkHeader(header sigv4.Field, kept sigv4.Fields) (isKept b
 		return true, nil
 	case slices.Contains(payloadHeaders, name):
 		return o.streamsBody || o.maxDocumentSize > 0, nil
-	case name == "x-amz-security-token" && header.Value != "":
-		return false, newError("InvalidToken", "Temporary credentials are not supported.")
+	case name == sessionTokenHeader && header.Value != "":
+		// applySession has removed the token of temporary credentials.
+		return false, errInvalidToken
 	case name == encryptionHeader:
 		return false, newError(object.CodeInvalidArgument, "The header %s does not apply to %s.", name, o.name)
 	case o.isUnsafeToIgnore(header):

@@ -83,7 +83,8 @@ const (
 	// GateRateLimits adds request and bandwidth limits to quotas.
 	GateRateLimits = Gate(ClusterVersion4)
 
-	// GateCredentials adds the label, creation time and expiry of an access key, and the suspension of a tenant.
+	// GateCredentials adds the label, creation time and expiry of an access key, the suspension of a tenant, temporary
+	// credentials, keys for web identities, and the management of keys by a root key.
 	GateCredentials = Gate(ClusterVersion4)
 
 	// GateDeviceFormat5 upgrades each device to format 5 of package storage.

@@ -40,6 +40,9 @@ func (t *transaction) initialize(initialization *Initialization) error {
 }
 
 func (t *transaction) administer(change *controlapi.AdminChange) error {
+	if change.RootKeyID != "" {
+		return t.changeTenantKey(change)
+	}
 	return executeSelected(
 		bindOperation(change.ChangeMembership, t.changeMembership),
 		operation{len(change.ChangeSettings) > 0, func() error { return t.changeSettings(change.ChangeSettings) }},

@@ -116,8 +116,12 @@ type statementText struct {
 // ParsePolicy parses the policy of the bucket bucketName. It refuses whatever it cannot enforce,
 // including each condition key whose name isKnownKey rejects.
 func ParsePolicy(text []byte, bucketName string, isKnownKey func(name string) bool) (*Policy, error) {
-	if len(text) > MaxPolicySize {
-		return nil, fmt.Errorf("the policy has %d bytes, and the limit is %d", len(text), MaxPolicySize)
+	return parsePolicy(text, MaxPolicySize, bucketName, func(t *statementText) (statement, error) { return t.parse(bucketName, isKnownKey) })
+}
+
+func parsePolicy(text []byte, maxSize int, bucketName string, parseStatement func(*statementText) (statement, error)) (*Policy, error) {
+	if len(text) > maxSize {
+		return nil, fmt.Errorf("the policy has %d bytes, and the limit is %d", len(text), maxSize)
 	}
 	if err := checkSyntax(text); err != nil {
 		return nil, err
@@ -139,7 +143,7 @@ func ParsePolicy(text []byte, bucketName string, isKnownKey func(name string) bo
 	}
 	policy := &Policy{bucketName: bucketName, size: len(text), hasEscapedVariable: strings.Contains(fmt.Sprint(document.Statement), "${")}
 	for index := range document.Statement {
-		parsed, err := document.Statement[index].parse(bucketName, isKnownKey)
+		parsed, err := parseStatement(&document.Statement[index])
 		if err != nil {
 			return nil, fmt.Errorf("statement_index=%d: %w", index, err)
 		}
@@ -151,6 +155,7 @@ func ParsePolicy(text []byte, bucketName string, isKnownKey func(name string) bo
 	return policy, nil
 }
 
+// parse takes an empty bucketName for a statement that may name any bucket.
 func (t *statementText) parse(bucketName string, isKnownKey func(string) bool) (statement, error) {
 	s := statement{isDenial: t.Effect == "Deny", excludesPrincipals: t.NotPrincipal != nil}
 	switch {
@@ -171,7 +176,7 @@ func (t *statementText) parse(bucketName string, isKnownKey func(string) bool) (
 		s.actions.patterns[index] = strings.ToLower(pattern)
 	}
 	for _, pattern := range s.resources.patterns {
-		if bucketPattern, _, _ := strings.Cut(pattern, "/"); !MatchWildcard(bucketPattern, bucketName) {
+		if bucketPattern, _, _ := strings.Cut(pattern, "/"); bucketName != "" && !MatchWildcard(bucketPattern, bucketName) {
 			return s, fmt.Errorf("resource=%.128q is outside the bucket %s", pattern, bucketName)
 		}
 	}

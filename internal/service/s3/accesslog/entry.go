@@ -21,6 +21,8 @@ type Entry struct {
 	Method, Operation string
 	Bucket, Key       string
 	VersionID         string
+	// Session has the form ACCESS_KEY/NAME for temporary credentials, whose parent is AccessKeyID. Subject is that of their ID token.
+	Session, Subject string
 	// Authentication is "header", "presigned" or "form", or empty for a request without a signature.
 	Authentication string
 	// SourceBucket, SourceKey and SourceVersionID name the source of a copy.
@@ -45,6 +47,8 @@ func (e *Entry) appendLine(line []byte) []byte {
 	line = appendText(line, `,"proxy_address":"`, e.ProxyAddress)
 	line = appendText(line, `,"access_key":"`, e.AccessKeyID)
 	line = appendNumber(line, `,"tenant_id":`, int64(e.TenantID))
+	line = appendText(line, `,"session":"`, e.Session)
+	line = appendText(line, `,"subject":"`, e.Subject)
 	line = appendText(line, `,"authentication":"`, e.Authentication)
 	line = appendText(line, `,"method":"`, e.Method)
 	line = appendText(line, `,"operation":"`, e.Operation)

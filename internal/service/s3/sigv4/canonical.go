@@ -17,9 +17,10 @@ const (
 	// EmptyPayloadHash is the x-amz-content-sha256 of an empty body.
 	EmptyPayloadHash = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
 
-	algorithm   = "AWS4-HMAC-SHA256"
-	scopeSuffix = "/s3/aws4_request"
-	dateLength  = len("20060102")
+	algorithm      = "AWS4-HMAC-SHA256"
+	scopeSuffix    = "/aws4_request"
+	storageService = "s3"
+	dateLength     = len("20060102")
 )
 
 // digest is a SHA-256 hash, a signature or a signing key.
@@ -45,9 +46,9 @@ func computeHMAC(key, message []byte) digest {
 	return sha256.Sum256(append(pad, inner[:]...))
 }
 
-func deriveKey(secret, date, region string) digest {
+func deriveKey(secret, date, region, service string) digest {
 	key := computeHMAC([]byte("AWS4"+secret), []byte(date))
-	for _, component := range [...]string{region, "s3", "aws4_request"} {
+	for _, component := range [...]string{region, service, "aws4_request"} {
 		key = computeHMAC(key[:], []byte(component))
 	}
 	return key
@@ -57,11 +58,16 @@ func deriveKey(secret, date, region string) digest {
 type scope struct {
 	key               digest
 	timestamp, region string
+	// otherService is empty for S3.
+	otherService string
 }
+
+func (s *scope) service() string { return cmp.Or(s.otherService, storageService) }
 
 func (s *scope) appendCredentialScope(text []byte) []byte {
 	text = append(append(text, s.timestamp[:dateLength]...), '/')
-	return append(append(text, s.region...), scopeSuffix...)
+	text = append(append(text, s.region...), '/')
+	return append(append(text, s.service()...), scopeSuffix...)
 }
 
 // signHashes signs a string to sign that ends with one line for each of hashes.

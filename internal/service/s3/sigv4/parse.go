@@ -2,6 +2,7 @@ package sigv4
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/hex"
 	"slices"
 	"strconv"
@@ -122,6 +123,17 @@ func (s *Signature) Parse(request *Request, now time.Time) error {
 	return s.parsePayloadMode(request.Headers)
 }
 
+// ParseForService is Parse for a request to a service other than S3, whose Authorization header signs body.
+func (s *Signature) ParseForService(service string, request *Request, body []byte, now time.Time) error {
+	*s = Signature{scope: scope{otherService: service}, PayloadMode: PayloadHashed, PayloadHash: sha256.Sum256(body)}
+	s.payloadText = hex.EncodeToString(s.PayloadHash[:])
+	components, isSigned := strings.CutPrefix(request.Headers.Get("authorization"), algorithm+" ")
+	if !isSigned {
+		return newError("AccessDenied", "The request needs an Authorization header with the scheme %s.", algorithm)
+	}
+	return s.parseHeaderV4(components, request.Headers, now)
+}
+
 // checkSingleValues refuses a repetition of the headers of which Version 2 signs only the first value.
 func checkSingleValues(headers Fields) error {
 	for index, header := range headers {
@@ -223,9 +235,10 @@ var errExpired = newError("AccessDenied", "Request has expired")
 func (s *Signature) parseComponents(credential, value, code string) error {
 	rest, hasSuffix := strings.CutSuffix(credential, scopeSuffix)
 	accessKeyID, rest, _ := strings.Cut(rest, "/")
-	date, region, hasRegion := strings.Cut(rest, "/")
-	if !hasSuffix || !hasRegion || accessKeyID == "" || len(region) > maxRegionLength || strings.Contains(region, "/") {
-		return newError(code, "The credential is %.128q, expected ACCESS_KEY/DATE/REGION%s.", credential, scopeSuffix)
+	date, rest, _ := strings.Cut(rest, "/")
+	region, service, _ := strings.Cut(rest, "/")
+	if !hasSuffix || service != s.scope.service() || accessKeyID == "" || len(region) > maxRegionLength {
+		return newError(code, "The credential is %.128q, expected ACCESS_KEY/DATE/REGION/%s%s.", credential, s.scope.service(), scopeSuffix)
 	}
 	if date != s.scope.timestamp[:dateLength] {
 		return newError(code, "The credential's date %.64q is not the date of the request time %s.", date, s.scope.timestamp)

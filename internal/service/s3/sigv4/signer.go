@@ -29,10 +29,10 @@ func (s *Signer) AppendAuthorization(destination []byte, request *Request) []byt
 	timestamp := request.Headers.Get(dateHeader)
 	cached := s.cachedKey.Load()
 	if date := timestamp[:dateLength]; cached == nil || cached.date != date {
-		cached = &datedKey{strings.Clone(date), deriveKey(s.secret, date, s.region)}
+		cached = &datedKey{strings.Clone(date), deriveKey(s.secret, date, s.region, storageService)}
 		s.cachedKey.Store(cached)
 	}
-	signingScope := scope{cached.key, timestamp, s.region}
+	signingScope := scope{key: cached.key, timestamp: timestamp, region: s.region}
 	signedHeaders := strings.Join(appendSortedNames(make([]string, 0, 16), request.Headers, ""), ";")
 	signature := signingScope.signRequest(request, []byte(request.RawPath), signedHeaders, request.Headers.Get(payloadHashHeader))
 

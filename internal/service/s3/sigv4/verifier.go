@@ -19,7 +19,7 @@ type Verifier struct {
 	keys map[keyName]digest
 }
 
-type keyName struct{ secret, date, region string }
+type keyName struct{ secret, date, region, service string }
 
 // Verify checks signature, which Signature.Parse extracted from request, against the secret of its
 // access key. It accepts every region name. The caller checks the body as Signature.PayloadMode says.
@@ -37,12 +37,12 @@ func (v *Verifier) Verify(signature *Signature, request *Request, secret string)
 
 // verifyWithKey sets the signing key of signature and then calls matches.
 func (v *Verifier) verifyWithKey(signature *Signature, secret string, matches func() bool) error {
-	name := keyName{secret, signature.scope.timestamp[:dateLength], signature.scope.region}
+	name := keyName{secret, signature.scope.timestamp[:dateLength], signature.scope.region, signature.scope.service()}
 	v.mutex.RLock()
 	key, isCached := v.keys[name]
 	v.mutex.RUnlock()
 	if !isCached {
-		key = deriveKey(secret, name.date, name.region)
+		key = deriveKey(secret, name.date, name.region, name.service)
 	}
 	signature.scope.key = key
 	if !matches() {
@@ -54,7 +54,7 @@ func (v *Verifier) verifyWithKey(signature *Signature, secret string, matches fu
 		if v.keys == nil || len(v.keys) == maxCachedKeys {
 			v.keys = make(map[keyName]digest)
 		}
-		v.keys[keyName{secret, strings.Clone(name.date), strings.Clone(name.region)}] = key
+		v.keys[keyName{secret, strings.Clone(name.date), strings.Clone(name.region), name.service}] = key
 	}
 	return nil
 }

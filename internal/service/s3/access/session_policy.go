@@ -1,0 +1,44 @@
+package access
+
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+)
+
+// MaxSessionPolicySize is the limit of a session policy's text in bytes.
+const MaxSessionPolicySize = 2048
+
+// SessionPolicy limits temporary credentials. It grants nothing that their access key lacks. It is immutable.
+type SessionPolicy struct{ policy *Policy }
+
+// ParseSessionPolicy is ParsePolicy for statements that have no principal, and may name any bucket.
+func ParseSessionPolicy(text []byte, isKnownKey func(name string) bool) (*SessionPolicy, error) {
+	policy, err := parsePolicy(text, MaxSessionPolicySize, "", func(t *statementText) (statement, error) {
+		if t.Principal != nil || t.NotPrincipal != nil {
+			return statement{}, errors.New("a session policy has no principal")
+		}
+		t.Principal = json.RawMessage(`"*"`)
+		parsed, err := t.parse("", isKnownKey)
+		if slices.ContainsFunc(parsed.conditions, func(c condition) bool { return c.key.Name == ExistingTagKey || c.key.Name == RequestTagKey }) {
+			return parsed, errors.New("a session policy has no condition on tags")
+		}
+		return parsed, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if policy.hasEscapedVariable {
+		return nil, errors.New("policy variables are not implemented")
+	}
+	return &SessionPolicy{policy}, nil
+}
+
+// Allows reports whether a statement allows request, and none denies it. A nil receiver allows everything.
+func (p *SessionPolicy) Allows(request *Request) bool {
+	if p == nil {
+		return true
+	}
+	isAllowed, _ := p.policy.evaluateStatements(request)
+	return isAllowed
+}
