@@ -197,7 +197,19 @@ func testMembership(s *shell) {
 	d.requireOutput("join admin -o laptop", "laptop/admin.toml")
 	d.requireOutput("token list", created.getText("id"))
 	d.requireJSON("token revoke --config laptop/admin.toml "+created.getText("id"), "applied=true")
-	d.requireFailure("join admin -o laptop", 1, "was revoked")
+	d.requireFailure("join admin -o desktop", 1, "was revoked")
+	// The repetition of a completed join needs no token on the controller, and obtains no credentials.
+	readCredentials := func() string {
+		content, err := os.ReadFile(filepath.Join(d.directory, "laptop/admin.pem"))
+		d.requireNoError(err)
+		return string(content)
+	}
+	credentials := readCredentials()
+	d.requireOutput("join admin -o laptop", "laptop/admin.toml")
+	if readCredentials() != credentials {
+		d.Fatal("the join with a revoked token replaced laptop/admin.pem")
+	}
+	d.requireFailure("join gateway -o laptop", 1, "was revoked")
 	d.waitUntilHealthy()
 	d.requireNoError(d.checkObject(client, "footage"))
 	d.checkIdentityRevocation(client)

@@ -200,3 +200,8 @@ func (s *TokenStore) reserveUse(secret []byte, application Application, now time
 		}
 	}}, nil
 }
+
+// IsUnknownToken reports whether err is a controller's refusal of a token that it does not have.
+func IsUnknownToken(err error) bool {
+	return err != nil && rpc.ToError(err).Message == rpc.ToError(errUnknownToken).Message
+}

@@ -66,9 +66,9 @@ func (h *Host) AddDevice(spec controlapi.DeviceSpec, directory, indexDirectory s
 	file.Devices = append(file.Devices, config.Device{Name: spec.Name, Directory: directory, IndexDirectory: indexDirectory})
 }
 
-// Join obtains credentials and writes the host's files. It replaces credentials of the same cluster, and
+// requestMembership obtains credentials and writes the host's files. It replaces credentials of the same cluster, and
 // keeps configuration files that exist.
-func (h *Host) Join(ctx context.Context, token enrollment.Token) (*JoinResult, error) {
+func (h *Host) requestMembership(ctx context.Context, token enrollment.Token) (*JoinResult, error) {
 	path := filepath.Join(h.Directory, h.Role.String()+".pem")
 	if existing, err := pki.LoadCredentials(path); err == nil && existing.AuthorityFingerprint() != token.Authority {
 		return nil, fmt.Errorf("path=%q holds credentials of another cluster, cluster_id=%q", path, existing.ClusterID())

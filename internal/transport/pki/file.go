@@ -25,14 +25,14 @@ func WriteSecretFile(path string, content []byte) error {
 	return nil
 }
 
-// ReadSecretFile refuses a file that its group or other users can access.
+// ReadSecretFile refuses a file that its group can write, or other users can access. Containers receive secrets through a group.
 func ReadSecretFile(path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 {
-		return nil, fmt.Errorf("path=%q holds a secret and has mode=%04o, expected 0600", path, mode)
+	if mode := info.Mode().Perm(); mode&0o037 != 0 {
+		return nil, fmt.Errorf("path=%q holds a secret and has mode=%04o, expected 0600 or 0640", path, mode)
 	}
 	return os.ReadFile(path)
 }

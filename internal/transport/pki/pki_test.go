@@ -105,3 +105,14 @@ func TestClusterIDMustBeDNSLabel(t *testing.T) {
 		}
 	}
 }
+
+func TestGroupMayOnlyReadSecretFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "secret")
+	testutil.RequireNoError(t, WriteSecretFile(path, []byte("secret")))
+	for mode, isAccepted := range map[os.FileMode]bool{0o600: true, 0o640: true, 0o440: true, 0o660: false, 0o604: false} {
+		testutil.RequireNoError(t, os.Chmod(path, mode))
+		if _, err := ReadSecretFile(path); (err == nil) != isAccepted {
+			t.Errorf("mode=%04o error=%v, expected is_accepted=%t", mode, err, isAccepted)
+		}
+	}
+}
