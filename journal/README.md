@@ -38,6 +38,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A stale gateway showed that a key was absent](access/stale-gateway-disclosed-absence.md)
 - [A gateway without controllers kept refusing under removed settings](access/stale-refusals.md)
 - [A node exited just after its revocation was canceled](access/stale-revocation-at-follower.md)
+- [Temporary credentials without stored state](access/temporary-credentials.md)
 - [One use of a token admitted several hosts](access/token-reused-by-hosts.md)
 - [The client of a trusted proxy is resolved once, before anything reads it](access/trusted-proxies.md)
 - [An unsigned DeleteObjects took gigabytes through any bucket with a policy](access/unauthorized-delete-objects.md)

@@ -52,7 +52,7 @@ var gatewayGroups = []mutationGroup{
 			"findEntry(a.requester.handler.catalog.Current(), a.bucket)", "a.bucket"},
 		{"documents-have-own-account", "service/s3", "reserveDocumentMemory",
 			"permit.ReserveDocumentMemory(size)", "permit.ReserveMemory(size)"},
-		{"absence-is-hidden-from-owner", "service/s3", "start", "sharing.Policy != nil && !a.mayListKey(&sharing.Rules)", "false"},
+		{"absence-is-hidden-from-owner", "service/s3", "start", "a.requester.isSubjectToPolicy(&sharing.Rules) && !a.mayListKey(&sharing.Rules)", "false"},
 		{"presigned-payload-is-unsigned", "service/s3", "conditionReaders", "value = sigv4.UnsignedPayload", ""},
 		{"form-expansion-is-bounded", "service/s3", "expandFilename", "totalSize > maxFormPrefixSize", "false"},
 		{"connections-are-limited", "service/s3/http1", "enforceConnectionLimitLocked", "s.MaxConnections == 0", "true"},
