@@ -239,6 +239,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A PUT counted copies on nodes that had died during its upload](objects/put-counted-lost-copies.md)
 - [Losers of racing conditional writes got 503 instead of 412](objects/racing-conditional-writes.md)
 - [One restart failed a large PUT after its whole body](objects/restart-failed-large-put.md)
+- [A second site is two imports that never end](objects/second-site.md)
 - [A small hot PUT counted a replica on a dead node](objects/slow-round-counted-dead-replica.md)
 - [A slow small PUT and a repeated Complete counted lost copies](objects/small-put-counted-lost-replicas.md)
 - [Sparse pages made a key refuse writes](objects/sparse-pages-filled-key.md)

@@ -492,6 +492,17 @@ func TestRepeatedDeletionSparesRestoredVersion(t *testing.T) {
 	s.requireStatus(1, id, "REPLICA")
 }
 
+func TestVersionFromBeforeLinkHasNoStatus(t *testing.T) {
+	s := newSiteScenario(t)
+	s.applyChange(controlapi.AdminChange{ChangeImport: &controlapi.ImportChange{Bucket: s.sites.buckets[0], Finishes: true}})
+	s.world.RunFor(10 * time.Second)
+	id := s.writeVersion(s.putVersion, 0, "")
+	s.linkSite(0, "link")
+	s.requireStatus(0, id, "")
+	s.writeVersion(s.putVersion, 0, "")
+	s.requireStatus(0, id, "COMPLETED")
+}
+
 func TestPurgeOfPrimaryLeavesReplica(t *testing.T) {
 	s := newSiteScenario(t)
 	id := s.writeVersion(s.putVersion, 0, "")

@@ -137,8 +137,10 @@ func (t *keyTransfer) retryStep(step func() error) error {
 }
 
 func (t *keyTransfer) finishKey() error {
-	for _, id := range t.key.ListOtherVersions(t.history) {
-		t.addFinding(kindExtra, t.name, id, nil)
+	if t.reportsExtraVersions() {
+		for _, id := range t.key.ListOtherVersions(t.history) {
+			t.addFinding(kindExtra, t.name, id, nil)
+		}
 	}
 	if !t.bucket.Import.IsDryRun {
 		t.key.AbortStaleUploads()
@@ -227,7 +229,8 @@ func (t *keyTransfer) compareVersion(version object.SourceVersion, stored *objec
 		expected := source.Attributes
 		hasOtherChecksum := source.Checksum.Algorithm == stored.Checksum.Algorithm && !bytes.Equal(source.Checksum.Digest, stored.Checksum.Digest)
 		switch {
-		case hasOtherChecksum || !slices.Equal(stored.Headers, expected.Headers):
+		// The copy of a version that a client has written here also stores the default headers of a response.
+		case hasOtherChecksum || stored.Source != nil && !slices.Equal(stored.Headers, expected.Headers):
 			return fmt.Errorf("%w: checksum=%v headers=%v", errDifferent, source.Checksum, expected.Headers)
 		case link == nil && stored.Source.IsEdited || hasEqualTags(stored.Tags, expected.Tags) && stored.Lock == expected.Lock:
 		case t.bucket.Import.IsDryRun:

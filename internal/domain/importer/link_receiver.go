@@ -20,6 +20,9 @@ const (
 	changesTimeout = 20 * time.Second
 	// maxChangesNodeCount bounds the nodes on which one call of ApplyChanges tries its message.
 	maxChangesNodeCount = 3
+	// A node transfers versions of up to maxTransferByteCount at a time. A larger one than maxBufferedByteCount is streamed, and counts as that.
+	maxTransferByteCount = 512 << 20
+	maxBufferedByteCount = 16 << 20
 )
 
 // decodeChanges refuses a message of a Sender that names no link of bucket, or that bucket does not accept now.
@@ -93,6 +96,9 @@ func (w *worker) applyKeyChanges(changes *KeyChanges) (isComplete bool, _ error)
 		err := t.retryStep(func() error {
 			isPresent = t.key.FindVersion(version) != nil
 			if !isPresent {
+				byteCount := min(max(version.Size, 1), maxBufferedByteCount)
+				w.transferBytes.Acquire(byteCount, time.Time{})
+				defer w.transferBytes.Release(byteCount)
 				return t.copyVersion(index, false)
 			}
 			if !slices.Contains(changes.Edited, version.ID) || !w.bucket.Import.IsReplica() {

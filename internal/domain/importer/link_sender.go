@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxChangedKeyConcurrency is the number of keys of one message that a site reads or transfers at a time.
-	maxChangedKeyConcurrency = 64
+	maxChangedKeyConcurrency = 320
 	// maxMessageVersionCount keeps a message with the longest IDs and ETags within the size of a request.
 	maxMessageVersionCount = 2048
 )

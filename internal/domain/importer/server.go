@@ -51,6 +51,8 @@ type Server struct {
 	coordinators register.LocalCoordinators
 	records      *register.Client
 	closed       sched.Event
+	// transferBytes bounds the memory for the versions that the other site's messages name.
+	transferBytes *sched.Semaphore
 
 	mutex   sync.Mutex
 	drivers map[driverID]bool
@@ -83,7 +85,7 @@ func NewServer(
 	s := &Server{
 		Dependencies: d, environment: environment, node: node, coordinators: coordinators, records: records,
 		drivers: map[driverID]bool{}, workers: map[uint64]*worker{}, sources: map[catalog.BucketID]openedSource{},
-		doneRuns: map[catalog.Revision]bool{},
+		doneRuns: map[catalog.Revision]bool{}, transferBytes: sched.NewSemaphore(environment.Runtime, maxTransferByteCount),
 	}
 	getProgressMethod.Handle(mux, s.handleGetProgress)
 	runBatchMethod.Handle(mux, s.handleRunBatch)

@@ -128,8 +128,17 @@ func (w *worker) runBatch(b *batch) error {
 	})
 }
 
+// reportsExtraVersions is false for a backfill, which the stream overtakes, and at a primary, which has versions of its own.
+func (w *worker) reportsExtraVersions() bool {
+	imported := w.bucket.Import
+	return imported.Link == nil || imported.IsReplica() && imported.IsDryRun
+}
+
 // listUnlistedKeys returns the keys in the range of b that only the bucket has.
 func (w *worker) listUnlistedKeys(b *batch) (names []string, _ error) {
+	if !w.reportsExtraVersions() {
+		return nil, nil
+	}
 	isListed := map[string]bool{}
 	for _, key := range b.Keys {
 		isListed[key.Name] = true

@@ -24,7 +24,7 @@ import (
 const (
 	// readTimeout bounds the silence of a connection, not the duration of a transfer.
 	readTimeout            = time.Minute
-	maxIdleConnectionCount = 512
+	maxIdleConnectionCount = 2048
 )
 
 // Address is the secret of catalog.Import.Credential.

@@ -65,7 +65,10 @@ func (m *replicatedModel) putVersions(at *site, prefix string, count, size int) 
 			return err
 		}
 		body := bytes.Repeat([]byte(at.name+name), size)[:size]
-		output, err := client.PutObject(m.ctx, &s3.PutObjectInput{Bucket: new(replicatedBucket), Key: &name, Body: bytes.NewReader(body)})
+		// An empty type makes the gateway store none.
+		output, err := client.PutObject(m.ctx, &s3.PutObjectInput{
+			Bucket: new(replicatedBucket), Key: &name, Body: bytes.NewReader(body), ContentType: new(""),
+		})
 		if err == nil {
 			versions[index] = m.addVersion(name, output.VersionId, body)
 		}

@@ -204,10 +204,11 @@ func (s *siteFailover) failBack() error {
 	if err := s.runCommand(s.a, &result, "failback", replicatedBucket, "--peer-config", s.b.AdminConfigPath, "--yes"); err != nil {
 		return err
 	}
-	missingCount := int(result.Plan.Unreplicated.Report.Counts.Missing)
+	counts := result.Plan.Unreplicated.Report.Counts
+	missingCount := int(counts.Missing)
 	s.addCount("unreplicated_versions", missingCount)
-	if missingCount != siteGroupSize {
-		s.addViolation("unlisted-version", fmt.Sprintf("the failback lists version_count=%d, expected %d", missingCount, siteGroupSize))
+	if missingCount != siteGroupSize || counts.CountProblems() != counts.Missing {
+		s.addViolation("unlisted-version", fmt.Sprintf("the failback lists counts=%+v, expected only missing=%d", counts, siteGroupSize))
 	}
 	if _, err := s.putVersions(s.a, "returned/", siteGroupSize, 1000); err != nil {
 		return err

@@ -183,6 +183,9 @@ func (u *update) putVersion() error {
 		*retention = u.configuration.Lock.makeDefaultRetention(ConvertTimestamp(added.Timestamp))
 	}
 	u.assignReservedID(added, u.command.Put.Reserved)
+	if link := u.configuration.Link; link != nil {
+		u.openImportMark().QueuedFor = link.CreatedAt
+	}
 	if !added.IsNull {
 		u.result.VersionID = added.FormatID()
 	}

@@ -62,6 +62,8 @@ type ImportMark struct {
 	// NullDeletedAt is the reference time, in Unix milliseconds, of a client's latest DELETE of the null version, present or not.
 	NullDeletedAt int64
 	Acknowledged  Acknowledgment
+	// QueuedFor is the catalog.Link.CreatedAt of the latest link that has had an event for a new version of the key.
+	QueuedFor int64
 }
 
 // Acknowledgment means that the other site of the catalog.Link that was created at LinkedAt has the versions up to Timestamp.

@@ -125,8 +125,8 @@ func (z *ImportCondition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportMark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Removed)))
 	for za0001 := range z.Removed {
@@ -142,6 +142,7 @@ func (z *ImportMark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.Acknowledged.LinkedAt)
 	o = msgp.AppendInt64(o, z.Acknowledged.Timestamp)
+	o = msgp.AppendInt64(o, z.QueuedFor)
 	return
 }
 
@@ -271,6 +272,14 @@ func (z *ImportMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.QueuedFor, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "QueuedFor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -285,7 +294,7 @@ func (z *ImportMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportMark) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Removed) * (29 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size)) + msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Removed) * (29 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size)) + msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

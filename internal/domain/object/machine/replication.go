@@ -93,7 +93,7 @@ func (v *Value) GetReplicationStatus(link *catalog.Link, version *Descriptor) st
 		return "FAILED"
 	case v.IsAcknowledged(Acknowledgment{link.CreatedAt, version.Timestamp}):
 		return "COMPLETED"
-	case ConvertTimestamp(version.Timestamp).UnixMilli() >= link.CreatedAt:
+	case v.ImportMark != nil && v.ImportMark.QueuedFor == link.CreatedAt:
 		return "PENDING"
 	}
 	return ""

@@ -1,0 +1,50 @@
+# A second site is two imports that never end
+
+The loss of a site lost everything. The goals: replicate versioned buckets with one writable site, let no paused replicator revive a version, and lose nothing in a failback.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Replay the events' contents | Stale by construction, and a repeated event revives. |
+| The source pushes versions above a watermark for each key | A second way to write a version with its identity, beside the import. Its order argument had already failed there. |
+| Repeat the import periodically | The lag is a listing of the bucket, and absence would have to delete. |
+| Send key names, and let the replica list each key | A listing may be stale, so an event could be acknowledged without its version. |
+| **Send each changed key's version list from a quorum read, and let an import fetch what it lacks** | One new command, the mirrored delete. The backfill and the comparison are runs of the import. |
+
+The first sketch had an import only at the replica, and ended it at the failover. That drops the marks. A failback must then bring the old primary's last writes into a bucket that has
+forgotten its deletions, and must drain the old primary's queue before it may fetch anything, although no command proves that a queue is complete.
+So both sites keep an open import and mark every deleted version. The roles are a flag, the queues only make the sites converge, and no safety rule depends on a drained one.
+The price is a small record for each deleted key at both sites, for as long as the link lasts.
+
+A failback adopts the unreplicated versions instead of asking which to discard. They were acknowledged, their dates order them, and a client can delete them afterwards.
+
+`x-amz-replication-status` costs a second commit for each key at the primary. Deriving it from the age of the queue would be free, but wrong for an event that is still in its outbox.
+
+## What testing found
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Reading | A hold goes on, off and on. One worker reads "off" and pauses; the next sees no difference and writes nothing, so the key's counter does not fence the first. | An edit event always writes. |
+| Reading | A repeated delete event removes a version again that an operator has restored. | The mark stores the time of each deletion. |
+| Simulation | After writes at both sites, the import refused versions below a page, which 17 newer ones create. | The commit first promotes the newer versions to the record, up to its size. |
+| Simulation | With clocks behind, both sites issue the previous timestamp plus 1, and the two versions exclude each other. | One site issues even timestamps, the other odd ones. |
+| Simulation | After a jump of the controllers' clocks, one version "in the future" stopped the whole queue for hours. | A link skips that check. |
+| boto3 | In a failback every version was `different`, and kept its old tags: its copy had stored the default Content-Type. | A site does not compare the headers of its own versions. |
+| boto3 | A version from just before the link stayed `PENDING`, because cluster time lags. | The record notes whether it has had an event. |
+
+## Lag
+
+The target was a p99 under 10 s at half of the peak PUT rate. **It was missed.** Two clusters of 5 nodes on tmpfs shared 32 cores with other work, at load averages of 50-150. A TCP proxy added 80 ms.
+`ringstore bench` sent uniform PUTs of 4 KiB for 15 s, and a probe timed about 80 objects from their PUT to a HEAD at the replica, so its p99 is the maximum. Without a link the peak was 15,000-40,000 PUT/s.
+
+| p99 in seconds, each run | 1,500 PUT/s | 4,000 | 8,000 |
+|---|---|---|---|
+| 64 keys of a message at a time | 1.4 | 3.1, 11.5 | 27.0 |
+| All keys at a time, within 512 MiB for each node | | 1.6, 6.1 | 18.7, 23.0 |
+
+The runs vary with the other work by more than the variants differ. The second was chosen for its bound: a window of 4,096 events takes two messages in sequence, each with 2 round trips instead of up to 5.
+With one window at a time that allows about 10,000 keys/s at 80 ms. The machine gave about 4,000, because each object also costs a read and a commit at the primary, and a signed GET, a read and a commit at the replica.
+The next steps would be small bodies inside the message, several windows in flight, and batched acknowledgments. None was tried.
