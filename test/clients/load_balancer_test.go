@@ -42,25 +42,45 @@ listen s3
     server gateway-c gateway-c.example.com:9000 check
 `
 
-// nginxPreamble keeps every file of nginx in its prefix. Its default group does not exist on Debian; only root applies user.
-const nginxPreamble = `user root; daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
-http {
-    access_log off; client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp; uwsgi_temp_path temp; scgi_temp_path temp;
-`
+// These directives keep every file of nginx in its prefix. Its default group does not exist on Debian; only root applies user.
+const (
+	nginxMainDirectives = "user root; daemon off; master_process off; pid nginx.pid; error_log stderr;"
+	nginxHTTPDirectives = "access_log off; client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp; " +
+		"uwsgi_temp_path temp; scgi_temp_path temp;"
+)
 
 func readExample(name string) string {
 	return string(testutil.MustSucceed(os.ReadFile(filepath.Join("../../deploy/load-balancers", name))))
 }
 
-// startLoadBalancer replaces only the addresses of configuration, and returns the one on which program listens.
+// startLoadBalancers returns the address of each configuration by its name.
+func startLoadBalancers(t *testing.T, endpoints []string) map[string]string {
+	return map[string]string{
+		"default-haproxy": startLoadBalancer(t, "haproxy", defaultHAProxyConfiguration, endpoints),
+		"haproxy":         startLoadBalancer(t, "haproxy", readExample("haproxy.cfg"), endpoints),
+		"nginx":           startLoadBalancer(t, "nginx", readExample("nginx.conf"), endpoints),
+	}
+}
+
+func findFreeAddress() string {
+	listener := testutil.MustSucceed(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+// startLoadBalancer replaces only the addresses and paths of configuration, and returns the address on which program listens.
 func startLoadBalancer(t *testing.T, program, configuration string, endpoints []string) string {
-	listener, directory := testutil.MustSucceed(net.Listen("tcp", "127.0.0.1:0")), t.TempDir()
-	address, path := listener.Addr().String(), filepath.Join(directory, "configuration")
-	listener.Close()
+	address, directory := findFreeAddress(), t.TempDir()
+	path, executable := filepath.Join(directory, "configuration"), testutil.MustSucceed(exec.LookPath(program))
+	moduleDirectory := filepath.Join(testutil.MustSucceed(filepath.EvalSymlinks(executable)), "../../lib/nginx/modules")
 	writeFile(t, path, []byte(strings.NewReplacer("gateway-a.example.com:9000", endpoints[0],
 		"gateway-b.example.com:9000", endpoints[1], "gateway-c.example.com:9000", endpoints[2],
-		"bind :9000", "bind "+address, "listen 9000", "listen "+address).Replace(configuration)))
-	arguments := map[string][]string{"haproxy": {"-db", "-n", "256", "-f", path}, "nginx": {"-p", directory, "-e", "stderr", "-c", path}}
+		"bind :9000", "bind "+address, "listen 9000", "listen "+address, "127.0.0.1:19000", findFreeAddress(),
+		"load_module modules", "load_module "+moduleDirectory, "\nhttp {", "\nhttp {"+nginxHTTPDirectives).Replace(configuration)))
+	arguments := map[string][]string{
+		"haproxy": {"-db", "-n", "256", "-f", path},
+		"nginx":   {"-p", directory, "-e", "stderr", "-g", nginxMainDirectives, "-c", path},
+	}
 	command := exec.CommandContext(t.Context(), program, arguments[program]...)
 	command.Stderr, command.Cancel = t.Output(), func() error { return command.Process.Signal(syscall.SIGTERM) }
 	testutil.RequireNoError(t, command.Start())
@@ -105,12 +125,7 @@ func TestRollingRestartBehindLoadBalancers(t *testing.T) {
 		}
 	}})
 	description := cluster.Describe()
-	endpoints := description.Endpoints
-	addresses := map[string]string{
-		"default-haproxy": startLoadBalancer(t, "haproxy", defaultHAProxyConfiguration, endpoints),
-		"haproxy":         startLoadBalancer(t, "haproxy", readExample("haproxy.cfg"), endpoints),
-		"nginx":           startLoadBalancer(t, "nginx", nginxPreamble+readExample("nginx.conf")+"}", endpoints),
-	}
+	addresses := startLoadBalancers(t, description.Endpoints)
 	ctx, cancel := context.WithCancel(t.Context())
 	var tasks sync.WaitGroup
 	defer func() { cancel(); tasks.Wait() }()
