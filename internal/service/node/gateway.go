@@ -26,6 +26,9 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
+// firstRequestDelay is the time in which the last connections of a stopping gateway can begin their request.
+const firstRequestDelay = 500 * time.Millisecond
+
 // clients is the client side of a node or gateway.
 type clients struct {
 	*client.Stack
@@ -121,6 +124,9 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 	// Readiness has ended with ctx. Requests keep arriving until load balancers notice that.
 	server.DisableKeepAlives()
 	time.Sleep(settings.GetShutdownDelay())
+	// A load balancer without readiness checks still connects, and must not repeat a write that it has sent.
+	server.RefuseConnections()
+	time.Sleep(min(settings.GetShutdownDelay(), firstRequestDelay))
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), settings.GetShutdownTimeout())
 	defer cancel()
 	if err := server.Shutdown(shutdownContext); !errors.Is(err, context.DeadlineExceeded) {

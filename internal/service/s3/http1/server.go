@@ -13,6 +13,7 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"ringstore/internal/base/cpuload"
@@ -45,6 +46,7 @@ type Server struct {
 
 	pauses     pauseDetector
 	isDraining atomic.Bool
+	isRefusing atomic.Bool
 	// isClosing is set under mutex.
 	isClosing   atomic.Bool
 	mutex       sync.Mutex
@@ -52,7 +54,7 @@ type Server struct {
 	connections map[*connection]struct{}
 }
 
-// Serve accepts TCP connections from listener, and closes it. It returns nil after Shutdown or Close.
+// Serve accepts TCP connections from listener, and closes it. It returns nil after RefuseConnections, Shutdown or Close.
 func (s *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
 	s.mutex.Lock()
@@ -66,6 +68,8 @@ func (s *Server) Serve(listener net.Listener) error {
 		}
 		switch {
 		case err == nil || s.isClosing.Load():
+		case s.isRefusing.Load() && errors.Is(err, syscall.EINVAL):
+			return nil
 		case errors.Is(err, net.ErrClosed):
 			return err
 		default:

@@ -1,0 +1,43 @@
+package http1
+
+import (
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	acceptQueueTimeout      = time.Second
+	acceptQueuePollInterval = 100 * time.Microsecond
+)
+
+// RefuseConnections makes the listeners refuse new connections, which a load balancer can repeat at another server.
+// The connections that were established are still served.
+func (s *Server) RefuseConnections() {
+	s.isRefusing.Store(true)
+	s.mutex.Lock()
+	listeners := s.listeners
+	s.mutex.Unlock()
+	for _, listener := range listeners {
+		stopListening(listener)
+	}
+}
+
+// stopListening waits until Serve has emptied the accept queue, because the kernel resets the connections in it.
+// Close would let more arrive until the goroutine in Accept has run. Each call fails only for a listener that is closed.
+func stopListening(listener net.Listener) {
+	rawListener, err := listener.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = rawListener.Control(func(descriptor uintptr) {
+		for deadline := time.Now().Add(acceptQueueTimeout); time.Now().Before(deadline); time.Sleep(acceptQueuePollInterval) {
+			if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0); count == 0 {
+				break
+			}
+		}
+		_ = unix.Shutdown(int(descriptor), unix.SHUT_RD)
+	})
+}
