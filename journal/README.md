@@ -124,6 +124,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A backlog of listings starved large transfers](gateway/listings-starved-transfers.md)
 - [A DeleteBucket of over 25 s never succeeded](gateway/long-work-counted-as-pause.md)
 - [Thousands of headers made one request expensive](gateway/many-headers.md)
+- [nginx repeated a write that a gateway had committed](gateway/nginx-repeated-writes.md)
 - [The goodput of an overload, and where a quiet tenant waits](gateway/overload-goodput.md)
 - [Overload: the test bed, the pieces, and what remains](gateway/overload-isolation.md)
 - [An overload of slow nodes, and the tenant of a small read](gateway/overload-of-slow-nodes.md)
