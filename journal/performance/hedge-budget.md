@@ -55,3 +55,6 @@ Its elections delay many requests at once, and every gateway then spends its who
 | A burst of the operations of 250 ms, and at least 16 hedges | 313; 187 | 53% | 196 |
 
 A fragment read also got the 80 ms that a new process gives a plain copy. With both changes, `mix-degraded` at 80% cold costs 7.6 busy ms instead of 9.0.
+
+On a quiet machine, three alternating runs of `rebuild` at 80% cold had a p99 of 336, 391 and 369 ms at 347e79db, and of 41, 41 and 46 ms at 602314a8, without errors.
+The worst second had 140 ms instead of 489. That commit also finishes moves one after another, whose share of the gain was not separated.

@@ -64,3 +64,4 @@ A client below about 80 MB/s completes no run in 300 ms, so its writes cost as m
 
 One cold PUT run in three cost 485 ms. Six further runs wrote the same bytes, but took 12 to 37 flushes for each upload and 343 to 590 ms, in the order of
 their no-op p99 of 28 to 234 ms. A gateway without enough processor time needs over 300 ms for four extents, so the timer cut its runs. Each extent now restarts the timer.
+Three runs then cost 324 to 334 ms, but their no-op p99 was below 10 ms. So only a unit test shows the effect on a slow upload.
