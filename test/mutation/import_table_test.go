@@ -3,7 +3,8 @@ package mutation_test
 var importGroups = []mutationGroup{
 	{[]string{"internal/domain/object"}, []mutation{
 		{"import-skips-removed-version", "domain/object/machine", "CheckImport", "isRemoved || ", "isRemoved && false || "},
-		{"import-skips-folded-removals", "domain/object/machine", "CheckImport", "modifiedAt <= mark.RemovedThrough", "false"},
+		{"import-skips-folded-removals", "domain/object/machine", "CheckImport", "|| modifiedAt <= mark.RemovedThrough", ""},
+		{"folded-replica-is-a-conflict", "domain/object/machine", "CheckImport", "isFolded && ", "isFolded && false && "},
 		{"import-skips-deleted-null-version", "domain/object/machine", "CheckImport", "modifiedAt <= mark.NullDeletedAt", "false"},
 		{"import-keeps-client-null-version", "domain/object/machine", "CheckImport", "replaced == nil || ", "replaced != nil && "},
 		{"import-keeps-newer-null-version", "domain/object/machine", "CheckImport", "replaced.ModifiedAt > modifiedAt", "false"},
@@ -36,6 +37,7 @@ var importGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/s3source"}, []mutation{
 		{"source-version-keeps-its-etag", "service/s3source", "getHeaders", "etag != version.ETag", "false"},
+		{"link-lists-only-its-bucket", "service/s3source", "checkIdentity", "string(identity) != s.identity", "identity == nil"},
 		{"source-range-is-checked", "service/s3source", "getRange", "actual != expectedRange", "false"},
 	}},
 }

@@ -60,7 +60,7 @@ func (s *linkedSite) inspectBucket(ctx context.Context, client *admin.Client, na
 	if s.Site, err = client.OpenSite(ctx, name); err != nil {
 		return err
 	}
-	address.Bucket, address.Region = name, s.Map.Region
+	address.Bucket, address.Region, address.Identity = name, s.Map.Region, formatIdentity(s.Site)
 	if err := readAuthority(s.authorityPath, address); err != nil {
 		return err
 	}

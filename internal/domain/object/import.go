@@ -120,6 +120,7 @@ type PendingVersion struct {
 func (k *KeyImport) PlanVersion(history []SourceVersion, index int) (PendingVersion, error) {
 	pending := PendingVersion{descriptor: history[index].MakeDescriptor(), listed: history[index]}
 	version := &pending.descriptor
+	version.Attributes.Source.IsReplica = k.request.configuration.Link != nil
 	if err := pending.listed.Validate(); err != nil {
 		return pending, err
 	}

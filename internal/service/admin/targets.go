@@ -34,12 +34,17 @@ type Target struct {
 	// Status is nil if the queue has not been asked, or has failed with QueueError.
 	*stream.Status
 	QueueError string `json:"queue_error,omitempty"`
+	// IsLinkAborted means that the target belongs to a replicated bucket that has had a purge order, or was deleted.
+	IsLinkAborted bool `json:"link_aborted,omitempty"`
 }
 
 func describeTarget(m *catalog.Map, target *catalog.Target) Target {
 	described := Target{
 		Name: target.Name, ARN: m.FormatTargetARN(target.Name), Endpoint: target.Endpoint, MaxBacklog: target.MaxBacklog,
 		BatchSize: target.BatchSize,
+	}
+	if bucket := m.FindBucket(target.LinkedBucket); bucket != nil {
+		described.IsLinkAborted = bucket.Import.FindLink() == nil
 	}
 	for _, id := range target.Tenants {
 		described.TenantNames = append(described.TenantNames, m.FindTenant(id).Name)
@@ -101,8 +106,11 @@ func inspectTargets(environment catalog.Environment) []Target {
 }
 
 func (r *Report) addTargets(targets []Target) {
-	var unavailable, discarding, behind []string
+	var unavailable, discarding, behind, aborted []string
 	for _, target := range targets {
+		if target.IsLinkAborted {
+			aborted = append(aborted, target.Name)
+		}
 		if target.Status == nil {
 			unavailable = append(unavailable, target.Name)
 			continue
@@ -117,6 +125,8 @@ func (r *Report) addTargets(targets []Target) {
 	}
 	r.addNames(HealthAttention, "target_queue_unavailable", "targets whose queues do not answer", unavailable,
 		"run `ringstore target list` for the error, and start the nodes that are down")
+	r.addNames(HealthAttention, "replication_aborted", "links that a purge order or DeleteBucket has ended", aborted,
+		"run `ringstore replication link` with an empty replica, or `ringstore target remove NAME`")
 	r.addNames(HealthAttention, "target_discarding", "targets that have lost events and have not received the gap event", discarding,
 		"run `ringstore target list` for the error, repair the receiver, and have it list the buckets that the gap event names")
 	r.addNames(HealthAttention, "target_behind", "targets with a backlog", behind,

@@ -41,6 +41,8 @@ type Address struct {
 	IsVirtualHosted bool `json:"virtual_hosted,omitempty"`
 	// IsUnversioned is Properties.IsUnversioned.
 	IsUnversioned bool `json:"unversioned,omitempty"`
+	// Identity, for the other site of a catalog.Link, is the result of catalog.Map.FormatBucketIdentity.
+	Identity string `json:"identity,omitempty"`
 }
 
 // MakeCredential returns the catalog.Import.Credential of a. No access key can have its ID.
@@ -77,6 +79,7 @@ type Source struct {
 	client        *s3.Client
 	bucket        *string
 	isUnversioned bool
+	identity      string
 }
 
 // Open validates address, and sends no request. The client takes nothing from the configuration of its host, and repeats no request.
@@ -97,7 +100,7 @@ func Open(address Address) (*Source, error) {
 		transport.TLSClientConfig, transport.DisableCompression, transport.MaxConnsPerHost = config, true, 0
 		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
 	})
-	return &Source{bucket: &address.Bucket, isUnversioned: address.IsUnversioned, client: s3.New(s3.Options{
+	return &Source{bucket: &address.Bucket, isUnversioned: address.IsUnversioned, identity: address.Identity, client: s3.New(s3.Options{
 		BaseEndpoint: &address.Endpoint, Region: address.Region, UsePathStyle: !address.IsVirtualHosted, HTTPClient: httpClient,
 		Credentials: credentials.NewStaticCredentialsProvider(address.AccessKey, address.SecretKey, address.SessionToken),
 		Retryer:     aws.NopRetryer{}, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,

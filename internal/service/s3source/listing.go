@@ -30,7 +30,12 @@ const (
 
 // ListVersions implements importer.Source.
 func (s *Source) ListVersions(prefix string, marker importer.Marker) (importer.Page, error) {
-	return s.listPage(context.Background(), prefix, marker)
+	page, err := s.listPage(context.Background(), prefix, marker)
+	if err == nil && s.identity != "" {
+		// A bucket never regains its name, so an earlier page was of that bucket too.
+		err = s.checkIdentity()
+	}
+	return page, err
 }
 
 func (s *Source) listPage(ctx context.Context, prefix string, marker importer.Marker) (page importer.Page, err error) {

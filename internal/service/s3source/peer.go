@@ -55,5 +55,14 @@ func (s *Source) SendChanges(message []byte) ([]byte, error) {
 	return io.ReadAll(body)
 }
 
+// checkIdentity fails if another bucket or another cluster has taken the address.
+func (s *Source) checkIdentity() error {
+	identity, err := s.SendChanges(nil)
+	if err == nil && string(identity) != s.identity {
+		return fmt.Errorf("the endpoint serves identity=%.80q, expected the linked bucket %q", identity, s.identity)
+	}
+	return err
+}
+
 // Close implements importer.Peer. Idle connections end with their timeout.
 func (s *Source) Close() {}

@@ -107,6 +107,10 @@ func (v *Value) HasOnlyObsoleteMark(bucket *catalog.Bucket) bool {
 func (v *Value) CheckImport(version *Descriptor) error {
 	mark, modifiedAt, digest := cmp.Or(v.ImportMark, &ImportMark{}), version.Attributes.Source.ModifiedAt, version.ComputeSourceDigest()
 	isRemoved := mark.hasRemoved(digest)
+	if isFolded := modifiedAt <= mark.RemovedThrough; isFolded && !isRemoved && version.Attributes.Source.IsReplica {
+		// A failback must list the version, and its site must not take it for replicated.
+		return NewError(CodeImportConflict, "the key has had over %d deletions, which may include the version", MaxRemovedSourceCount)
+	}
 	if guard.RemembersDeletions && (isRemoved || modifiedAt <= mark.RemovedThrough || version.IsNull && modifiedAt <= mark.NullDeletedAt) {
 		return NewError(CodeImportDeleted, "a client has deleted the version")
 	}
@@ -216,7 +220,6 @@ func (u *update) importVersion() error {
 	} else if current := value.FindCurrent(); current != nil {
 		current.NoncurrentSince = version.Timestamp
 	}
-	version.Attributes.Source.IsReplica = u.configuration.Link != nil
 	if version.IsDeleteMarker {
 		version.MarkerOrigin = markerOriginClient
 	}
