@@ -144,6 +144,8 @@ func (s *Server) handleOffer(caller rpc.Peer, request *putRequest, respond func(
 	device, err := s.findOwnerDevice(caller, request.Route, request.Owner, false)
 	id := request.Header.CopyID()
 	if err == nil && mayHavePlainCopy(request.Route.Partition.Policy(), id) && device.storesPlainCopy(&request.Header) {
+		// A corrupt cached copy would hide the stored one, and make each read send another offer.
+		device.EvictPlainCopies([]ID{id.Blob})
 		err = device.storeOfferedCopy(Address{Partition: request.Route.Partition, Owner: request.Owner, CopyID: id}, request.Data)
 	} else if err == nil {
 		err = device.addPlainCopy(request.Route.Partition.Policy(), &request.Header, request.Data)

@@ -198,3 +198,15 @@ func TestFlashStoresThePlainCopiesOfSmallestBlobs(t *testing.T) {
 		c.checkContents(upload.Ref, contents)
 	}
 }
+
+func TestOfferToFlashEvictsCorruptCachedPlainCopy(t *testing.T) {
+	c := newPlainCopyCluster(t)
+	for _, device := range c.devices {
+		device.Store = flashStore{hardDiskStore{Store: device.Store, seekCount: new(int)}}
+	}
+	upload, contents := c.uploadBlob(4096)
+	plain, _ := c.getDevice(0).plainCopies.entries.Find(upload.Ref.ID)
+	plain.Data[0]++
+	c.checkProbedRead(upload.Ref, contents, 0, ring.DataFragmentCount)
+	c.checkProbedRead(upload.Ref, contents, 0, 0)
+}
