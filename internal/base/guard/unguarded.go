@@ -7,6 +7,7 @@ import "os"
 // The environment variable REMOVED_GUARD selects the guard that this build lacks.
 var (
 	ChecksRemovals     = isKept("removals")
+	AssignsSubstitutes = ChecksRemovals
 	VoidsOldRecords    = isKept("old-records")
 	ChecksPurgeOrders  = isKept("purge-orders")
 	ChecksTransitions  = isKept("transitions")

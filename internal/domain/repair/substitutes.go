@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"ringstore/internal/base/guard"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/config"
@@ -154,7 +155,7 @@ func (s *substitutes) needsSubstitute(_ string, state *roleState) bool {
 
 func (s *substitutes) searchUntil(stopped *sched.Event) {
 	runtime := s.environment.Runtime
-	for delay := DaemonTimeout; !stopped.Wait(runtime, runtime.Now().Add(delay)); {
+	for delay := DaemonTimeout; guard.AssignsSubstitutes && !stopped.Wait(runtime, runtime.Now().Add(delay)); {
 		delay = sched.Jitter(runtime, searchInterval)
 		roles := s.listRoles(s.needsSubstitute)
 		if len(roles) == 0 {

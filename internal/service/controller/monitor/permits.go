@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"ringstore/internal/base/guard"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/transport/rpc"
 )
@@ -35,7 +36,7 @@ func newPermits(now time.Time) Permits {
 
 // Reserve must succeed before a permit request is proposed.
 func (p *Permits) Reserve(id controlapi.RequestID, now time.Time) error {
-	if p.stopCount > 0 {
+	if guard.ChecksRemovals && p.stopCount > 0 {
 		return rpc.Errorf(rpc.CodeOverloaded, "permits are stopped while a change waits for the outstanding ones")
 	}
 	if len(p.outstanding) >= maxPermitCount {
