@@ -4,6 +4,11 @@ var replicationGroups = []mutationGroup{
 	{[]string{"test/simulation"}, []mutation{
 		{"replica-is-read-only", "domain/object/machine", "checkSiteRole", "c.Put != nil && c.Put.Import == nil,", "false,"},
 		{"replica-takes-no-marker", "domain/object/machine", "checkSiteRole", "c.Delete.Selector == Selector{}", "false"},
+		{"replica-takes-no-legal-hold", "domain/object/machine", "checkSiteRole", "c.Edit.Attributes.Lock.LegalHold == LegalHoldOn", "false"},
+		{"fenced-site-is-read-only", "domain/object/machine", "checkSiteRole", "u.bucket.Import.IsPaused", "false"},
+		{"absent-version-delete-is-marked", "domain/object/machine", "noteAbsentDeletion", "u.noteRemovedSource(version)", ""},
+		{"absent-version-delete-is-mirrored", "domain/object/machine", "makeChange", "u.absentVersions, nil", "nil, nil"},
+		{"future-version-delete-is-not-marked", "domain/object/machine", "noteAbsentDeletion", "now.Add(MaxClockOffset)", "now.AddDate(9, 0, 0)"},
 		{"mirrored-delete-marks-absent-version", "domain/object/machine", "mirrorDeletion", "mark.addRemoved(mirror.Removed)", ""},
 		{"mirrored-delete-applies-once", "domain/object/machine", "mirrorDeletion", "r.DeletedAt >= mirror.Removed.DeletedAt", "false"},
 		{"mirrored-delete-waits-for-pause", "domain/object/machine", "mirrorDeletion", "m.AreRemovalsPaused || ", ""},

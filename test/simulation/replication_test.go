@@ -412,7 +412,8 @@ func TestMirroredDeleteRespectsLocksPausesAndTrash(t *testing.T) {
 	s := newSiteScenario(t)
 	held, free := s.writeVersion(s.putVersion, 0, ""), s.writeVersion(s.putVersion, 0, "")
 	s.waitForSite(1)
-	s.setLegalHold(1, held, true)
+	retention := object.Retention{Mode: object.Governance, RetainUntil: s.world.Now().Add(time.Hour).UnixMilli()}
+	s.requireResult("", func() error { return s.objects.PutRetention(s.makeTarget(1, siteKey), held, retention, false) })
 	s.applyChange(controlapi.AdminChange{PauseRemovals: true})
 	s.world.RunFor(10 * time.Second)
 	s.removeVersion(0, held)

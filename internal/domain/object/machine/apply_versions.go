@@ -221,6 +221,7 @@ func (u *update) deleteVersion() error {
 	case request.Selector == Selector{} && (target.version != nil || request.Conditions.isEmpty() || u.value.HasTrash()):
 		return u.deleteCurrent()
 	case target.version == nil:
+		u.noteAbsentDeletion(request)
 		return nil
 	}
 	u.result.VersionID, u.result.IsDeleteMarker = target.version.FormatID(), target.version.IsDeleteMarker

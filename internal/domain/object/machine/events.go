@@ -63,6 +63,10 @@ func (u *update) makeChange() *event.Change {
 	}
 	eventType, versions := u.classifyEffect()
 	destinations := u.configuration.Notifications.SelectDestinations(u.input.Map, u.bucket.Tenant, u.input.Key.Name(), eventType)
+	if len(versions) == 0 {
+		// Only the other site learns of the deletion of an absent version.
+		versions, destinations = u.absentVersions, nil
+	}
 	if link := u.configuration.Link; link != nil && link.IsPrimary && eventType != event.ACLPut && eventType != event.Transitioned {
 		destinations = append(destinations, event.Destination{Target: link.Target})
 	}

@@ -46,6 +46,8 @@ type update struct {
 	// affected holds the removed or edited versions, if the bucket has notification rules.
 	affected       []event.Version
 	hasAddedMarker bool
+	// absentVersions holds the versions that a client deletes by ID and that the key lacks, if the bucket is replicated.
+	absentVersions []event.Version
 }
 
 // permission states who may issue an operation, and in which bucket states.

@@ -5,12 +5,13 @@ import (
 
 	"ringstore/internal/base/encryption"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/event"
 )
 
 func (c *Command) isMirrored() bool { return c.Delete != nil && c.Delete.Mirror != nil }
 
-// checkSiteRole refuses a client's command that would give a replica a version or tags of its own, or a primary one that the
-// other site cannot read.
+// checkSiteRole refuses a client's command that would give a replica a version, tags or a legal hold of its own, a primary a version
+// that the other site cannot read, or a fenced site any change.
 func (u *update) checkSiteRole() error {
 	switch c, link := &u.command, u.configuration.Link; {
 	case link == nil:
@@ -21,8 +22,29 @@ func (u *update) checkSiteRole() error {
 	case c.Put != nil && c.Put.Import == nil, c.CreateUpload != nil && c.CreateUpload.Attributes.Source == nil,
 		c.Delete != nil && c.Delete.Selector == Selector{}, c.Edit != nil && c.Edit.ReplacesTags && c.Edit.Import == nil:
 		return NewError(CodeInvalidBucketState, "bucket=%q is a replica: write to its primary site", u.bucket.Name)
+	case c.Edit != nil && c.Edit.Import == nil && c.Edit.Attributes.Lock.LegalHold == LegalHoldOn:
+		// The next edit or backfill would replace the hold with the status at the primary.
+		return NewError(CodeInvalidBucketState, "bucket=%q is a replica: set the legal hold at its primary site", u.bucket.Name)
+	case u.bucket.Import.IsPaused && (c.Delete != nil && !c.isMirrored() || len(c.DeletePaged) > 0 || c.Edit != nil && c.Edit.Import == nil):
+		// The clients of a former primary expect their changes at the next one.
+		return NewError(CodeInvalidBucketState, "bucket=%q is read-only during a failback", u.bucket.Name)
 	}
 	return nil
+}
+
+// noteAbsentDeletion lets request, whose version the key lacks, cover a version that only the other site has so far.
+func (u *update) noteAbsentDeletion(request *DeleteCommand) {
+	s, now := request.Selector, u.input.ReferenceTime
+	version := &Descriptor{Timestamp: s.Timestamp, Nonce: s.Nonce, IsNull: s.IsNull}
+	// A future date could become ImportMark.RemovedThrough, which would refuse later versions.
+	isPossible := s.IsNull || version.ModifiedAt().UnixMilli() > 0 && !version.ModifiedAt().After(now.Add(MaxClockOffset))
+	if u.configuration.Link == nil || !isPossible || !request.Conditions.isEmpty() {
+		return
+	}
+	u.absentVersions = append(u.absentVersions, event.Version{ID: string(version.FormatID())})
+	if !s.IsNull && !u.openImportMark().hasRemoved(version.ComputeSourceDigest()) {
+		u.noteRemovedSource(version)
+	}
 }
 
 // MakeMirroredDeletion describes the removal of the version id at deletedAt, in Unix milliseconds. stored is nil if the key lacks it.

@@ -1,0 +1,45 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"ringstore/internal/domain/object"
+	"ringstore/internal/domain/object/machine"
+)
+
+func TestFencedSiteRefusesDeletesAndEdits(t *testing.T) {
+	s := newSiteScenario(t)
+	id, target := s.writeVersion(s.putVersion, 0, ""), s.makeTarget(0, siteKey)
+	s.changeMode(0, modeFenced)
+	s.requireResult(object.CodeInvalidBucketState, func() error { return s.deleteVersion(0, siteKey, id) })
+	s.requireResult(object.CodeInvalidBucketState, func() error { return s.objects.PutLegalHold(target, id, false) })
+}
+
+func TestReplicaRefusesLegalHold(t *testing.T) {
+	s := newSiteScenario(t)
+	id := s.writeVersion(s.putVersion, 0, "")
+	s.requireStatus(1, id, "REPLICA")
+	s.requireResult(object.CodeInvalidBucketState, func() error { return s.objects.PutLegalHold(s.makeTarget(1, siteKey), id, true) })
+}
+
+func TestDeleteOfUnreplicatedVersionSurvivesFailback(t *testing.T) {
+	s := newSiteScenario(t)
+	s.changeMode(1, modePrimary)
+	deleted := s.writeVersion(s.putVersion, 0, "")
+	s.writeVersion(s.putVersion, 0, "")
+	s.removeVersion(1, deleted)
+	s.rejoinSite()
+	s.requireStatus(1, deleted, "absent")
+	s.requireStatus(0, deleted, "absent")
+	s.requireResult("", s.checkSitesAreEqual)
+}
+
+func TestDeletesOfFutureVersionsLeaveReplicationIntact(t *testing.T) {
+	s := newSiteScenario(t)
+	timestamp := s.world.Now().Add(24 * time.Hour).UnixMicro()
+	for index := range int64(machine.MaxRemovedSourceCount + 1) {
+		s.removeVersion(0, machine.FormatVersionID(timestamp+index, 1))
+	}
+	s.requireStatus(1, s.writeVersion(s.putVersion, 0, ""), "REPLICA")
+}
