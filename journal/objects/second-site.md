@@ -34,6 +34,8 @@ A failback adopts the unreplicated versions instead of asking which to discard. 
 | Simulation | After a jump of the controllers' clocks, one version "in the future" stopped the whole queue for hours. | A link skips that check. |
 | boto3 | In a failback every version was `different`, and kept its old tags: its copy had stored the default Content-Type. | A site does not compare the headers of its own versions. |
 | boto3 | A version from just before the link stayed `PENDING`, because cluster time lags. | The record notes whether it has had an event. |
+| Independent test | A fenced site took deletes and holds that never left it, and an edit at the primary lifted a hold set at the replica. | Both are refused. |
+| Independent test | After a failover, a DELETE of a version that had not arrived left no mark, and the failback adopted the version. | Such a DELETE marks its ID, and has an event for the link. |
 | Independent test | After 257 deletes of a key, an unreplicated version counted as deleted, and as `COMPLETED`. | A refusal by date alone is a conflict, which the failback lists. |
 | Independent test | A backfill copied an unrelated bucket that had taken the primary's name. | Each page of a listing is followed by a check of the cluster and bucket IDs. |
 | Independent test | A cancelled purge ended the link, and both sites looked healthy. | `status` reports it. Keeping the link would keep the marks, and a purge needs empty records. |
