@@ -41,5 +41,6 @@ func TestDeletesOfFutureVersionsLeaveReplicationIntact(t *testing.T) {
 	for index := range int64(machine.MaxRemovedSourceCount + 1) {
 		s.removeVersion(0, machine.FormatVersionID(timestamp+index, 1))
 	}
+	s.waitForSite(1)
 	s.requireStatus(1, s.writeVersion(s.putVersion, 0, ""), "REPLICA")
 }
