@@ -159,8 +159,8 @@ func (in *invocation) printNewKey(key admin.Key, err error) error {
 		writeRow(writer, "tenant", key.TenantName)
 		writeRow(writer, "tenant_id", key.TenantID)
 		writeRow(writer, "access_key", key.AccessKey)
-		if key.WebIdentity.Issuer != "" {
-			writeRow(writer, "role_arn", "arn:aws:iam::"+key.TenantID+":role/"+key.AccessKey)
+		if key.RoleARN != "" {
+			writeRow(writer, "role_arn", key.RoleARN)
 		}
 		if !key.ExpiresAt.IsZero() {
 			writeRow(writer, "expires_at", key.ExpiresAt.Format(time.RFC3339))

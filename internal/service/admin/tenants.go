@@ -31,6 +31,8 @@ type Key struct {
 	CreatedAt   time.Time   `json:"created_at,omitzero"`
 	ExpiresAt   time.Time   `json:"expires_at,omitzero"`
 	WebIdentity WebIdentity `json:"oidc,omitzero"`
+	// RoleARN is set in the result of the creation of a key with WebIdentity.
+	RoleARN string `json:"role_arn,omitempty"`
 	KeyScope
 }
 
@@ -209,6 +211,9 @@ func (c *Client) CreateKey(ctx context.Context, tenantName string, requested Key
 	_, err = c.Administer(controlapi.AdminChange{CreateAccessKey: &key})
 	created := requested
 	created.TenantID, created.TenantName, created.AccessKey, created.SecretKey = tenant.String(), tenantName, key.ID, generatedSecret
+	if key.WebIdentity != nil {
+		created.RoleARN = "arn:aws:iam::" + created.TenantID + ":role/" + key.ID
+	}
 	return created, err
 }
 
