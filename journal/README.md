@@ -173,6 +173,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An idle shard refused writes after space had been freed](listing/idle-shard-stayed-full.md)
 - [`rebuild-index` gave up while shards merged](listing/index-rebuild-during-merges.md)
 - [An index rebuild never listed revived objects](listing/index-rebuild-omitted-revived-objects.md)
+- [Writes failed when a shard answered late and then fell silent](listing/late-reply-before-shard-silence.md)
 - [One failed link between two primaries ended listings](listing/link-failure-blocked-listings.md)
 - [A large listing backlog converged after more than 60 s](listing/listing-backlog-converges-late.md)
 - [A listing shard is a log and sorted blocks](listing/listing-blocks.md)

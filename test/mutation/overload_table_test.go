@@ -17,6 +17,8 @@ var overloadGroups = []mutationGroup{
 	}},
 	{[]string{"internal/domain/listing"}, []mutation{
 		{"arriving-primary-hands-back", "replication/register", "takeOverForClients", "c.startEarlyHandBack()", "_ = c"},
+		{"silent-shard-is-not-overloaded", "domain/listing", "expireClientsLocked", "now.Sub(s.silentSince) >= feedTimeout", "false"},
+		{"listing-wait-ends-before-timeout", "domain/listing", "expireClientsLocked", "maxDeadlineExtension)", "time.Hour)"},
 	}},
 	{packages: []string{"internal/service/s3/admission"}, mutations: []mutation{
 		{"stall-is-no-overload", "service/s3/admission", "isBacklogTransient", "return isStalled || ", "return isStalled && "},

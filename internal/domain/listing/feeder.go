@@ -176,7 +176,7 @@ func (f *Feeder) publishChange(published *change) {
 		f.advanceStreamLocked(f.routeChangeLocked(published), now)
 	}
 	if published.done != nil {
-		f.waitingClients = append(f.waitingClients, waitingClient{published, now.Add(maxClientDelay)})
+		f.waitingClients = append(f.waitingClients, waitingClient{change: published, deadline: now.Add(maxClientDelay)})
 	}
 }
 

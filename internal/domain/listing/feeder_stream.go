@@ -16,6 +16,9 @@ const (
 	maxClientDelay = 5 * time.Second
 	// overloadDelay is the further wait after which the write fails. It ends before the attempt of the gateway times out.
 	overloadDelay = time.Second
+	// maxDeadlineExtension bounds the further wait of a write whose shard has stopped answering since the write began. It is
+	// short enough for overloadDelay to end before the attempt of the gateway times out.
+	maxDeadlineExtension = 3 * time.Second
 	// feedTimeout bounds a request. It doubles after a failure.
 	feedTimeout = 2 * time.Second
 	// pollInterval is the time without a request after which a stream asks for the commit progress.
@@ -33,6 +36,8 @@ const (
 type waitingClient struct {
 	change   *change
 	deadline time.Time
+	// extension postpones the time from which the shard counts as overloaded.
+	extension time.Duration
 }
 
 // acknowledgedBatch holds changes that are in the memory of a shard.

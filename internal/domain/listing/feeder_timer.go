@@ -44,7 +44,8 @@ func (f *Feeder) runTimer() {
 // make the node refuse further ones until that shard has acknowledged them.
 func (f *Feeder) expireClientsLocked(now time.Time) {
 	overloaded := map[shardKey]bool{}
-	for _, client := range f.waitingClients {
+	for index := range f.waitingClients {
+		client := &f.waitingClients[index]
 		if now.Before(client.deadline) {
 			break
 		}
@@ -59,10 +60,16 @@ func (f *Feeder) expireClientsLocked(now time.Time) {
 			}
 			continue
 		}
-		if s != nil {
+		// An overloaded shard answers within feedTimeout. Any other is about to count as failed, or to return with a new session,
+		// which needs overloadDelay to acknowledge the change.
+		if s != nil && now.Sub(s.silentSince) >= feedTimeout {
+			client.extension = min(now.Sub(client.deadline)+overloadDelay, maxDeadlineExtension)
+		}
+		overdueDuration := now.Sub(client.deadline) - client.extension
+		if s != nil && overdueDuration >= 0 {
 			overloaded[s.key] = true
 		}
-		if now.Sub(client.deadline) >= overloadDelay {
+		if overdueDuration >= overloadDelay {
 			done := client.change.done
 			f.callbacks, client.change.done = append(f.callbacks, func() { done(true) }), func(bool) {}
 		}
