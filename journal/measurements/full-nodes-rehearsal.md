@@ -33,6 +33,12 @@ On 14 nodes, the loss of one moves most cold partitions, so repair weighs more t
 
 **Wrong guess.** The nodes used about 1.2 of their 4 cores, which looked like the governor's limit on processors. A trace of one node showed 4 processors in use.
 
+## What the second run showed
+
+**Wrong guess.** Its 18 errors came when the first moves finished, so the moves seemed to cause them. The samples show a machine that lost 50% to 75% of its CPU time for 17 s,
+beside the dead one and another slow one. Some errors were [refusals for the listing index](../listing/late-reply-before-shard-silence.md). At least 4 were overtaken writes of one busy key,
+which no further overwrite followed because the load had ended.
+
 ## Still open
 
 - The p99 is 3.5 to 5 times that of the no-op probe, against a target of 2. A disk read takes 0.2 ms, but in the first run a task waited for a CPU 40% to 50% of the time,
