@@ -217,6 +217,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Rehearsal with full nodes on separate machines](measurements/full-nodes-rehearsal.md)
 - [Latency, repair and slow disks on separate machines](measurements/measurements-on-machines.md)
 - [Seeding 1.2 billion objects offline](measurements/offline-seeding.md)
+- [Both CPU targets are missed: 0.88x at the archive's rate, and 0.90x the operations per core with a node dead](measurements/request-cost-against-the-third-release.md)
 - [Bottlenecks on 30 to 1,000 nodes](measurements/scale-bottlenecks.md)
 - [Figures of the second and third releases, against the first](measurements/second-and-third-release-figures.md)
 - [Measuring the second release](measurements/second-release-measurements.md)
