@@ -40,6 +40,20 @@ A failback adopts the unreplicated versions instead of asking which to discard. 
 | Independent test | A backfill copied an unrelated bucket that had taken the primary's name. | Each page of a listing is followed by a check of the cluster and bucket IDs. |
 | Independent test | A cancelled purge ended the link, and both sites looked healthy. | `status` reports it. Keeping the link would keep the marks, and a purge needs empty records. |
 
+## The end of a failback
+
+Step 4 first took a queue that was empty for 3 s as drained. An edit whose event a fault delayed for longer was replaced by the next backfill.
+
+| Option | Verdict |
+|---|---|
+| A longer timer | No evidence, at any length. |
+| The settlement barrier alone | It proves that no further write is chosen, and nothing about the feed. The fence already runs it. |
+| A checkpoint of every partition | It waits for the feed, but also needs all primaries and no move, so one absent node would block a failback. Not built. |
+| Only the checkpoint's wait for the feed | Chosen: `register.FeedBarrier`, one request and one quorum round per partition. The coordinator confirms its ballot first, because a superseded one has an empty feed. |
+
+The check of the bucket's identity first made `backfill` wait forever, because the driver repeats every failed listing. The progress now has a flag that ends the waiting command.
+The driver still repeats the listing, since a misdirected load balancer can be corrected.
+
 ## Lag
 
 The target was a p99 under 10 s at half of the peak PUT rate. **It was missed.** Two clusters of 5 nodes on tmpfs shared 32 cores with other work, at load averages of 50-150. A TCP proxy added 80 ms.

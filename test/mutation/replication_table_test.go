@@ -21,6 +21,8 @@ var replicationGroups = []mutationGroup{
 		{"edit-event-fences-older-reads", "domain/importer", "applyKeyChanges", "return t.key.UpdateVersion(version, source.Attributes)",
 			"if source.Attributes.Lock == t.key.FindVersion(version).Lock && len(source.Attributes.Tags) == 0 {\nreturn nil\n}\n" +
 				"return t.key.UpdateVersion(version, source.Attributes)"},
+		{"feed-barrier-waits-for-events", "replication/register", "handleFlushFeed", "c.waitUntilFed()", "nil"},
+		{"feed-barrier-confirms-ballot", "replication/register", "handleFlushFeed", "c.confirmBallot()", "error(nil)"},
 		{"gap-starts-backfill", "service/controller/state", "startBackfill", "bucket == nil", "true"},
 	}},
 	{[]string{"internal/service/controller/state"}, []mutation{

@@ -26,6 +26,8 @@ type sitePair struct {
 	failureRate float64
 	maxDelay    time.Duration
 	isCut       bool
+	// listingError, unless it is nil, is the result of each listing.
+	listingError error
 	// messages holds all that a Sender has sent, for a later repetition.
 	messages []siteMessage
 	// afterMetadataRead, unless it is nil, runs once between a read of metadata and its reply.
@@ -79,6 +81,9 @@ func (s siteClient) SendChanges(message []byte) ([]byte, error) {
 func (siteClient) Close() {}
 
 func (s siteClient) ListVersions(prefix string, marker importer.Marker) (page importer.Page, _ error) {
+	if s.listingError != nil {
+		return page, s.listingError
+	}
 	for _, name := range s.names {
 		if name <= marker.Name || !strings.HasPrefix(name, prefix) {
 			continue

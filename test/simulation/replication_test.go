@@ -324,9 +324,9 @@ func (s siteScenario) removeVersion(site int, id object.VersionID) {
 	s.requireResult("", func() error { return s.deleteVersion(site, siteKey, id) })
 }
 
-func (s siteScenario) setLegalHold(site int, id object.VersionID, isOn bool) {
+func (s siteScenario) setLegalHold(id object.VersionID, isOn bool) {
 	s.t.Helper()
-	s.requireResult("", func() error { return s.objects.PutLegalHold(s.makeTarget(site, siteKey), id, isOn) })
+	s.requireResult("", func() error { return s.objects.PutLegalHold(s.makeTarget(0, siteKey), id, isOn) })
 }
 
 // requireStatus takes "absent" for a version that site lacks.
@@ -431,19 +431,33 @@ func TestMirroredDeleteRespectsLocksPausesAndTrash(t *testing.T) {
 	s.requireStatus(1, held, "REPLICA")
 }
 
+func TestMirroredDeleteRespectsLegalHold(t *testing.T) {
+	s := newSiteScenario(t)
+	id := s.writeVersion(s.putVersion, 0, "")
+	s.setLegalHold(id, true)
+	s.waitForSite(1)
+	// The replica never receives the release, because the version is absent when its event is delivered.
+	s.sites.isCut = true
+	s.setLegalHold(id, false)
+	s.removeVersion(0, id)
+	s.sites.isCut = false
+	s.waitForSite(1)
+	s.requireStatus(1, id, "REPLICA")
+}
+
 // The hold is on, off and on again. A backfill that has read "off" must not outlast the event that changes nothing.
 func TestPausedBackfillKeepsNewLegalHold(t *testing.T) {
 	s := newSiteScenario(t)
 	id := s.writeVersion(s.putVersion, 0, "")
-	s.setLegalHold(0, id, true)
+	s.setLegalHold(id, true)
 	s.waitForSite(1)
 	s.runTaskUntil(s.checkSitesAreEqual)
 	s.s.dropRequests("stream.append")
-	s.setLegalHold(0, id, false)
+	s.setLegalHold(id, false)
 	s.sites.afterMetadataRead = func(reader siteClient) { reader.environment.Runtime.Sleep(8 * time.Second) }
 	s.setMode(1, modeReplica)
 	s.world.RunUntil(time.Minute, func() bool { return s.sites.afterMetadataRead == nil })
-	s.setLegalHold(0, id, true)
+	s.setLegalHold(id, true)
 	s.s.dropRequests()
 	s.waitForSite(1)
 	s.requireResult("", s.checkSitesAreEqual)

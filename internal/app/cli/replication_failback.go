@@ -90,6 +90,9 @@ func (f *failback) planSteps(staysReplica bool) (steps []func() error, _ error) 
 		return nil, fmt.Errorf("--peer-config names no cluster that is linked to bucket=%q", local.Bucket.Name)
 	case local.Role() == admin.RolePrimary && peer.Role() == admin.RoleFenced && !staysReplica:
 		// Only an interruption of the last step leaves peer without a backlog.
+		if err := f.runSteps(func() error { return peer.WaitUntilQueued(f.ctx) }); err != nil {
+			return nil, err
+		}
 		if link, err := peer.Inspect(f.ctx); err != nil || link.Queue == nil || link.Queue.EventCount > 0 {
 			return nil, cmp.Or(err, errors.New("the other site has undelivered changes: run the failback there"))
 		}

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -95,7 +96,7 @@ func (d *driver) snapshotProgress() *Progress {
 	for _, pending := range d.spans {
 		progress.Report.addReport(pending.report)
 	}
-	if progress.IsDone || d.store.runtime.Now().Sub(d.failedAt) > errorRetention {
+	if progress.IsDone || !progress.IsSourceReplaced && d.store.runtime.Now().Sub(d.failedAt) > errorRetention {
 		progress.LastError = ""
 	}
 	return &progress
@@ -107,7 +108,10 @@ func (d *driver) waitBeforeRetry(retryCount int, cause error) {
 		return
 	}
 	d.stateMutex.Lock()
-	d.progress.LastError, d.failedAt = truncateText(cause.Error(), 1024), d.store.runtime.Now()
+	if isReplaced := errors.Is(cause, ErrSourceReplaced); isReplaced || !d.progress.IsSourceReplaced {
+		d.progress.LastError, d.failedAt = truncateText(cause.Error(), 1024), d.store.runtime.Now()
+		d.progress.IsSourceReplaced = isReplaced
+	}
 	d.stateMutex.Unlock()
 	retryBackoff.Sleep(d.store.runtime, retryCount)
 }
@@ -121,6 +125,11 @@ func (d *driver) listSource(after string) {
 		source, err := d.getSource(d.bucket)
 		if err == nil {
 			page, err = source.ListVersions("", marker)
+		}
+		if !errors.Is(err, ErrSourceReplaced) {
+			d.stateMutex.Lock()
+			d.progress.IsSourceReplaced = false
+			d.stateMutex.Unlock()
 		}
 		if err != nil {
 			d.waitBeforeRetry(retryCount, fmt.Errorf("list the source: %w", err))

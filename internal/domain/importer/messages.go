@@ -95,6 +95,8 @@ type Progress struct {
 	IsDone    bool  `json:"done"`
 	// LastError is the cause of a recent retry.
 	LastError string `json:"last_error,omitempty"`
+	// IsSourceReplaced means that the latest listing has failed with ErrSourceReplaced, which LastError then describes.
+	IsSourceReplaced bool `json:"source_replaced,omitempty"`
 }
 
 // Report is the outcome of a range of keys.

@@ -595,8 +595,8 @@ func (z *KeyChanges) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
@@ -637,6 +637,7 @@ func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.UpdatedAt)
 	o = msgp.AppendBool(o, z.IsDone)
 	o = msgp.AppendString(o, z.LastError)
+	o = msgp.AppendBool(o, z.IsSourceReplaced)
 	return
 }
 
@@ -799,6 +800,14 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsSourceReplaced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSourceReplaced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -821,7 +830,7 @@ func (z *Progress) Msgsize() (s int) {
 	for za0002 := range z.Report.Findings {
 		s += z.Report.Findings[za0002].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.LastError)
+	s += msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.LastError) + msgp.BoolSize
 	return
 }
 

@@ -16,6 +16,8 @@ var (
 	ErrVanished = errors.New("the source has deleted or replaced the version")
 	// ErrUnreadable means that no request of an import can read a version, such as one under a customer's key.
 	ErrUnreadable = errors.New("the source does not return the version")
+	// ErrSourceReplaced means that the address of a catalog.Link serves a bucket other than the linked one.
+	ErrSourceReplaced = errors.New("the other site's bucket is not the linked one")
 )
 
 // Source is a bucket of another store. It is safe for concurrent use. Each call ends in bounded time.

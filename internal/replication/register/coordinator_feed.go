@@ -141,5 +141,5 @@ func (c *coordinator) raiseFedThrough(through version.Version) {
 }
 
 func (c *coordinator) makeUnfedError() error {
-	return rpc.Errorf(rpc.CodeOverloaded, "the listing index lacks changes of partition=%v", c.placement.Partition)
+	return rpc.Errorf(rpc.CodeOverloaded, "the listing index or an event queue lacks changes of partition=%v", c.placement.Partition)
 }

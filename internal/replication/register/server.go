@@ -81,6 +81,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	fenceMethod.Handle(mux, s.handleRaiseFence)
 	listChangesMethod.Handle(mux, s.handleListChanges)
 	checkpointMethod.Handle(mux, s.handleCheckpoint)
+	flushFeedMethod.Handle(mux, s.handleFlushFeed)
 	moveMethod.Handle(mux, s.handleMove)
 	rewriteMethod.Handle(mux, s.handleRewrite)
 	workMethod.Handle(mux, s.handleListWork)

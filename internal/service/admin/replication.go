@@ -14,11 +14,7 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-const (
-	linkPollInterval = 200 * time.Millisecond
-	// emptyQueueDuration covers the events that are on their way from a record to the queue.
-	emptyQueueDuration = 3 * time.Second
-)
+const linkPollInterval = 200 * time.Millisecond
 
 // The values of Link.Role.
 const (
@@ -133,7 +129,7 @@ func (s *Site) SetMode(ctx context.Context, mode controlapi.LinkMode) error {
 }
 
 // waitUntil also adopts a backfill that a gap has started. It fails if the role changes.
-func (s *Site) waitUntil(ctx context.Context, isReached func(Link) bool) (described Link, _ error) {
+func (s *Site) waitUntil(ctx context.Context, isReached func(*Link) bool) (described Link, _ error) {
 	connection, err := s.client.Connect(ctx)
 	if err != nil {
 		return described, err
@@ -150,7 +146,7 @@ func (s *Site) waitUntil(ctx context.Context, isReached func(Link) bool) (descri
 		}
 		s.Bucket = bucket
 		described = inspectLink(environment, router, bucket)
-		if isReached(described) {
+		if isReached(&described) {
 			return described, nil
 		}
 		if s.ReportProgress != nil {
@@ -162,22 +158,43 @@ func (s *Site) waitUntil(ctx context.Context, isReached func(Link) bool) (descri
 
 // Inspect returns the current state.
 func (s *Site) Inspect(ctx context.Context) (Link, error) {
-	return s.waitUntil(ctx, func(Link) bool { return true })
+	return s.waitUntil(ctx, func(*Link) bool { return true })
 }
 
-// WaitForRun returns when the latest backfill or comparison has covered every key.
+// WaitForRun returns when the latest backfill or comparison has covered every key. It fails if the other site's bucket was replaced.
 func (s *Site) WaitForRun(ctx context.Context) (Link, error) {
-	return s.waitUntil(ctx, func(described Link) bool { return described.IsDone })
+	described, err := s.waitUntil(ctx, func(described *Link) bool { return described.IsDone || described.IsSourceReplaced })
+	if err == nil && !described.IsDone {
+		err = fmt.Errorf("bucket=%q: %s: correct endpoint=%s with `ringstore replication link`, or run `ringstore replication failover` or `unlink`",
+			s.Bucket.Name, described.LastError, described.Endpoint)
+	}
+	return described, err
 }
 
-// WaitForDelivery returns when the other site has received the changes of s, whose clients can no longer write.
-func (s *Site) WaitForDelivery(ctx context.Context) error {
-	nonEmptyAt := time.Now()
-	_, err := s.waitUntil(ctx, func(described Link) bool {
-		if queue := described.Queue; queue == nil || queue.EventCount > 0 || queue.HasGap {
-			nonEmptyAt = time.Now()
+// WaitUntilQueued returns when the event of each change that precedes the call is in the queue of s, or has been delivered.
+func (s *Site) WaitUntilQueued(ctx context.Context) error {
+	connection, err := s.client.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	barrier := register.NewClient(connection.Environment, blob.NewClient(connection.Environment)).NewFeedBarrier()
+	_, err = s.waitUntil(ctx, func(described *Link) bool {
+		err := barrier.Flush()
+		if err != nil {
+			described.LastError = err.Error()
 		}
-		return time.Since(nonEmptyAt) >= emptyQueueDuration
+		return err == nil
+	})
+	return err
+}
+
+// WaitForDelivery returns when the other site has received all changes of s. A SetMode must have fenced the clients of s.
+func (s *Site) WaitForDelivery(ctx context.Context) error {
+	if err := s.WaitUntilQueued(ctx); err != nil {
+		return err
+	}
+	_, err := s.waitUntil(ctx, func(described *Link) bool {
+		return described.Queue != nil && described.Queue.EventCount == 0 && !described.Queue.HasGap
 	})
 	return err
 }

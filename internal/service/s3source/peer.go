@@ -13,6 +13,8 @@ import (
 	"time"
 
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"ringstore/internal/domain/importer"
 )
 
 const (
@@ -59,7 +61,7 @@ func (s *Source) SendChanges(message []byte) ([]byte, error) {
 func (s *Source) checkIdentity() error {
 	identity, err := s.SendChanges(nil)
 	if err == nil && string(identity) != s.identity {
-		return fmt.Errorf("the endpoint serves identity=%.80q, expected the linked bucket %q", identity, s.identity)
+		return fmt.Errorf("%w: the endpoint serves identity=%.80q, expected %q", importer.ErrSourceReplaced, identity, s.identity)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package s3source
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -19,10 +20,10 @@ func TestLinkListsOnlyItsOwnBucket(t *testing.T) {
 		_, _ = io.WriteString(writer, body)
 	}))
 	defer server.Close()
-	for _, identity := range []string{"current", "deleted"} {
+	for identity, expected := range map[string]error{"current": nil, "deleted": importer.ErrSourceReplaced} {
 		address := Address{Endpoint: server.URL, Bucket: "bucket", Region: "region", AccessKey: "key", SecretKey: "secret", Identity: identity}
-		if _, err := testutil.MustSucceed(Open(address)).ListVersions("", importer.Marker{}); (err == nil) != (identity == "current") {
-			t.Errorf("identity=%q error=%v, expected an error only for the deleted bucket", identity, err)
+		if _, err := testutil.MustSucceed(Open(address)).ListVersions("", importer.Marker{}); !errors.Is(err, expected) {
+			t.Errorf("identity=%q error=%v, expected %v", identity, err, expected)
 		}
 	}
 }

@@ -1,0 +1,67 @@
+package register
+
+import (
+	"fmt"
+	"sync"
+
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	feedBarrierConcurrency = 64
+	// flushFeedTimeout covers an election, and the coordinator's waits for its feedLock and its Feed.
+	flushFeedTimeout = 3 * callTimeout
+)
+
+// flushFeedMethod needs rpc.GateReplication.
+var flushFeedMethod = rpc.NewMethod[header, rpc.Empty](rpc.RegisterMethods+42, "register.flush_feed", rpc.RoleAdmin)
+
+// FeedBarrier proves that every record that was chosen before its first Flush is in the listing index, and that the events of those
+// records are in their queues. It is not safe for concurrent use.
+type FeedBarrier struct {
+	client    *Client
+	isFlushed map[ring.PartitionID]bool
+}
+
+// NewFeedBarrier sends no request.
+func (c *Client) NewFeedBarrier() *FeedBarrier {
+	return &FeedBarrier{client: c, isFlushed: map[ring.PartitionID]bool{}}
+}
+
+// Flush returns nil once the coordinator of each partition has confirmed its feed. A call after an error skips the confirmed partitions.
+func (b *FeedBarrier) Flush() error {
+	var pending []ring.Placement
+	for placement := range b.client.environment.Maps.Current().AllPlacements() {
+		if !b.isFlushed[placement.Partition] {
+			pending = append(pending, placement)
+		}
+	}
+	var mutex sync.Mutex
+	return sched.TryEach(b.client.environment.Runtime, len(pending), feedBarrierConcurrency, func(index int) error {
+		partition := pending[index].Partition
+		if _, err := callPlacement(b.client, flushFeedMethod, pending[index], flushFeedTimeout, func(route catalog.Route) *header {
+			return &header{Route: route}
+		}); err != nil {
+			return fmt.Errorf("partition=%v may have unqueued events: %w", partition, err)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		b.isFlushed[partition] = true
+		return nil
+	})
+}
+
+func (s *Server) handleFlushFeed(caller rpc.Peer, request *header) (*rpc.Empty, error) {
+	c, err := s.findCoordinator(caller, request.Route)
+	if err != nil {
+		return nil, err
+	}
+	// An idle coordinator may not know that a successor has chosen records.
+	if err := c.confirmBallot(); err != nil {
+		return nil, err
+	}
+	return &rpc.Empty{}, c.waitUntilFed()
+}
