@@ -61,7 +61,8 @@ func RunGovernor(ctx context.Context) {
 		}
 		chosen := p.chooseState(s)
 		stateCounter.WithLabelValues(string(chosen)).Add(seconds)
-		setTiming(s.chooseTiming(chosen))
+		stateCounter.WithLabelValues("suspended").Add(seconds * s.suspendedShare)
+		setTiming(cmp.Or(loadExperimentTiming(), s.chooseTiming(chosen)))
 		previousAt, previousCPUTime = now, cpuTime
 	}
 }

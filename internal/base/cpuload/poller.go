@@ -26,7 +26,8 @@ const (
 type timing struct {
 	tickInterval, standbyInterval time.Duration
 	// maxBusyTime is the time for which a processor may run other goroutines before the poller is suspended.
-	maxBusyTime time.Duration
+	maxBusyTime       time.Duration
+	maxEmptyRoundTime time.Duration
 }
 
 // poller has one goroutine for each of two processors. Once a processor has no other work, that goroutine sleeps without
@@ -82,6 +83,13 @@ func (p *poller) runPolls() error {
 			return err
 		}
 		yieldUntilIdle()
+		if current.maxEmptyRoundTime > 0 {
+			if end := time.Since(p.start); end-now < current.maxEmptyRoundTime {
+				p.pollingSince.Store(0)
+				p.sleepUntil(end + current.tickInterval)
+			}
+			continue
+		}
 		p.pollingSince.Store(0)
 		p.sleepUntil(now.Truncate(current.tickInterval) + current.tickInterval)
 	}
