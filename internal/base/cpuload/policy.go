@@ -25,6 +25,10 @@ const (
 	// With more than maxQueuedClients on a busy processor, its queue alone puts the p99 of a write near 50 ms.
 	maxQueuedClients = 15
 	busyCoreCount    = 0.6
+	// Requests of an open loop also wait for the network, so they show a queue only on a nearly full processor. The ordinary
+	// scheduler needs up to twice the CPU time for the same load.
+	openLoopBatchingCoreCount = 0.85
+	openLoopOrdinaryCoreCount = 1.3
 	// Above saturatedCoreCount one processor no longer suffices.
 	saturatedCoreCount = 1.0
 	// maxEconomicalLatency is the mean duration of client requests up to which economicalTiming applies. It is about twice the
@@ -95,6 +99,18 @@ func (p *policy) chooseState(s sample) state {
 
 func (s sample) isClosedLoop() bool { return s.closedLoopRate > maxClosedLoopShare*s.requestRate }
 
+// getQueueingCoreCount returns the CPU use above which the requests in progress count as a queue.
+func (s sample) getQueueingCoreCount(isBatching bool) float64 {
+	switch {
+	case s.isClosedLoop():
+		return busyCoreCount
+	case isBatching:
+		return openLoopBatchingCoreCount
+	default:
+		return openLoopOrdinaryCoreCount
+	}
+}
+
 func (s sample) classifyLoad(isBatching bool) state {
 	switch {
 	case s.bulkByteRate > maxBulkByteRate:
@@ -103,7 +119,7 @@ func (s sample) classifyLoad(isBatching bool) state {
 		return stateRepair
 	case s.requestRate < stopRequestRate, s.requestRate < startRequestRate && !isBatching:
 		return stateLowRate
-	case s.coreCount > maxCoreCount, s.coreCount > busyCoreCount && s.activeClientCount > maxQueuedClients:
+	case s.coreCount > maxCoreCount, s.coreCount > s.getQueueingCoreCount(isBatching) && s.activeClientCount > maxQueuedClients:
 		return stateCongested
 	case s.isClosedLoop() && (s.activeClientCount < minClosedLoopClients || s.clientRate > maxClientShare*s.requestRate):
 		return stateClosedLoop

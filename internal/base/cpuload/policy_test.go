@@ -29,7 +29,13 @@ func TestPolicyFollowsTheLoad(t *testing.T) {
 		"blocking system calls": {
 			started, {sample{requestRate: 3000, coreCount: 0.5, suspendedShare: 0.9}, 1, nil}, {archive, retrySampleCount, nil}, started,
 		},
-		"slow disks":      {started, {sample{requestRate: 3000, coreCount: 0.5, activeClientCount: 40}, 100, lightTiming}},
+		"slow disks": {started, {sample{requestRate: 3000, coreCount: 0.5, activeClientCount: 40}, 100, lightTiming}},
+		"an open loop on a slow network": {
+			{sample{requestRate: 3000, coreCount: 1.1, activeClientCount: 20}, startSampleCount, saturatedTiming},
+			{sample{requestRate: 3000, coreCount: 0.7, activeClientCount: 20}, 100, busyTiming},
+			{sample{requestRate: 3000, coreCount: 0.9, activeClientCount: 20}, 1, nil},
+			{sample{requestRate: 3000, coreCount: 1.5, activeClientCount: 20}, 100, nil},
+		},
 		"large transfers": {started, {sample{requestRate: 3000, coreCount: 1, bulkByteRate: 100 << 20}, 1, nil}, started},
 		"repair":          {started, {sample{requestRate: 3000, coreCount: 0.8, repairItemRate: 5000}, 1, nil}, started},
 		"share of the closed loop": {
