@@ -62,14 +62,8 @@ func (h *fileHandle) readForRequest(data []byte, offset int64, request Request) 
 	return err
 }
 
-// tryCachedRead counts as a call of the watchdog, because a read-ahead can wait for the queue of the disk.
 func (h *fileHandle) tryCachedRead(data []byte, offset int64) bool {
-	index, err := h.cache.watchdog.beginCall(readCall, h.cache.options.Directory)
-	if err != nil {
-		return false
-	}
-	defer h.cache.watchdog.endCall(readCall, index)
-	return directio.ReadCached(h.descriptor, data, offset)
+	return h.cache.watchdog.tryCachedRead(h.cache.options.Directory, h.descriptor, data, offset)
 }
 
 // handleCache keeps segments and blob files open. It holds one reference to each handle.

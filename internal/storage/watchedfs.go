@@ -129,7 +129,7 @@ func (f *watchedFile) readThroughBuffer(data []byte, read func([]byte) (int, err
 func (f *watchedFile) Read(data []byte) (int, error) { return f.readThroughBuffer(data, f.file.Read) }
 
 func (f *watchedFile) ReadAt(data []byte, offset int64) (int, error) {
-	return f.readThroughBuffer(data, func(aligned []byte) (int, error) { return f.file.ReadAt(aligned, offset) })
+	return f.readThroughBuffer(data, func(aligned []byte) (int, error) { return directio.ReadBlocking(f.file, aligned, offset) })
 }
 
 // Write does not copy data. If it is abandoned and data is reused, the result is a torn write, which was never acknowledged.
@@ -168,6 +168,16 @@ func (f *watchedFile) Prefetch(offset, length int64) error {
 
 func (f *watchedFile) Fd() uintptr  { return f.file.Fd() }
 func (f *watchedFile) Close() error { return f.watchdog.runClose(f.openClass, f.path, f.file.Close) }
+
+// tryCachedRead counts as a call, because a page can be evicted during it, and a read-ahead can wait for the queue of the disk.
+func (w *watchdog) tryCachedRead(path string, descriptor uintptr, data []byte, offset int64) bool {
+	index, err := w.beginCall(readCall, path)
+	if err != nil {
+		return false
+	}
+	defer w.endCall(readCall, index)
+	return directio.ReadCached(descriptor, data, offset)
+}
 
 // closeWriter keeps writer open while an abandoned request may use it.
 func (w *watchdog) closeWriter(writer *directio.AsyncWriter) {

@@ -26,6 +26,10 @@ func EnableCachedReads(vfs.File) uintptr { return vfs.InvalidFd }
 
 func ReadCached(uintptr, []byte, int64) bool { return false }
 
+func ReadBlocking(file vfs.File, data []byte, offset int64) (int, error) {
+	return file.ReadAt(data, offset)
+}
+
 // deallocateRange does nothing, so the space of a file returns only with its removal.
 func deallocateRange(uintptr, int64, int64) error { return nil }
 

@@ -1,0 +1,36 @@
+package storage
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ringstore/internal/storage/directio"
+)
+
+// tableFile is a table of the index that serves the blocks in the page cache on the goroutine of the lookup.
+type tableFile struct {
+	vfs.File
+	watchdog   *watchdog
+	path       string
+	descriptor uintptr
+}
+
+// Open returns a tableFile only for random reads, because the kernel's read-ahead can wait for the disk.
+func (f indexFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil || !slices.Contains(options, vfs.RandomReadsOption) {
+		return file, err
+	}
+	if descriptor := directio.EnableCachedReads(file); descriptor != vfs.InvalidFd {
+		return &tableFile{File: file, watchdog: f.index.watchdog, path: name, descriptor: descriptor}, nil
+	}
+	return file, nil
+}
+
+func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
+	if len(data) > 0 && len(data) <= maxCachedReadBytes && f.watchdog.tryCachedRead(f.path, f.descriptor, data, offset) {
+		return len(data), nil
+	}
+	return f.File.ReadAt(data, offset)
+}
