@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ringstore/internal/base/cpuload"
 	"ringstore/internal/storage/directio"
 )
 
@@ -29,7 +30,7 @@ func (f indexFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) 
 }
 
 func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
-	if len(data) > 0 && len(data) <= maxCachedReadBytes && f.watchdog.tryCachedRead(f.path, f.descriptor, data, offset) {
+	if cpuload.GetValue('i') > 0 && len(data) > 0 && len(data) <= maxCachedReadBytes && f.watchdog.tryCachedRead(f.path, f.descriptor, data, offset) {
 		return len(data), nil
 	}
 	return f.File.ReadAt(data, offset)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+	"ringstore/internal/base/cpuload"
 )
 
 // The runtime keeps both functions available to other modules (go.dev/issue/67401).
@@ -24,7 +25,7 @@ func exitSyscall()
 func ReadBlocking(file vfs.File, data []byte, offset int64) (readBytes int, _ error) {
 	descriptor := file.Fd()
 	// A 32-bit kernel takes the offset in two registers.
-	if descriptor == vfs.InvalidFd || unsafe.Sizeof(descriptor) < unsafe.Sizeof(offset) {
+	if cpuload.GetValue('f') == 0 || descriptor == vfs.InvalidFd || unsafe.Sizeof(descriptor) < unsafe.Sizeof(offset) {
 		return file.ReadAt(data, offset)
 	}
 	defer runtime.KeepAlive(file)
