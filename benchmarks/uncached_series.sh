@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
 # Each call runs the next of six experiments.
-echo >>/tmp/series; index=$(wc -l </tmp/series); rates=(0 6720 13000 20000 6720 13000 20000)
-export CPU_VARIANTS="z1 i1 i1_f1 o1 o1_i1 o1_i1_f1" D=24 N=14 O=4000000 V=0.5 R=${rates[index]} T=$((index > 3 ? 4 : 2)) RINGSTORE=$PWD/ringstore
+echo >>/tmp/series; index=$(wc -l </tmp/series); rates=(0 4500 6720 8000 4500 6720 8000)
+export CPU_VARIANTS="i1 i1_f1 i1_p150 i1_p150_n1 o1_i1 o1_i1_p150" D=18 N=14 O=4000000 V=2 R=${rates[index]} T=4 RINGSTORE=$PWD/ringstore
 echo "rate=$R threads=$T"; bash benchmarks/uncached_variants.sh

@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"golang.org/x/sys/unix"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,6 +34,19 @@ func (f indexFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) 
 func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
 	if cpuload.GetValue('i') > 0 && len(data) > 0 && len(data) <= maxCachedReadBytes && f.watchdog.tryCachedRead(f.path, f.descriptor, data, offset) {
 		return len(data), nil
+	}
+	if interval := cpuload.GetValue('p'); interval > 0 && len(data) > 0 && len(data) <= maxCachedReadBytes {
+		if cpuload.GetValue('n') > 0 {
+			_ = unix.Fadvise(int(f.descriptor), offset, int64(len(data)), unix.FADV_WILLNEED)
+		} else {
+			_ = f.File.Prefetch(offset, int64(len(data)))
+		}
+		for range 32 {
+			time.Sleep(time.Duration(interval) * time.Microsecond)
+			if f.watchdog.tryCachedRead(f.path, f.descriptor, data, offset) {
+				return len(data), nil
+			}
+		}
 	}
 	return f.File.ReadAt(data, offset)
 }
