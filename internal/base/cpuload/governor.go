@@ -59,7 +59,13 @@ func RunGovernor(ctx context.Context) {
 		}
 		chosen := p.chooseState(s)
 		stateCounter.WithLabelValues(string(chosen)).Add(seconds)
-		setTiming(s.chooseTiming(chosen))
+		stateCounter.WithLabelValues("suspended").Add(seconds * s.suspendedShare)
+		loadExperimentTiming()
+		if forced := experimentTiming.Load(); forced != nil {
+			setTiming(forced)
+		} else {
+			setTiming(s.chooseTiming(chosen))
+		}
 		previousAt, previousCPUTime = now, cpuTime
 	}
 }

@@ -27,7 +27,8 @@ const (
 type timing struct {
 	tickInterval time.Duration
 	// maxBusyTime is the time for which a processor may run other goroutines before the poller is suspended.
-	maxBusyTime time.Duration
+	maxBusyTime       time.Duration
+	standby, watchdog time.Duration
 }
 
 // poller has one goroutine for each of two processors. Once a processor has no other work, that goroutine sleeps without
@@ -79,6 +80,9 @@ func (p *poller) runPolls() error {
 			continue
 		}
 		p.pollingSince.Store(int64(now))
+		if current.watchdog > 0 {
+			armWatchdog(current.watchdog)
+		}
 		if err := trigger.pollNetwork(); err != nil {
 			return err
 		}
@@ -108,7 +112,11 @@ func (p *poller) runStandby() {
 			skippedCount = 0
 		}
 		hasTransferred.Store(false)
-		p.sleepUntil(now + standbyInterval)
+		if current := p.timing.Load(); current.watchdog > 0 {
+			waitForWatchdog(current.standby)
+		} else {
+			p.sleepUntil(now + max(current.standby, standbyInterval))
+		}
 	}
 }
 
