@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"ringstore/internal/base/cpuload"
 	"ringstore/internal/storage/directio"
 )
 
@@ -52,6 +53,7 @@ type committer struct {
 	// hasAdmittedBatch is set by the first batch of a caller, which stores the incarnation of a starting node.
 	hasAdmittedBatch bool
 	sealTimer        *time.Timer
+	lastGroupTime    time.Time
 }
 
 // commit is Store.Commit.
@@ -230,7 +232,11 @@ func (c *committer) takeGroup(spare []queuedBatch) []queuedBatch {
 	c.isWriting = true
 	// Runnable goroutines add their batches first, so that one tick of the processor governor makes one group.
 	c.mutex.Unlock()
+	if delay := time.Until(c.lastGroupTime.Add(time.Duration(cpuload.GetValue('c')) * time.Microsecond)); delay > 0 {
+		time.Sleep(delay)
+	}
 	runtime.Gosched()
+	c.lastGroupTime = time.Now()
 	if c.log.isReserveShareUsed() {
 		c.life.sleep(lastShareDelay)
 	}
@@ -302,7 +308,9 @@ func (c *committer) commitGroup(group []queuedBatch) {
 	c.mutex.Unlock()
 
 	if err = c.life.getFailure(); err == nil && needsFrame {
-		c.options.ObserveSequence(header.sequence)
+		if cpuload.GetValue('k') == 0 {
+			c.options.ObserveSequence(header.sequence)
+		}
 		err = c.applier.applyFrame(&header, frame.data)
 	}
 	c.space.reservedBytes.Add(-int64(groupBytes + preparedBytes))

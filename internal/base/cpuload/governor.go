@@ -53,6 +53,7 @@ func RunGovernor(ctx context.Context) {
 	}
 	defer setTiming(nil)
 	defer isBusy.Store(false)
+	time.Sleep(time.Until(time.Now().Truncate(sampleInterval).Add(sampleInterval)))
 	for previousAt, previousCPUTime, ticks := time.Now(), readCPUTime(), time.Tick(sampleInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -67,9 +68,16 @@ func RunGovernor(ctx context.Context) {
 		if current != nil {
 			s.suspendedShare = current.takeSuspendedTime().Seconds() / seconds
 		}
+		switchVariant(now, cpuTime-previousCPUTime, s, seconds, current != nil)
 		chosen := p.chooseState(s)
 		stateCounter.WithLabelValues(string(chosen)).Add(seconds)
-		setTiming(s.chooseTiming(chosen))
+		if forced := currentVariant.Load().timing; forced != nil {
+			setTiming(forced)
+		} else if GetValue('o') > 0 {
+			setTiming(nil)
+		} else {
+			setTiming(s.chooseTiming(chosen))
+		}
 		previousAt, previousCPUTime = now, cpuTime
 	}
 }

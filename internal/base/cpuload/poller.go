@@ -87,7 +87,9 @@ func (p *poller) runPolls() error {
 		}
 		yieldUntilIdle()
 		p.pollingSince.Store(0)
-		if end := time.Since(p.start); end-now < maxEmptyRoundTime {
+		if GetValue('g') > 0 {
+			p.sleepUntil(now.Truncate(current.sleepTime) + current.sleepTime)
+		} else if end := time.Since(p.start); end-now < maxEmptyRoundTime+time.Duration(GetValue('e'))*time.Microsecond {
 			p.sleepUntil(end + current.sleepTime)
 		}
 	}

@@ -49,6 +49,7 @@ var hasTransferred atomic.Bool
 // RecordClientRequest counts one request of a client, whose connection was idle for thinkTime before it.
 func RecordClientRequest(thinkTime, duration time.Duration) {
 	clientRequestCount.Add(1)
+	currentVariant.Load().counts[min(duration/(500*time.Microsecond), 399)].Add(1)
 	if thinkTime < max(maxThinkTime, time.Duration(currentSleepTime.Load())+maxThinkTime/2) {
 		immediateCount.Add(1)
 		duration += thinkTime

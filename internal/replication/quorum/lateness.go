@@ -42,7 +42,7 @@ func (f *Fanout[Request, Reply]) startHedgeTimerLocked(now time.Time) {
 	f.lastSentAt, f.hedgeDelay = now, f.Hedge.Delay()+f.getTransferTime()
 	f.hedgeDeadline = now.Add(f.hedgeDelay)
 	// The replies to a busy process are late because of the load, which hedges would raise.
-	if f.HedgesEarly && !cpuload.IsBusy() {
+	if f.HedgesEarly && !cpuload.IsBusy() && cpuload.GetValue('h') == 0 {
 		f.hedgeDeadline = now.Add(f.Hedge.computeEarlyDelay() + f.getTransferTime())
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/buffer"
+	"ringstore/internal/base/cpuload"
 	"ringstore/internal/base/rawio"
 )
 
@@ -56,6 +57,7 @@ type socket struct {
 	recordHeader    [tlsHeaderSize]byte
 	recordHeaderEnd int
 	recordRemaining int
+	isDrained       bool
 
 	// isLastRecord means that a flush follows the next record, which therefore needs no buffer if it is alone.
 	isLastRecord atomic.Bool
@@ -92,7 +94,7 @@ func (s *socket) runReadLoop(consume func(io.Reader) error) error {
 	var consumeErr error
 	err := s.raw.Read(func(descriptor uintptr) bool {
 		input := buffer.Get(socketBufferSize)
-		s.descriptor, s.input = descriptor, input.Data
+		s.descriptor, s.input, s.isDrained = descriptor, input.Data, false
 		consumeErr = consume(s.secure)
 		s.input, s.unread = nil, nil
 		input.Release()
@@ -128,6 +130,9 @@ func (s *socket) readBytes(destination []byte) (int, error) {
 		return s.Conn.Read(destination)
 	}
 	for len(s.unread) == 0 {
+		if s.isDrained && cpuload.GetValue('a') > 0 {
+			return 0, errWouldBlock
+		}
 		count, err := rawio.Read(s.descriptor, s.input)
 		switch {
 		case err == syscall.EAGAIN: //nolint:errorlint // It is never wrapped.
@@ -138,7 +143,7 @@ func (s *socket) readBytes(destination []byte) (int, error) {
 		case count == 0:
 			return 0, io.EOF
 		default:
-			s.unread = s.input[:count]
+			s.unread, s.isDrained = s.input[:count], count < len(s.input)
 		}
 	}
 	count := copy(destination, s.unread)
