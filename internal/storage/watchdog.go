@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"ringstore/internal/base/cpuload"
 )
 
 // ErrStalled is the failure of a device whose reads or writes have made no progress for Options.StallTimeout.
@@ -52,6 +54,7 @@ func (c callClass) String() string { return [...]string{"read", "write"}[c] }
 // Invariant: after a stall no call starts, and no file is closed or unlocked until every abandoned call has returned.
 // So a late call reaches neither a reused descriptor nor a later opening of the directory.
 type watchdog struct {
+	asyncPath       string
 	life            *lifecycle
 	stallTimeout    time.Duration
 	mustWait        func() bool
@@ -90,7 +93,7 @@ type runningCall struct {
 
 func newWatchdog(life *lifecycle, options Options) *watchdog {
 	w := &watchdog{
-		life: life, stallTimeout: options.StallTimeout, mustWait: options.MustWait, observeProgress: options.ObserveProgress,
+		asyncPath: options.Directory, life: life, stallTimeout: options.StallTimeout, mustWait: options.MustWait, observeProgress: options.ObserveProgress,
 		stalled: make(chan struct{}), finished: make(chan struct{}),
 	}
 	w.idle.L = &w.mutex
@@ -186,6 +189,10 @@ func runCall[Result any](w *watchdog, class callClass, path string, call func() 
 	var result Result
 	returned := make(chan error, 1)
 	go func() {
+		if path != w.asyncPath {
+			cpuload.BeginBlockingCall()
+			defer cpuload.EndBlockingCall()
+		}
 		var err error = syscall.EINTR
 		for errors.Is(err, syscall.EINTR) {
 			result, err = call()

@@ -103,20 +103,34 @@ func (p *poller) runStandby() {
 		if !hasTransferred.Load() {
 			maxBusyTime = maxStallTime
 		}
+		isBlocked := GetValue('w') > 0 && blockingCallCount.Load() > 0
+		if isBlocked {
+			maxBusyTime = time.Millisecond
+		}
+		if since := p.pollingSince.Load(); since != 0 && now-time.Duration(since) > 2*time.Millisecond {
+			variantCounter.WithLabelValues(currentVariant.Load().name, map[bool]string{true: "blocked", false: "other"}[blockingCallCount.Load() > 0]).Inc()
+		}
 		if p.suspendIfBusy(now, &p.pollingSince, maxBusyTime) {
 			continue
 		}
 		// A yield during a round would take that round's goroutines from the global run queue, and so move the requests to
 		// a thread whose caches do not hold their data.
 		skippedCount++
-		if p.pollingSince.Load() == 0 || skippedCount > maxSkippedYieldCount {
+		if p.pollingSince.Load() == 0 || skippedCount > maxSkippedYieldCount || GetValue('y') > 0 {
 			p.standbySince.Store(int64(now))
 			yieldUntilIdle()
 			p.standbySince.Store(0)
 			skippedCount = 0
 		}
 		hasTransferred.Store(false)
-		p.sleepUntil(now + current.standbyInterval)
+		switch {
+		case isBlocked:
+			p.sleepUntil(now + 500*time.Microsecond)
+		case GetValue('w') > 0:
+			sleepUntilBlockingCall(current.standbyInterval)
+		default:
+			p.sleepUntil(now + current.standbyInterval)
+		}
 	}
 }
 
