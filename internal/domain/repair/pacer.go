@@ -164,6 +164,15 @@ func (p *Pacer) RunPartitionStep(m *catalog.Map, placement ring.Placement, step 
 	return p.runStep(rebalancePace, step)
 }
 
+// RunCatchUpStep is RunStep for the objects that a device has missed. Once all primaries are back it yields like a rebalance,
+// because handoffs hold the copies, and the daemons of all other nodes write to the few that have returned.
+func (p *Pacer) RunCatchUpStep(m *catalog.Map, placement ring.Placement, step func() error) error {
+	if slices.ContainsFunc(placement.BlobPrimaries(), func(device ring.DeviceID) bool { return !p.options.IsReachable(m, device) }) {
+		return p.RunStep(step)
+	}
+	return p.runStep(rebalancePace, step)
+}
+
 // PauseAfterBulkStep follows a step of duration that has read the records of many pages, for work that restores no redundancy.
 func (p *Pacer) PauseAfterBulkStep(duration time.Duration) {
 	if clientRate := p.measureClientRate(); clientRate >= idleRate {

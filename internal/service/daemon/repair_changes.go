@@ -60,6 +60,8 @@ type changedPartition struct {
 	// skippedAvailability is 0 unless cursor has passed objects that the backlog lacks, and that are misplaced or were inspected
 	// during a move. It is then the digest of the availability at their inspection.
 	skippedAvailability uint64
+	// isCatchingUp means that the cursor revisits skipped objects. Their count grows with an outage, so that yields to clients.
+	isCatchingUp bool
 }
 
 func (p *changedPartition) isDue(now time.Time) bool {
@@ -68,6 +70,16 @@ func (p *changedPartition) isDue(now time.Time) bool {
 		return !now.Before(p.sparseDueAt)
 	}
 	return p.work.IsUrgent || !now.Before(p.dueAt)
+}
+
+func (p *changedPartition) isInterrupted() bool { return p.pageCount > 0 || p.isCatchingUp }
+
+// getPassOrder puts the partitions with only new changes first.
+func (p *changedPartition) getPassOrder() int {
+	if p.isCatchingUp {
+		return p.pageCount + 1
+	}
+	return p.pageCount
 }
 
 // awaitsMove holds for up to one checkpoint interval before a move, which inspects all objects and needs a checkpoint afterwards.
@@ -166,7 +178,7 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 		}
 		switch {
 		case state.awaitsMove(m, now):
-		case isAffected || state.pageCount > 0 || j.hasStaleSkips(state):
+		case isAffected || state.isInterrupted() || j.hasStaleSkips(state):
 			due = append(due, state)
 		case !state.isDue(now):
 		case j.canDefer(state) && j.skipConfirmed(state):
@@ -175,7 +187,13 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 			due = append(due, state)
 		}
 	}
-	slices.SortStableFunc(due, func(a, b *changedPartition) int { return cmp.Compare(a.pageCount, b.pageCount) })
+	for _, state := range due {
+		if state.pageCount == 0 && (state.skippedAvailability != 0 && state.work.CanCheckpoint || j.hasStaleSkips(state)) {
+			state.rewindCursor()
+			state.isCatchingUp = true
+		}
+	}
+	slices.SortStableFunc(due, func(a, b *changedPartition) int { return cmp.Compare(a.getPassOrder(), b.getPassOrder()) })
 	deadline := runtime.Now().Add(changesPassDuration)
 	_, err = processEach(j.Daemon, due, changesConcurrency, func(state *changedPartition) error {
 		if err := j.processChanges(state, deadline); err != nil {
@@ -187,7 +205,7 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 		state.dueAt, state.sparseDueAt = runtime.Now().Add(interval), runtime.Now().Add(sparseInterval)
 		return nil
 	})
-	hasMore = slices.ContainsFunc(due, func(state *changedPartition) bool { return state.pageCount > 0 })
+	hasMore = slices.ContainsFunc(due, (*changedPartition).isInterrupted)
 	j.isQuiet = j.isQuiet && !hasMore
 	return hasMore && err == nil, err
 }
@@ -217,34 +235,55 @@ func (j *changesJob) makeBacklogFilter(state *changedPartition) func(repair.Heal
 	}
 }
 
-func (j *changesJob) processChanges(state *changedPartition, deadline time.Time) error {
-	partition := state.work.Partition
-	if state.pageCount == 0 && (state.skippedAvailability != 0 && state.work.CanCheckpoint || j.hasStaleSkips(state)) {
-		state.rewindCursor()
+// runStep waits for the pacer if isPaced, unless the partition is urgent.
+func (j *changesJob) runStep(partition ring.PartitionID, isPaced bool, step func() error) error {
+	m := j.environment.Maps.Current()
+	placement, _ := m.FindPlacement(partition)
+	if !isPaced || isUrgent(m, placement) {
+		return step()
 	}
+	return j.pacer.RunCatchUpStep(m, placement, step)
+}
+
+// inspectPage repairs the objects of the next page of changes, and advances the cursor.
+func (j *changesJob) inspectPage(state *changedPartition, generation register.Generation, isRecorded func(repair.Health) bool) (
+	hasMore bool, _ error,
+) {
+	page, err := j.records.ListUnconfirmedChanges(state.work.Partition, state.cursor, generation)
+	if err != nil {
+		return false, err
+	}
+	m := j.environment.Maps.Current()
+	placement, _ := m.FindPlacement(state.work.Partition)
+	if placement.IsJoint() {
+		// The inspection covers the next list. No scan follows an outage of that list, and the move may be aborted.
+		state.skippedAvailability = cmp.Or(state.skippedAvailability, j.digestAvailability(m, placement))
+	}
+	if err := j.inspector.InspectKeys(placement, page.Keys, repair.ReadIndexes,
+		j.makeFilteringRepairer(placement, true, j.throttle, isRecorded)); err != nil {
+		return false, err
+	}
+	state.cursor = page.Through
+	return page.HasMore, nil
+}
+
+func (j *changesJob) processChanges(state *changedPartition, deadline time.Time) error {
+	partition, isPaced := state.work.Partition, state.isCatchingUp
 	isRecorded, generation := j.makeBacklogFilter(state), j.selectGeneration(state)
 	state.generation = max(state.generation, generation)
 	for hasMore := true; hasMore; state.pageCount++ {
-		if state.pageCount > 0 && j.environment.Runtime.Now().After(deadline) {
+		if state.isInterrupted() && j.environment.Runtime.Now().After(deadline) {
 			return nil
 		}
-		page, err := j.records.ListUnconfirmedChanges(partition, state.cursor, generation)
+		err := j.runStep(partition, isPaced, func() (err error) {
+			hasMore, err = j.inspectPage(state, generation, isRecorded)
+			return err
+		})
 		if err != nil {
 			return err
 		}
-		m := j.environment.Maps.Current()
-		placement, _ := m.FindPlacement(partition)
-		if placement.IsJoint() {
-			// The inspection covers the next list. No scan follows an outage of that list, and the move may be aborted.
-			state.skippedAvailability = cmp.Or(state.skippedAvailability, j.digestAvailability(m, placement))
-		}
-		if err := j.inspector.InspectKeys(placement, page.Keys, repair.ReadIndexes,
-			j.makeFilteringRepairer(placement, true, j.throttle, isRecorded)); err != nil {
-			return err
-		}
-		state.cursor, hasMore = page.Through, page.HasMore
 	}
-	state.pageCount = 0
+	state.pageCount, state.isCatchingUp = 0, false
 	if err := j.backlog.saveBeforeCheckpoint(partition); err != nil {
 		return err
 	}
@@ -252,7 +291,8 @@ func (j *changesJob) processChanges(state *changedPartition, deadline time.Time)
 	if !state.work.CanCheckpoint || state.skippedAvailability != 0 || j.canDefer(state) {
 		return nil
 	}
-	err := j.records.CheckpointConfirmed(partition, state.cursor, state.generation)
+	// The checkpoint copies the records that a primary has missed.
+	err := j.runStep(partition, isPaced, func() error { return j.records.CheckpointConfirmed(partition, state.cursor, state.generation) })
 	state.hasFailed = err != nil
 	if err == nil {
 		state.deferredAt, state.generation = time.Time{}, 0

@@ -32,6 +32,26 @@ func TestMissedWritesNeedNoScanAfterDaemonRestarts(t *testing.T) {
 	}
 }
 
+func TestOnlyTheCatchUpAfterAnOutageYieldsToClients(t *testing.T) {
+	const pacerMethod = "redundancy.count_client_requests"
+	c := newTestCluster(t, 1, ring.Hot)
+	absent := c.getNodeID(2)
+	c.Kill(absent)
+	c.World.RunFor(20 * time.Second)
+	counts := c.countDaemonRequests()
+	c.putObjects(20)
+	c.World.RunFor(20 * time.Second)
+	if counts[pacerMethod] != 0 || counts["register.list_changes"] == 0 {
+		t.Fatalf("requests=%v, expected that new changes are inspected without the pacer", counts)
+	}
+	c.Restart(absent)
+	c.waitForCheckpoint()
+	c.requireHealth(repair.Complete)
+	if counts[pacerMethod] == 0 {
+		t.Errorf("requests=%v, expected that the catch-up measures the clients' rate", counts)
+	}
+}
+
 func TestMissedWritesSurviveFailureOfTheirHandoff(t *testing.T) {
 	c, _ := newClusterWithMissedWrites(t)
 	c.Kill(c.getNodeID(3))
