@@ -33,7 +33,7 @@ const (
 	// A refusal costs CPU, so it is charged to its tenant. Each finished request pays for refusalsPerRequest of them. A debt
 	// above freeRefusalCount delays each refusal in proportion, up to maxRefusalDelay. Clients that retry without a
 	// backoff therefore settle at the rate that they pay for, and a short stall of the nodes delays refusals little.
-	refusalsPerRequest = 8
+	refusalsPerRequest = 1
 	freeRefusalCount   = 4096
 	delayPerRefusal    = 10 * time.Microsecond
 	maxRefusalDelay    = 500 * time.Millisecond
