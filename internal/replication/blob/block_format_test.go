@@ -60,7 +60,7 @@ func TestProbesReturnCopiesOfOneBlockInEachFormat(t *testing.T) {
 		device := c.devices[c.placement.Current[0]]
 		device.EnablePlainCopies(1 << 20)
 		upload, contents := c.uploadEncrypted(MaxInlineSize)
-		probed, err := device.ReadSmallCopy(c.placement.Partition, c.owner, upload.Ref.ID)
+		probed, err := device.ReadSmallCopy(c.publisher.Latest(), c.placement.Partition, c.owner, upload.Ref.ID)
 		if err != nil || probed == nil {
 			t.Fatalf("the probe returned no copy: %v", err)
 		}
@@ -79,7 +79,7 @@ func TestProbesReturnCopiesOfOneBlockInEachFormat(t *testing.T) {
 		})
 		// This copy has two blocks, but is shorter than one block of FormatEncrypted.
 		upload, _ = c.uploadBlob(CountDataFragments(c.policy) * (blockSize + 1))
-		if probed, err := device.ReadSmallCopy(c.placement.Partition, c.owner, upload.Ref.ID); probed != nil || err != nil {
+		if probed, err := device.ReadSmallCopy(c.publisher.Latest(), c.placement.Partition, c.owner, upload.Ref.ID); probed != nil || err != nil {
 			t.Errorf("the probe returned a copy of two blocks, or error=%v", err)
 		}
 	})

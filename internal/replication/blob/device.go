@@ -152,11 +152,21 @@ func (d *Device) waitForRemovals(runtime sched.Runtime) error {
 
 // ReadSmallCopy returns a verified local copy of a blob whose copies are one block long. It returns
 // nil if the device has none, or only a corrupt one. The caller must not modify the result.
-func (d *Device) ReadSmallCopy(partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
+// On a busy disk, the read waits in the queue of the tenant that m has for owner.
+func (d *Device) ReadSmallCopy(m *catalog.Map, partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
+	view := storage.WithRequest(d.Store, storage.Request{Tenant: findQueueTenant(m, owner)})
 	if partition.Policy() == ring.Cold {
-		return d.readSmallColdCopy(partition, owner, id)
+		return d.readSmallColdCopy(view, partition, owner, id)
 	}
-	return d.readOneBlockCopy(ring.Hot, Address{Partition: partition, Owner: owner, CopyID: CopyID{Blob: id}}.StorageKey())
+	return d.readOneBlockCopy(view, ring.Hot, Address{Partition: partition, Owner: owner, CopyID: CopyID{Blob: id}}.StorageKey())
+}
+
+// findQueueTenant returns the storage.Request.Tenant of a read of owner, which is 0 if m lacks its bucket.
+func findQueueTenant(m *catalog.Map, owner catalog.Key) uint64 {
+	if bucket := m.FindBucket(owner.Bucket()); bucket != nil {
+		return uint64(bucket.Tenant)
+	}
+	return 0
 }
 
 // EvictSmallCopy tells the store that probes will no longer read a blob. The probes of a cold one rarely do.
@@ -166,11 +176,11 @@ func (d *Device) EvictSmallCopy(partition ring.PartitionID, owner catalog.Key, i
 	}
 }
 
-func (d *Device) readSmallFragment(partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
+func (d *Device) readSmallFragment(view storage.Store, partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
 	key := Address{Partition: partition, Owner: owner, CopyID: CopyID{Blob: id}}.StorageKey()
 	if fragment, isKnown := d.recentFragments.Load(partition); isKnown {
 		key[len(key)-1] = fragment.(uint8)
-		if found, err := d.readOneBlockCopy(ring.Cold, key); found != nil || err != nil {
+		if found, err := d.readOneBlockCopy(view, ring.Cold, key); found != nil || err != nil {
 			return found, err
 		}
 	}
@@ -178,13 +188,13 @@ func (d *Device) readSmallFragment(partition ring.PartitionID, owner catalog.Key
 		return nil, err
 	}
 	d.recentFragments.Store(partition, key[len(key)-1])
-	return d.readOneBlockCopy(ring.Cold, key)
+	return d.readOneBlockCopy(view, ring.Cold, key)
 }
 
-func (d *Device) readOneBlockCopy(policy ring.Policy, key []byte) (*Copy, error) {
+func (d *Device) readOneBlockCopy(view storage.Store, policy ring.Policy, key []byte) (*Copy, error) {
 	found := &Copy{}
 	var err error
-	found.Header, err = d.readBlocks(d.Store, policy, key, 0, func(size int) []byte {
+	found.Header, err = d.readBlocks(view, policy, key, 0, func(size int) []byte {
 		if size <= maxStoredBlockSize {
 			found.Buffer = buffer.Get(size)
 			found.Data = found.Buffer.Data

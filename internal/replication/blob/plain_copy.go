@@ -112,7 +112,7 @@ func (d *Device) addPlainCopy(policy ring.Policy, header *Header, contents []byt
 }
 
 // readSmallColdCopy prefers the plain copy to the local fragment. The caller must not modify the result.
-func (d *Device) readSmallColdCopy(partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
+func (d *Device) readSmallColdCopy(view storage.Store, partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
 	c := d.plainCopies
 	if c != nil {
 		if plain, found := c.entries.Find(id); found {
@@ -121,9 +121,9 @@ func (d *Device) readSmallColdCopy(partition ring.PartitionID, owner catalog.Key
 		}
 	}
 	if storage.HasCostlySeeks(d.Store) {
-		return d.readWithOneSeek(partition, owner, id)
+		return d.readWithOneSeek(view, partition, owner, id)
 	}
-	fragment, err := d.readSmallFragment(partition, owner, id)
+	fragment, err := d.readSmallFragment(view, partition, owner, id)
 	if c != nil && fragment != nil && getPlainCopySize(ring.Cold, &fragment.Header) > 0 {
 		fragment.RequestsPlainCopy = c.recentMisses.RecordMiss(xxh3.Hash(id[:]))
 	}

@@ -27,7 +27,7 @@ func (c *testCluster) getDevice(position int) *Device {
 // checkProbedRead reads ref with the copy that a probe of position returns.
 func (c *testCluster) checkProbedRead(ref Ref, contents []byte, position, expectedReadCount int) {
 	c.t.Helper()
-	probed, err := c.getDevice(position).ReadSmallCopy(c.placement.Partition, c.owner, ref.ID)
+	probed, err := c.getDevice(position).ReadSmallCopy(c.publisher.Latest(), c.placement.Partition, c.owner, ref.ID)
 	if probed == nil {
 		c.t.Fatalf("position=%d returned no copy: %v", position, err)
 		return

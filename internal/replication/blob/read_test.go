@@ -131,11 +131,11 @@ func TestReadVerifiesAndUsesProbedCopies(t *testing.T) {
 			}
 		}
 		device := c.devices[c.placement.Current[1]]
-		probed, _ := device.ReadSmallCopy(c.placement.Partition, c.owner, upload.Ref.ID)
+		probed, _ := device.ReadSmallCopy(c.publisher.Latest(), c.placement.Partition, c.owner, upload.Ref.ID)
 		checkReadCount(probed, CountDataFragments(c.policy)-1)
 		probed.Data[0]++
 		checkReadCount(probed, CountDataFragments(c.policy))
-		probed, _ = device.ReadSmallCopy(c.placement.Partition, c.owner, other.Ref.ID)
+		probed, _ = device.ReadSmallCopy(c.publisher.Latest(), c.placement.Partition, c.owner, other.Ref.ID)
 		checkReadCount(probed, CountDataFragments(c.policy))
 	})
 }
@@ -145,7 +145,7 @@ func TestDegradedReadSkipsProbedDevices(t *testing.T) {
 	upload, contents := c.uploadBlob(4096)
 	var probed []Copy
 	for _, device := range c.placement.Current[:ring.Cold.QuorumSize()] {
-		found, _ := c.devices[device].ReadSmallCopy(c.placement.Partition, c.owner, upload.Ref.ID)
+		found, _ := c.devices[device].ReadSmallCopy(c.publisher.Latest(), c.placement.Partition, c.owner, upload.Ref.ID)
 		probed = append(probed, *found)
 	}
 	c.publisher.Publish(catalogtest.SetNodeDown(c.publisher.Latest(), ring.NodeID(c.placement.Current[len(probed)]), true))

@@ -48,18 +48,18 @@ func findStoredPlainCopy(view storage.Store, key []byte) (header Header, plainSi
 
 // readWithOneSeek is readSmallColdCopy for a device with costly seeks. For a blob that can have a plain copy, only the holder of
 // fragment 0 reads anything.
-func (d *Device) readWithOneSeek(partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
+func (d *Device) readWithOneSeek(view storage.Store, partition ring.PartitionID, owner catalog.Key, id ID) (*Copy, error) {
 	key := Address{Partition: partition, Owner: owner, CopyID: CopyID{Blob: id}}.StorageKey()
-	header, plainSize, err := findStoredPlainCopy(d.Store, key)
+	header, plainSize, err := findStoredPlainCopy(view, key)
 	if rpc.GetCode(err) == rpc.CodeNotFound {
 		if found, err := d.findFragment(key, allFragments); !found {
 			return nil, err
 		}
-		header, _, err = findStoredPlainCopy(d.Store, key)
+		header, _, err = findStoredPlainCopy(view, key)
 	}
 	if plainSize > 0 {
 		contents := make([]byte, plainSize)
-		_, _, err := d.Store.ReadBlob(key, header.makeLayout(ring.Cold).storedSize(), func(int) []byte { return contents })
+		_, _, err := view.ReadBlob(key, header.makeLayout(ring.Cold).storedSize(), func(int) []byte { return contents })
 		if err == nil && verifyPlainCopy(ring.Cold, &header, contents) == nil {
 			return &Copy{Header: header, Data: contents, IsPlain: true}, nil
 		}
@@ -68,7 +68,7 @@ func (d *Device) readWithOneSeek(partition ring.PartitionID, owner catalog.Key, 
 	if isSmall && header.Fragment != 0 {
 		return nil, nil
 	}
-	fragment, err := d.readOneBlockCopy(ring.Cold, key)
+	fragment, err := d.readOneBlockCopy(view, ring.Cold, key)
 	if fragment != nil {
 		fragment.RequestsPlainCopy = isSmall
 	}

@@ -56,7 +56,7 @@ func (c *hardDiskCluster) checkOneSeekRead(ref Ref, contents []byte) {
 	c.checkSeekCount(1, func() {
 		c.checkProbedRead(ref, contents, 0, 0)
 		for position := 1; position < ring.Cold.QuorumSize(); position++ {
-			if _, err := c.getDevice(position).ReadSmallCopy(c.placement.Partition, c.owner, ref.ID); err != nil {
+			if _, err := c.getDevice(position).ReadSmallCopy(c.publisher.Latest(), c.placement.Partition, c.owner, ref.ID); err != nil {
 				c.t.Fatal(err)
 			}
 		}

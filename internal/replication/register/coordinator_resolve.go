@@ -202,7 +202,7 @@ func (c *coordinator) makeReproposal(key catalog.Key, v view) (proposal, error) 
 
 func (c *coordinator) fetchInlineBlobs(key catalog.Key, ids []blob.ID) (blobs []*blob.Copy, err error) {
 	for _, id := range ids {
-		inline, err := c.replica.device.Blobs.ReadSmallCopy(c.placement.Partition, key.Owner(), id)
+		inline, err := c.replica.device.Blobs.ReadSmallCopy(c.server.environment.Maps.Current(), c.placement.Partition, key.Owner(), id)
 		if err != nil || inline == nil || inline.Header.TrashedAt != 0 {
 			inline, err = c.server.blobs.FetchInline(key.Owner(), id, c.server.environment.Runtime.Now().Add(quorum.UnreachableTimeout))
 		}

@@ -116,7 +116,7 @@ func (r *replica) readKeys(request *readRequest) (reply *readReply, err error) {
 // readProbeBlob returns the local copy, if there is one, of the State.ProbeBlob of key.
 func (r *replica) readProbeBlob(key catalog.Key, id blob.ID) probedCopy {
 	// A reader that gets no copy fetches the blob by itself, and meets the error there.
-	found, _ := r.device.Blobs.ReadSmallCopy(r.partition, key.Owner(), id)
+	found, _ := r.device.Blobs.ReadSmallCopy(r.server.environment.Maps.Current(), r.partition, key.Owner(), id)
 	if found == nil || found.IsPlain {
 		stripped, payload := detachPayload(found)
 		return probedCopy{Copy: stripped, Payload: payload}
