@@ -24,13 +24,16 @@ var (
 
 	// failurePattern matches the first failed test and its next two lines, or a panic.
 	failurePattern = regexp.MustCompile(`(?m)^(--- FAIL: .*\n.*\n.*|panic: .*|fatal error: .*)`)
+	// failedTestPattern matches the name of the top-level test in a failure.
+	failedTestPattern = regexp.MustCompile(`^--- FAIL: (\w+)`)
 	// inconclusivePattern matches failures that show no violated property.
 	inconclusivePattern = regexp.MustCompile(`test timed out|no seed covered`)
 )
 
-// runTests returns the first failure of packagePath, or "" if it passes. overlayPath may be empty.
-func runTests(packagePath, overlayPath string) (failure string, err error) {
-	command := exec.Command("go", "test", "-count=1", "-failfast", "-timeout=10m", "-vet=off", "-ldflags=-s -w", "./"+packagePath)
+// runTests returns the first failure of packagePath, or "" if it passes. overlayPath and testPattern may be empty.
+func runTests(packagePath, overlayPath, testPattern string) (failure string, err error) {
+	command := exec.Command("go", "test", "-count=1", "-failfast", "-timeout=10m", "-vet=off", "-ldflags=-s -w",
+		"-run="+testPattern, "./"+packagePath)
 	// GOFLAGS also applies the overlay to the executable that a test builds for its cluster.
 	goFlags := "GOFLAGS=" + os.Getenv("GOFLAGS") + " -overlay=" + overlayPath
 	command.Dir, command.Env = moduleDirectory, append(os.Environ(), "GOMAXPROCS=2", goFlags)
@@ -76,15 +79,21 @@ func selectSample() []string {
 	return samples[*sampleIndex%len(samples)]
 }
 
-// TestMutantsAreCaught uses two processors for each parallel subtest. A failure counts only if the same
-// package passes without the mutation.
-func TestMutantsAreCaught(t *testing.T) {
-	baselines := map[string]func() (string, error){}
-	for _, group := range groups {
-		for _, packagePath := range group.packages {
-			baselines[packagePath] = sync.OnceValues(func() (string, error) { return runTests(packagePath, "") })
-		}
+// runBaseline repeats the failed test without the mutation. A panic names no test, so it repeats the whole package.
+func runBaseline(baselines *sync.Map, packagePath, failure string) (baselineFailure string, err error) {
+	var testPattern string
+	if match := failedTestPattern.FindStringSubmatch(failure); match != nil {
+		testPattern = "^" + match[1] + "$"
 	}
+	baseline, _ := baselines.LoadOrStore(packagePath+" "+testPattern,
+		sync.OnceValues(func() (string, error) { return runTests(packagePath, "", testPattern) }))
+	return baseline.(func() (string, error))()
+}
+
+// TestMutantsAreCaught uses two processors for each parallel subtest. A failure counts only if the same
+// test passes without the mutation.
+func TestMutantsAreCaught(t *testing.T) {
+	var baselines sync.Map
 	sample := selectSample()
 	runForMutations(t, func(t *testing.T, m mutation, packages []string) {
 		if !slices.Contains(sample, m.name) {
@@ -93,14 +102,14 @@ func TestMutantsAreCaught(t *testing.T) {
 		t.Parallel()
 		overlayPath := writeOverlay(t, m)
 		for _, packagePath := range packages {
-			failure, err := runTests(packagePath, overlayPath)
+			failure, err := runTests(packagePath, overlayPath, "")
 			if err != nil {
 				t.Fatal(err)
 			}
 			if failure == "" {
 				continue
 			}
-			if baselineFailure, err := baselines[packagePath](); err != nil || baselineFailure != "" {
+			if baselineFailure, err := runBaseline(&baselines, packagePath, failure); err != nil || baselineFailure != "" {
 				t.Fatalf("package=%s fails without the mutation: error=%v failure=%q", packagePath, err, baselineFailure)
 			}
 			t.Logf("caught: name=%s package=%s failure=%.300q", m.name, packagePath, failure)
