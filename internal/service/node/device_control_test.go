@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
@@ -18,7 +19,7 @@ import (
 )
 
 func TestDeviceIsFormattedOnlyWithMarkersOnMountedFilesystems(t *testing.T) {
-	opener := newTestOpener(diskStallTimeout)
+	opener := newTestOpener(time.Hour)
 	opener.allowEmpty = false
 	setting := config.Device{Name: "healthy", Directory: t.TempDir(), IndexDirectory: t.TempDir()}
 	expectRefusal := func(expected string) {
@@ -45,7 +46,7 @@ func TestDeviceIsFormattedOnlyWithMarkersOnMountedFilesystems(t *testing.T) {
 func TestReloadThatDropsOrChangesRunningDeviceIsRefused(t *testing.T) {
 	running := config.Device{Name: "healthy", Directory: "/disk"}
 	manager := &deviceManager{
-		opener: newTestOpener(diskStallTimeout), settings: []config.Device{running}, syncCatalog: func() error { return nil },
+		opener: newTestOpener(time.Hour), settings: []config.Device{running}, syncCatalog: func() error { return nil },
 		running: map[string]*device{running.Name: {Disk: register.Disk{ID: 2}, setting: running}},
 	}
 	// The path of a socket is limited to about 100 bytes, which t.TempDir may exceed.
@@ -81,7 +82,7 @@ func TestNodeRemembersStoppedDisk(t *testing.T) {
 }
 
 func TestReloadKnowsDeviceThatWasJustAdded(t *testing.T) {
-	manager := &deviceManager{opener: newTestOpener(diskStallTimeout), locks: map[string]*sched.Semaphore{}}
+	manager := &deviceManager{opener: newTestOpener(time.Hour), locks: map[string]*sched.Semaphore{}}
 	cached, current := catalog.NewMap(), manager.opener.getMap()
 	manager.opener.allowEmpty, manager.opener.getMap = false, func() *catalog.Map { return cached }
 	manager.syncCatalog = func() error {

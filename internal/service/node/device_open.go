@@ -24,17 +24,20 @@ const stallIntervalCount = 15
 
 // deviceOpener opens the devices of one node.
 type deviceOpener struct {
-	getMap       func() *catalog.Map
-	node         ring.NodeID
-	allowEmpty   bool
+	getMap     func() *catalog.Map
+	node       ring.NodeID
+	allowEmpty bool
+	// openTimeout is the time without progress after which an opening is abandoned.
+	openTimeout time.Duration
+	// stallTimeout is the storage.Options.StallTimeout of each device.
 	stallTimeout time.Duration
 	// memoryBytes is the storage.Options.MemoryBytes of each device. The rings balance the load, so the shares are equal.
 	memoryBytes int64
 	// mountPoints maps each directory that has opened to its mount point at that time.
 	mountPoints *sync.Map
 	evidence    *evidenceSet
-	// mustWait, unless it is nil, reports whether an opening continues after stallTimeout.
-	// Once it is false, an opening that makes progress has only stallTimeout left.
+	// mustWait, unless it is nil, reports whether an opening continues after openTimeout.
+	// Once it is false, an opening that makes progress has only openTimeout left.
 	mustWait func() bool
 	// mustStayOpen is the storage.Options.MustWait of each device.
 	mustStayOpen func() bool
@@ -118,9 +121,9 @@ func (o deviceOpener) openUnlessStalled(setting config.Device) openResult {
 		if setting.IndexDirectory != "" {
 			paths += fmt.Sprintf(" index_directory=%q", setting.IndexDirectory)
 		}
-		return openResult{err: fmt.Errorf("open device: %s: %s for %v", paths, reason, o.stallTimeout), lateClose: closed}
+		return openResult{err: fmt.Errorf("open device: %s: %s for %v", paths, reason, o.openTimeout), lateClose: closed}
 	}
-	ticks := time.Tick(o.stallTimeout / stallIntervalCount)
+	ticks := time.Tick(o.openTimeout / stallIntervalCount)
 	for silentCount, delayCount := 0, 0; ; {
 		select {
 		case result := <-opened:

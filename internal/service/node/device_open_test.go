@@ -24,12 +24,13 @@ func createHungDirectory(t *testing.T) string {
 	return directory
 }
 
-func newTestOpener(stallTimeout time.Duration) deviceOpener {
+// newTestOpener opens devices that never stall, however slow the disk of the test is.
+func newTestOpener(openTimeout time.Duration) deviceOpener {
 	m := catalog.NewMap()
 	m.Devices = []*catalog.Device{nil, {ID: 1, Node: 1, Name: "hung"}, {ID: 2, Node: 1, Name: "healthy"}}
 	return deviceOpener{
-		getMap: func() *catalog.Map { return m }, node: 1, allowEmpty: true, stallTimeout: stallTimeout, mountPoints: new(sync.Map),
-		evidence: newEvidenceSet(nil),
+		getMap: func() *catalog.Map { return m }, node: 1, allowEmpty: true, openTimeout: openTimeout, stallTimeout: time.Hour,
+		mountPoints: new(sync.Map), evidence: newEvidenceSet(nil),
 	}
 }
 
@@ -58,7 +59,7 @@ func TestNodeWaitsForItsOnlyDisk(t *testing.T) {
 	opener := newTestOpener(time.Second)
 	m := opener.getMap()
 	opener.getMap = func() *catalog.Map {
-		time.Sleep(3 * opener.stallTimeout)
+		time.Sleep(3 * opener.openTimeout)
 		return m
 	}
 	devices, err := opener.openAll(t.Context(), []config.Device{{Name: "healthy", Directory: t.TempDir()}},
@@ -66,6 +67,6 @@ func TestNodeWaitsForItsOnlyDisk(t *testing.T) {
 	if err != nil || len(devices) != 1 {
 		t.Fatalf("openAll() = %v, %v, expected the device", devices, err)
 	}
-	_ = devices[0].store.Close() // A busy disk may exceed the short stallTimeout.
+	testutil.RequireNoError(t, devices[0].store.Close())
 	devices[0].store.WaitUntilClosed()
 }

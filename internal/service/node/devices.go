@@ -74,7 +74,8 @@ func openDevices(
 		connection: connection, settings: settings.Devices, running: map[string]*device{}, locks: map[string]*sched.Semaphore{},
 	}
 	m.opener = deviceOpener{
-		getMap: connection.Follower.Current, node: ring.NodeID(connection.Credentials.Peer().ID), stallTimeout: diskStallTimeout,
+		getMap: connection.Follower.Current, node: ring.NodeID(connection.Credentials.Peer().ID),
+		openTimeout: diskStallTimeout, stallTimeout: diskStallTimeout,
 		permitsFormat5: func() bool { return connection.Follower.Current().ClusterVersion.Permits(rpc.GateDeviceFormat5) },
 		mountPoints:    new(sync.Map), evidence: evidence,
 		memoryBytes: cmp.Or(settings.IndexMemoryBytes, storage.DefaultMemoryBytes) / int64(len(settings.Devices)),

@@ -45,7 +45,6 @@ func openWithLateDevice(t *testing.T) (manager *deviceManager, first *device) {
 	var openCount atomic.Int32
 	abandoned := make(chan struct{})
 	defer close(abandoned)
-	opener.mustStayOpen = func() bool { return true }
 	opener.getMap = func() *catalog.Map {
 		if openCount.Add(1) > 1 {
 			<-abandoned

@@ -14,7 +14,8 @@ import (
 func TestSlowDiskDoesNotBlockOtherDevices(t *testing.T) {
 	t.Parallel()
 	opener, directory := newTestOpener(3*time.Second), createHungDirectory(t)
-	opener.mustStayOpen = func() bool { return true }
+	// With this stallTimeout, each read below lasts long enough to count as progress.
+	opener.stallTimeout, opener.mustStayOpen = diskStallTimeout, func() bool { return true }
 	writer := testutil.MustSucceed(os.OpenFile(filepath.Join(directory, "identity.json"), os.O_RDWR, 0))
 	defer writer.Close()
 	settings := []config.Device{{Name: "hung", Directory: directory}, {Name: "healthy", Directory: t.TempDir()}}
@@ -28,7 +29,7 @@ func TestSlowDiskDoesNotBlockOtherDevices(t *testing.T) {
 	}()
 	testutil.WaitUntil(t, time.Minute, "openAll returns while the slow disk makes progress", func() bool {
 		// Each byte completes one slow read of the identity file.
-		time.Sleep(opener.stallTimeout / 10)
+		time.Sleep(opener.openTimeout / 10)
 		testutil.MustSucceed(writer.WriteString(" "))
 		return len(results) > 0
 	})
