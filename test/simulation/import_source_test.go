@@ -15,7 +15,6 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/importer"
 	"ringstore/internal/domain/object"
-	"ringstore/internal/service/controller/state"
 	"ringstore/internal/testing/sim"
 	"ringstore/internal/transport/rpc"
 )
@@ -78,11 +77,7 @@ type sourceClient struct {
 func (h *host) newImportServer(c clients, mux *rpc.Mux) *importer.Server {
 	environment := c.getEnvironment()
 	d := importer.Dependencies{
-		Objects: h.newUnobservedObjects(c), Listings: c.listings, MaxBatchKeyCount: 2,
-		StartBackfill: func(bucket catalog.BucketID) error {
-			_, err := h.controllers.applyCommand(state.Command{Node: h.id, Report: &state.Report{Backfill: bucket}})
-			return err
-		},
+		Objects: h.newUnobservedObjects(c), Listings: c.listings, MaxBatchKeyCount: 2, Controller: c.controller,
 		OpenSource: func(imported *catalog.Import) (importer.Source, error) {
 			if imported.Link != nil {
 				return h.sites.newSiteClient(c, environment.Maps.Current().FindBucketByName(imported.SourceBucket).ID), nil

@@ -62,11 +62,20 @@ const (
 	// such markers hide. The smaller of a day's two volumes does not count against its limit. Both require rpc.ClusterVersion3.
 	RemovalScheduledMarker
 	RemovalScheduledHiddenVersion
+	// RemovalMirroredDelete repeats a client's DELETE at the other site of a catalog.Link, and RemovalMirroredExpiry its lifecycle rule, which
+	// has the daily limit. Both require rpc.GateReplication.
+	RemovalMirroredDelete
+	RemovalMirroredExpiry
 )
+
+// IsMirrored reports whether the run of a catalog.Link requests c. It has no Lease.
+func (c RemovalClass) IsMirrored() bool {
+	return c == RemovalMirroredDelete || c == RemovalMirroredExpiry
+}
 
 // IsScheduled reports whether c has the daily limit.
 func (c RemovalClass) IsScheduled() bool {
-	return c == RemovalScheduledExpiry || c == RemovalScheduledMarker || c == RemovalScheduledHiddenVersion
+	return c == RemovalScheduledExpiry || c == RemovalScheduledMarker || c == RemovalScheduledHiddenVersion || c == RemovalMirroredExpiry
 }
 
 // IsExpiry reports whether c applies a lifecycle rule.

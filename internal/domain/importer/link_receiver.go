@@ -10,6 +10,7 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/transport/rpc"
@@ -68,13 +69,23 @@ func ApplyChanges(environment catalog.Environment, bucket *catalog.Bucket, messa
 func (s *Server) handleApplyChanges(_ rpc.Peer, request *changesRequest) (*batchReply, error) {
 	return s.pollWorker(&batchRequest{ID: request.ID, Bucket: request.Bucket, Run: request.Run}, func(w *worker) error {
 		if request.Changes.NeedsBackfill {
-			return s.StartBackfill(request.Bucket)
+			return s.Controller.Report(controlapi.Report{Backfill: request.Bucket})
 		}
 		keys := request.Changes.Keys
-		return sched.TryEach(s.environment.Runtime, len(keys), maxChangedKeyConcurrency, func(index int) error {
-			isComplete, err := w.applyKeyChanges(&keys[index])
+		remaining := make([]*keyDeletions, len(keys))
+		err := sched.TryEach(s.environment.Runtime, len(keys), maxChangedKeyConcurrency, func(index int) error {
+			t := &keyTransfer{worker: w, name: keys[index].Name, history: keys[index].Versions}
+			deletions := &keyDeletions{t, keys[index].Deleted}
+			// The versions precede the deletions, because a key with many deletions refuses every older version.
+			isComplete, err := t.applyKeyChanges(&keys[index])
+			if err == nil {
+				err = deletions.applyDeletions(&deletionBudget{})
+			}
 			if err != nil {
 				return fmt.Errorf("key=%.200q: %w", keys[index].Name, err)
+			}
+			if len(deletions.pending) > 0 {
+				remaining[index] = deletions
 			}
 			if !isComplete {
 				w.stateMutex.Lock()
@@ -83,13 +94,15 @@ func (s *Server) handleApplyChanges(_ rpc.Peer, request *changesRequest) (*batch
 			}
 			return nil
 		})
+		if err != nil {
+			return err
+		}
+		return w.applyPermittedDeletions(slices.DeleteFunc(remaining, func(key *keyDeletions) bool { return key == nil }))
 	})
 }
 
-// applyKeyChanges skips only what no repetition can achieve. The versions precede the deletions, because a key with many
-// deletions refuses every older version.
-func (w *worker) applyKeyChanges(changes *KeyChanges) (isComplete bool, _ error) {
-	t := keyTransfer{worker: w, name: changes.Name, history: changes.Versions}
+// applyKeyChanges applies the versions and edits of changes. It skips only what no repetition can achieve.
+func (t *keyTransfer) applyKeyChanges(changes *KeyChanges) (isComplete bool, _ error) {
 	isComplete = true
 	for index, version := range changes.Versions {
 		var isPresent bool
@@ -97,11 +110,11 @@ func (w *worker) applyKeyChanges(changes *KeyChanges) (isComplete bool, _ error)
 			isPresent = t.key.FindVersion(version) != nil
 			if !isPresent {
 				byteCount := min(max(version.Size, 1), maxBufferedByteCount)
-				w.transferBytes.Acquire(byteCount, time.Time{})
-				defer w.transferBytes.Release(byteCount)
+				t.transferBytes.Acquire(byteCount, time.Time{})
+				defer t.transferBytes.Release(byteCount)
 				return t.copyVersion(index, false)
 			}
-			if !slices.Contains(changes.Edited, version.ID) || !w.bucket.Import.IsReplica() {
+			if !slices.Contains(changes.Edited, version.ID) || !t.bucket.Import.IsReplica() {
 				return nil
 			}
 			// Equal values are written too, which fences a worker that has read others in between.
@@ -114,17 +127,9 @@ func (w *worker) applyKeyChanges(changes *KeyChanges) (isComplete bool, _ error)
 		switch {
 		case err == nil, errors.Is(err, ErrVanished), object.GetCode(err) == object.CodeImportDeleted:
 		case errors.Is(err, ErrUnreadable), classifyFailure(err) == kindConflicting:
-			w.addFinding(classifyFailure(err), t.name, version.ID, err)
+			t.addFinding(classifyFailure(err), t.name, version.ID, err)
 			isComplete = isComplete && isPresent
 		default:
-			return false, err
-		}
-	}
-	for _, deletion := range changes.Deleted {
-		err := t.retryStep(func() error { return t.key.MirrorDeletion(deletion.ID, deletion.Time) })
-		if object.GetCode(err) == object.CodeAccessDenied {
-			w.addFinding(kindExtra, t.name, deletion.ID, err)
-		} else if err != nil {
 			return false, err
 		}
 	}

@@ -64,7 +64,12 @@ func groupEvents(events []event.Event) (keys []KeyChanges) {
 		key.Sequencer = []byte(max(string(key.Sequencer), string(e.Sequencer)))
 		switch e.Type {
 		case event.Deleted, event.Expired:
-			key.Deleted = append(key.Deleted, Deletion{id, e.Time})
+			// A repeated DELETE has an event too, and must not count against the other site's breakers again.
+			if index := slices.IndexFunc(key.Deleted, func(deletion Deletion) bool { return deletion.ID == id }); index >= 0 {
+				key.Deleted[index].Time = max(key.Deleted[index].Time, e.Time)
+			} else {
+				key.Deleted = append(key.Deleted, Deletion{id, e.Time, e.Type == event.Expired})
+			}
 		case event.TagsPut, event.TagsDeleted, event.LockChanged:
 			key.Edited = append(key.Edited, id)
 		default:

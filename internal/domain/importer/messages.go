@@ -66,6 +66,8 @@ type Deletion struct {
 	ID machine.VersionID
 	// Time is in Unix milliseconds.
 	Time int64
+	// IsExpiry means that a lifecycle rule has removed the version.
+	IsExpiry bool
 }
 
 // changesRequest starts the worker with ID unless it exists, and asks for its result.

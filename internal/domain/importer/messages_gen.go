@@ -259,10 +259,11 @@ func (z *Counts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, string(z.ID))
 	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendBool(o, z.IsExpiry)
 	return
 }
 
@@ -295,6 +296,14 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsExpiry, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsExpiry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -309,7 +318,7 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Deletion) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.ID)) + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(string(z.ID)) + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -405,10 +414,11 @@ func (z *KeyChanges) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Deleted)))
 	for za0003 := range z.Deleted {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendString(o, string(z.Deleted[za0003].ID))
 		o = msgp.AppendInt64(o, z.Deleted[za0003].Time)
+		o = msgp.AppendBool(o, z.Deleted[za0003].IsExpiry)
 	}
 	return
 }
@@ -551,6 +561,14 @@ func (z *KeyChanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0007--; zb0007 == 0 {
 					break
 				}
+				z.Deleted[za0003].IsExpiry, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deleted", za0003, "IsExpiry")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
 				for ; zb0007 > 0; zb0007-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -587,7 +605,7 @@ func (z *KeyChanges) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Deleted {
-		s += 1 + msgp.StringPrefixSize + len(string(z.Deleted[za0003].ID)) + msgp.Int64Size
+		s += 1 + msgp.StringPrefixSize + len(string(z.Deleted[za0003].ID)) + msgp.Int64Size + msgp.BoolSize
 	}
 	return
 }

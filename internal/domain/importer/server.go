@@ -7,6 +7,7 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
@@ -29,6 +30,13 @@ var (
 	retryBackoff = sched.Backoff{Initial: 50 * time.Millisecond, Max: 5 * time.Second}
 )
 
+// Controller is a node's access to the controllers. *controlapi.Client implements it.
+type Controller interface {
+	RequestPermit(request controlapi.PermitRequest) (controlapi.Permit, error)
+	ReturnPermit(permit controlapi.Permit)
+	Report(report controlapi.Report) error
+}
+
 // Dependencies holds what only imports need of a node.
 type Dependencies struct {
 	// Objects must have the encryption keys.
@@ -37,8 +45,7 @@ type Dependencies struct {
 	OpenSource SourceOpener
 	// SelectEncryption returns the default of a bucket.
 	SelectEncryption func(*catalog.Bucket) object.Encryption
-	// StartBackfill asks the controllers for a new run of a linked bucket.
-	StartBackfill func(catalog.BucketID) error
+	Controller       Controller
 	// MaxBatchKeyCount, unless it is 0, lets a simulation reach many batches with few keys.
 	MaxBatchKeyCount int
 }

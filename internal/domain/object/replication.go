@@ -51,15 +51,29 @@ func (s *Service) AcknowledgeHistory(key catalog.Key, link *catalog.Link, histor
 	return err
 }
 
+// findDeletedVersion returns nil unless the key has the version id that the other site has removed at deletedAt.
+func (k *KeyImport) findDeletedVersion(id VersionID, deletedAt int64) *machine.Descriptor {
+	if index := machine.FindVersionIndex(k.value.Versions, machine.Selector{IsNull: true}); id == NullVersion && index >= 0 {
+		if null := &k.value.Versions[index]; null.ModifiedAt().UnixMilli() <= deletedAt+machine.MaxClockOffset.Milliseconds() {
+			return null
+		}
+	}
+	return k.findDescriptor(SourceVersion{ID: id})
+}
+
+// FindDeletionTarget returns the version that MirrorDeletion with the same arguments can remove, or nil.
+func (k *KeyImport) FindDeletionTarget(id VersionID, deletedAt int64) *Info {
+	stored := k.findDeletedVersion(id, deletedAt)
+	if stored == nil || k.value.HasAppliedDeletion(machine.MakeMirroredDeletion(k.condition, id, deletedAt, stored)) {
+		return nil
+	}
+	return new(stored.MakeInfo())
+}
+
 // MirrorDeletion repeats the other site's removal of the version id at deletedAt, in Unix milliseconds. The version may be absent.
 // The error has CodeAccessDenied if it is locked.
 func (k *KeyImport) MirrorDeletion(id VersionID, deletedAt int64) error {
-	stored := k.findDescriptor(SourceVersion{ID: id})
-	if index := machine.FindVersionIndex(k.value.Versions, machine.Selector{IsNull: true}); id == NullVersion && index >= 0 {
-		if null := &k.value.Versions[index]; null.ModifiedAt().UnixMilli() <= deletedAt+machine.MaxClockOffset.Milliseconds() {
-			stored = null
-		}
-	}
+	stored := k.findDeletedVersion(id, deletedAt)
 	request := &machine.DeleteCommand{Selector: absentSelector, Mirror: machine.MakeMirroredDeletion(k.condition, id, deletedAt, stored)}
 	if stored != nil {
 		request.Selector = machine.Selector{Timestamp: stored.Timestamp, Nonce: stored.Nonce}

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/member"
@@ -99,9 +98,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 	defer services.Close()
 	imports := importer.NewServer(connection.Environment, c.Blobs.LocalNode, services.Records, c.Records, importer.Dependencies{
 		Objects: c.Objects, Listings: c.Listings, OpenSource: s3source.NewOpener(c.keys.OpenSecret), SelectEncryption: s3.SelectDefaultEncryption,
-		StartBackfill: func(bucket catalog.BucketID) error {
-			return connection.Client.Report(controlapi.Report{Backfill: bucket})
-		},
+		Controller: connection.Client,
 	}, mux)
 	defer imports.Close()
 	devices.closeOmittedDevices()

@@ -57,6 +57,13 @@ func MakeMirroredDeletion(condition ImportCondition, id VersionID, deletedAt int
 	return &MirroredDeletion{condition, removedSource{stored.ComputeSourceDigest(), stored.ModifiedAt().UnixMilli(), deletedAt}, id == NullVersion}
 }
 
+// HasAppliedDeletion reports whether the mark of v lists mirror, or a later deletion of its version.
+func (v *Value) HasAppliedDeletion(mirror *MirroredDeletion) bool {
+	return v.ImportMark != nil && slices.ContainsFunc(v.ImportMark.Removed, func(r removedSource) bool {
+		return r.Digest == mirror.Removed.Digest && r.DeletedAt >= mirror.Removed.DeletedAt
+	})
+}
+
 // mirrorDeletion moves the version to the trash if it is present. In any case, no import adds it afterwards.
 func (u *update) mirrorDeletion() error {
 	request := u.command.Delete
@@ -64,13 +71,11 @@ func (u *update) mirrorDeletion() error {
 	if err := u.admitImport(&mirror.Condition); err != nil {
 		return err
 	}
-	mark := u.value.ImportMark
 	// A restore of the trash may have followed the first delivery.
-	if slices.ContainsFunc(mark.Removed, func(r removedSource) bool {
-		return r.Digest == mirror.Removed.Digest && r.DeletedAt >= mirror.Removed.DeletedAt
-	}) {
+	if u.value.HasAppliedDeletion(mirror) {
 		return nil
 	}
+	mark := u.value.ImportMark
 	mark.addRemoved(mirror.Removed)
 	if mirror.IsNull {
 		mark.NullDeletedAt = max(mark.NullDeletedAt, mirror.Removed.DeletedAt)

@@ -5,6 +5,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/controller/state"
 	"ringstore/internal/service/controller/state/statetest"
 	"ringstore/internal/transport/rpc"
 )
@@ -44,4 +45,33 @@ func TestLinkOwnsItsTargetAndRole(t *testing.T) {
 	if !d.Map().IsTargetRemoved(target.ID) {
 		t.Error("the target has outlived its link")
 	}
+}
+
+func TestMirroredRemovalNeedsCurrentLinkAndNoLease(t *testing.T) {
+	f := newBreakerFixture(t, 10_000_000, 0)
+	requestPermit := func(class controlapi.RemovalClass, objectCount uint32, revision catalog.Revision, expected rpc.Code) {
+		t.Helper()
+		request := makePermitRequest(f.Driver, class, objectCount, f.bucket)
+		request.Lease, request.Removals[0].Revision = controlapi.Lease{}, revision
+		f.Execute(state.Command{Permit: request}, expected)
+	}
+	unlinked := f.Map().Revision
+	requestPermit(controlapi.RemovalMirroredDelete, 1, unlinked, rpc.CodeConflict)
+	f.Administer(makeLinkStart(f.bucket, catalog.Link{ID: "link"}), 0)
+	requestPermit(controlapi.RemovalMirroredDelete, 1, unlinked, rpc.CodeStaleMap)
+	requestPermit(controlapi.RemovalExpiry, 1, f.Map().Revision, rpc.CodeConflict)
+	// The cluster's hourly limit is 2%, and its daily limit 10%.
+	for _, limit := range []struct {
+		class       controlapi.RemovalClass
+		objectCount uint32
+	}{{controlapi.RemovalMirroredDelete, 200_000}, {controlapi.RemovalMirroredExpiry, 1_000_000}} {
+		requestPermit(limit.class, limit.objectCount, f.Map().Revision, 0)
+		requestPermit(limit.class, 1, f.Map().Revision, rpc.CodeConflict)
+		f.resetBreaker(controlapi.BreakerReset{})
+		f.resetBreaker(controlapi.BreakerReset{Tenant: 1})
+	}
+	f.Administer(controlapi.AdminChange{ChangeImport: &controlapi.ImportChange{Bucket: f.bucket, LinkMode: &controlapi.LinkMode{
+		PreviousRun: f.Map().FindBucket(f.bucket).Import.Run, IsPrimary: true, IsPaused: true,
+	}}}, 0)
+	requestPermit(controlapi.RemovalMirroredDelete, 1, f.Map().Revision, rpc.CodeConflict)
 }

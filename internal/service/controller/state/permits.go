@@ -64,7 +64,8 @@ func (s *State) checkPermit(request *controlapi.PermitRequest) error {
 	if guard.ChecksRemovals && request.Epoch != s.current.Epoch {
 		return s.refuseStale("request_epoch=%d current_epoch=%d", request.Epoch, s.current.Epoch)
 	}
-	if err := s.CheckLease(request.Lease); guard.ChecksRemovals && err != nil {
+	isMirrored := len(request.Removals) == 1 && request.Removals[0].Class.IsMirrored()
+	if err := s.CheckLease(request.Lease); guard.ChecksRemovals && err != nil && !isMirrored {
 		return err
 	}
 	if s.current.AreRemovalsPaused {
@@ -85,7 +86,8 @@ func (s *State) checkRemoval(removal controlapi.BucketRemoval) error {
 		s.current.ClusterVersion.Permits(rpc.GateEvents):
 	case bucket == nil:
 		return rpc.Errorf(rpc.CodeInvalid, "bucket_id=%d does not exist", removal.Bucket)
-	case removal.Class < controlapi.RemovalRedundant || removal.Class > controlapi.RemovalScheduledHiddenVersion,
+	case removal.Class < controlapi.RemovalRedundant || removal.Class > controlapi.RemovalMirroredExpiry,
+		removal.Class.IsMirrored() && !s.current.ClusterVersion.Permits(rpc.GateReplication),
 		removal.Class >= controlapi.RemovalPacedOrphan && s.current.ClusterVersion < rpc.ClusterVersion3:
 		return rpc.Errorf(rpc.CodeInvalid, "unknown removal_class=%d", removal.Class)
 	case removal.Revision < bucket.Revision || removal.Revision > s.current.Revision:
@@ -93,6 +95,8 @@ func (s *State) checkRemoval(removal controlapi.BucketRemoval) error {
 	case guard.ChecksPurgeOrders && removal.Class == controlapi.RemovalPurge && !s.isPurgeDue(bucket):
 		return rpc.Errorf(rpc.CodeConflict, "no purge is due for bucket_id=%d: state=%v purge_after_ms=%d cluster_time_ms=%d",
 			bucket.ID, bucket.State, bucket.PurgeAfter, s.persistent.ClusterTime)
+	case removal.Class.IsMirrored() && (bucket.Import.FindLink() == nil || !bucket.Import.AcceptsWrites()):
+		return rpc.Errorf(rpc.CodeConflict, "bucket_id=%d accepts no changes of another site", bucket.ID)
 	case removal.Class.IsExpiry() && bucket.State != catalog.BucketActive:
 		return rpc.Errorf(rpc.CodeConflict, "nothing expires in bucket_id=%d with state=%v", bucket.ID, bucket.State)
 	}
