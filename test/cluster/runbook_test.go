@@ -23,7 +23,8 @@ func (h *harness) runCommand(line string, expectedCode int, expected string) {
 	h.t.Helper()
 	ctx, cancel := context.WithTimeout(h.t.Context(), commandTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, h.Nodes()[0].Command[0], append(strings.Fields(line), "--config", h.Describe().AdminConfigPath)...)
+	command := exec.CommandContext(ctx, h.Nodes()[0].Command[0], strings.Fields(line)...)
+	command.Env = append(command.Environ(), "RINGSTORE_CONFIG="+h.Describe().AdminConfigPath)
 	output, err := command.CombinedOutput()
 	if command.ProcessState.ExitCode() != expectedCode || !strings.Contains(string(output), expected) {
 		h.t.Fatalf("ringstore %s: error=%v, expected exit_code=%d and %q in:\n%s", line, err, expectedCode, expected, output)

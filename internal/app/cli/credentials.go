@@ -16,7 +16,7 @@ import (
 
 func newCredentialsCommand() *cobra.Command {
 	return newGroupCommand("credentials", "Write new credentials and a configuration file for a process, or revoke credentials",
-		addDryRunFlag(newAdminCommand("revoke IDENTITY", "Permanently refuse the gateway-ID or admin-ID that join printed", revokeIdentity)),
+		addDryRunFlag(newAdminCommand("revoke IDENTITY", "Permanently refuse a gateway-ID, admin-ID or observer-ID", revokeIdentity)),
 		newReplaceAuthorityCommand(),
 		newIssueCommand("gateway", "Write the files of a stand-alone gateway", func(_ *invocation, issuer *admin.Issuer) ([]string, error) {
 			path, err := issuer.WriteGatewayFiles()

@@ -28,6 +28,7 @@ func newJoinCommand() *cobra.Command {
 		newJoinControllerCommand(),
 		newJoinRoleCommand(rpc.RoleGateway, "", "Join as a gateway without disks", nil),
 		newJoinRoleCommand(rpc.RoleAdmin, "", "Join as an administrator", nil),
+		newJoinRoleCommand(rpc.RoleObserver, "", "Join as a read-only administrator", nil),
 	)
 }
 
@@ -139,7 +140,7 @@ func newJoinRoleCommand(
 	tokenPath := command.Flags().String("token-file", "",
 		"`file` with the token, or - for standard input (default the value of $"+tokenVariable+")")
 	timeout := command.Flags().Duration("timeout", time.Minute, "timeout of the join")
-	if role != rpc.RoleAdmin {
+	if !role.IsOperator() {
 		config.AddTemplateFlags(command.Flags(), host.File)
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -174,7 +175,7 @@ func newJoinRoleCommand(
 func describeStartCommands(paths ...string) (lines string) {
 	for _, path := range paths {
 		role := strings.TrimSuffix(filepath.Base(path), ".toml")
-		if role == rpc.RoleAdmin.String() {
+		if role == rpc.RoleAdmin.String() || role == rpc.RoleObserver.String() {
 			lines += "\n  ringstore status --config " + quoteShellWord(path)
 		} else {
 			lines += fmt.Sprintf("\n  ringstore %s --config %s\t# or: systemctl enable --now ringstore-%[1]s", role, quoteShellWord(path))

@@ -20,7 +20,7 @@ func newTokenCommand() *cobra.Command {
 
 func newTokenCreateCommand() *cobra.Command {
 	var spec controlapi.TokenSpec
-	command := newAdminCommand("create ROLE", "Print a token for `ringstore join`; ROLE is node, controller, gateway or admin",
+	command := newAdminCommand("create ROLE", "Print a token for `ringstore join`; ROLE is node, controller, gateway, admin or observer",
 		func(in *invocation) error {
 			spec.Role = in.arguments[0]
 			token, status, err := in.client.CreateJoinToken(spec)
@@ -33,7 +33,7 @@ func newTokenCreateCommand() *cobra.Command {
 			}{status, token.Encode()}, token.Encode())
 		})
 	command.Example = "  ringstore token create node --uses 240 > node.token"
-	command.ValidArgs = []string{"node", "controller", "gateway", "admin"}
+	command.ValidArgs = []string{"node", "controller", "gateway", "admin", "observer"}
 	command.Flags().IntVar(&spec.MaxUseCount, "uses", 1, "number of hosts that may join")
 	command.Flags().DurationVar(&spec.Lifetime, "lifetime", time.Hour, "time until the token expires")
 	command.Flags().StringVar(&spec.NodeName, "existing", "",

@@ -19,7 +19,7 @@ const (
 )
 
 var (
-	reportMethod  = rpc.NewMethod[rpc.Empty, Report](rpc.NodeMethods+128, "activity.get_report", rpc.RoleAdmin)
+	reportMethod  = rpc.NewMethod[rpc.Empty, Report](rpc.NodeMethods+128, "activity.get_report", rpc.OperatorRoles)
 	forwardMethod = rpc.NewMethod[Traffic, rpc.Empty](rpc.NodeMethods+129, "activity.forward_traffic", rpc.RoleGateway)
 )
 

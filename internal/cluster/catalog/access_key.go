@@ -26,6 +26,13 @@ func (k *AccessKey) CoversBucket(bucket BucketID) bool {
 	return len(k.Buckets) == 0 || slices.Contains(k.Buckets, bucket)
 }
 
+// WithoutSecret returns a copy that can neither sign nor verify a request.
+func (k *AccessKey) WithoutSecret() *AccessKey {
+	redacted := *k
+	redacted.Secret, redacted.SealedSecret = "", nil
+	return &redacted
+}
+
 // IsRestricted reports whether the key may do less than its tenant.
 func (k *AccessKey) IsRestricted() bool { return k.IsReadOnly || k.IsAppendOnly || len(k.Buckets) > 0 }
 

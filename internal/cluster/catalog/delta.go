@@ -116,10 +116,18 @@ func decodeSettings(encodedDelta []byte) (*Settings, error) {
 	return &settings, err
 }
 
-// WithoutAccessKeys returns d as a process that authenticates no client may see it.
-func (d *Delta) WithoutAccessKeys() *Delta {
+// HasSecrets reports whether WithoutSecrets may omit a part of d.
+func (d *Delta) HasSecrets() bool {
+	return len(d.AccessKeys)+len(d.Targets) > 0 || slices.ContainsFunc(d.Buckets, func(bucket *Bucket) bool { return bucket.Import.IsOpen() })
+}
+
+// WithoutSecrets returns d as a process that authenticates no client may see it.
+func (d *Delta) WithoutSecrets() *Delta {
 	redacted := *d
 	redacted.AccessKeys = nil
+	for _, accessKey := range d.AccessKeys {
+		redacted.AccessKeys = append(redacted.AccessKeys, accessKey.WithoutSecret())
+	}
 	redacted.Targets, redacted.Buckets = omitCredentials(d.Targets), omitImportCredentials(d.Buckets)
 	return &redacted
 }

@@ -8,12 +8,12 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// ParseRevocableIdentity accepts the identity of a gateway or an administrator. A node and its daemon
+// ParseRevocableIdentity accepts the identity of a gateway, an administrator or an observer. A node and its daemon
 // are revoked through Node.IsRevoked instead.
 func ParseRevocableIdentity(identity string) (rpc.Peer, error) {
 	peer, err := rpc.ParsePeer(identity)
-	if err != nil || peer.Role != rpc.RoleGateway && peer.Role != rpc.RoleAdmin {
-		return rpc.Peer{}, rpc.Errorf(rpc.CodeInvalid, "identity=%.140q is not of the form gateway-ID or admin-ID", identity)
+	if err != nil || peer.Role != rpc.RoleGateway && !peer.Role.IsOperator() {
+		return rpc.Peer{}, rpc.Errorf(rpc.CodeInvalid, "identity=%.140q is not of the form gateway-ID, admin-ID or observer-ID", identity)
 	}
 	return peer, nil
 }

@@ -11,7 +11,7 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// LoadCredentials reads the credentials, and checks that they were issued for role and have not expired.
+// LoadCredentials reads the credentials, and checks that they were issued for one of the roles in role and have not expired.
 func (c Cluster) LoadCredentials(role rpc.Role) (*pki.Credentials, error) {
 	return c.loadCredentials(role, nil)
 }
@@ -22,13 +22,13 @@ func (c Cluster) loadCredentials(role rpc.Role, loadAuthority func() (*pki.Autho
 	switch {
 	case err != nil:
 		return nil, err
-	case credentials.Peer().Role != role:
+	case credentials.Peer().Role&role == 0:
 		return nil, fmt.Errorf("credentials=%q were issued to %v, expected role=%v", c.CredentialsPath, credentials.Peer(), role)
 	case time.Until(credentials.ExpiresAt()) > time.Second:
 		return credentials, nil
 	case loadAuthority == nil:
 		return nil, fmt.Errorf("credentials=%q expired at %v; check the clock, or obtain new ones with `ringstore join %v`",
-			c.CredentialsPath, credentials.ExpiresAt(), role)
+			c.CredentialsPath, credentials.ExpiresAt(), credentials.Peer().Role)
 	}
 	authority, err := loadAuthority()
 	if err != nil {
@@ -40,9 +40,9 @@ func (c Cluster) loadCredentials(role rpc.Role, loadAuthority func() (*pki.Autho
 // LoadAdminCredentials renews expired credentials if the file names the authority.
 func (a Admin) LoadAdminCredentials() (*pki.Credentials, error) {
 	if a.AuthorityPath == "" {
-		return a.LoadCredentials(rpc.RoleAdmin)
+		return a.LoadCredentials(rpc.OperatorRoles)
 	}
-	return a.loadCredentials(rpc.RoleAdmin, func() (*pki.Authority, error) { return pki.LoadAuthority(a.AuthorityPath) })
+	return a.loadCredentials(rpc.OperatorRoles, func() (*pki.Authority, error) { return pki.LoadAuthority(a.AuthorityPath) })
 }
 
 // MasterKeyFileName is the default name of a controller's master key.

@@ -13,7 +13,7 @@ const identityAttemptTimeout = queryAttemptTimeout / 2
 var (
 	RenewCertificateMethod = rpc.NewMethod[RenewalRequest, RenewalReply](rpc.ControllerMethods+64, "control.renew_certificate", followerRoles)
 	CreateTokenMethod      = rpc.NewMethod[TokenSpec, CreatedToken](rpc.ControllerMethods+65, "control.create_token", rpc.RoleAdmin)
-	ListTokensMethod       = rpc.NewMethod[rpc.Empty, TokenList](rpc.ControllerMethods+66, "control.list_tokens", rpc.RoleAdmin)
+	ListTokensMethod       = rpc.NewMethod[rpc.Empty, TokenList](rpc.ControllerMethods+66, "control.list_tokens", rpc.OperatorRoles)
 	RevokeTokenMethod      = rpc.NewMethod[TokenRevocation, TokenList](rpc.ControllerMethods+67, "control.revoke_token", rpc.RoleAdmin)
 )
 

@@ -7,7 +7,7 @@ import "time"
 
 // TokenSpec says which hosts a join token admits.
 type TokenSpec struct {
-	// Role is "node", "controller", "gateway" or "admin".
+	// Role is "node", "controller", "gateway", "admin" or "observer".
 	Role string `json:"role"`
 	// NodeName restricts a node token to the existing node with this name, whose credentials it issues again.
 	NodeName    string        `json:"node,omitempty"`

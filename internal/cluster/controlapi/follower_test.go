@@ -72,7 +72,7 @@ func startFollower(t *testing.T, m *catalog.Map, caller rpc.Peer, directory stri
 
 func publishAccessKey(t *testing.T, follower *Follower, id string) {
 	t.Helper()
-	delta := catalog.Delta{Revision: follower.Current().Revision + 1, AccessKeys: []*catalog.AccessKey{{ID: id}}}
+	delta := catalog.Delta{Revision: follower.Current().Revision + 1, AccessKeys: []*catalog.AccessKey{{ID: id, Secret: "secret"}}}
 	if err := follower.applyDeltas(&PollReply{Revision: delta.Revision, Deltas: [][]byte{delta.Encode()}}); err != nil {
 		t.Fatal(err)
 	}
@@ -90,8 +90,8 @@ func TestRevisionSpreadsWithoutControllers(t *testing.T) {
 		}
 		follower.RequestRevision(initial.Revision+1, rpc.NodePeer(1))
 		m, err := follower.WaitUntil(t.Context(), func(m *catalog.Map) bool { return m.Revision > initial.Revision })
-		if err != nil || (m.FindAccessKey("new-key") != nil) != (role == rpc.RoleGateway) {
-			t.Errorf("role=%v: error=%v; expected only the gateway to receive the key", role, err)
+		if err != nil || (m.FindAccessKey("new-key").Secret != "") != (role == rpc.RoleGateway) {
+			t.Errorf("role=%v: error=%v; expected only the gateway to receive the secret", role, err)
 		}
 	}
 }

@@ -16,8 +16,8 @@ const (
 	maxReplySize = 4 << 20
 )
 
-// MayReadAccessKeys reports whether a process with role receives the access keys.
-func MayReadAccessKeys(role rpc.Role) bool {
+// MayReadSecrets reports whether a process with role receives the secrets of access keys, targets and imports.
+func MayReadSecrets(role rpc.Role) bool {
 	return role&(rpc.RoleNode|rpc.RoleGateway|rpc.RoleAdmin) != 0
 }
 
@@ -31,14 +31,14 @@ type History struct {
 	size    int
 }
 
-type historyEntry struct{ complete, withoutAccessKeys []byte }
+type historyEntry struct{ complete, withoutSecrets []byte }
 
 // Append adds delta, whose encoding is encoded. After a gap in revisions, or a delta that fits no reply, it
 // forgets all older deltas.
 func (h *History) Append(delta *catalog.Delta, encoded []byte) {
 	entry := historyEntry{encoded, encoded}
-	if len(delta.AccessKeys)+len(delta.Targets) > 0 {
-		entry.withoutAccessKeys = delta.WithoutAccessKeys().Encode()
+	if delta.HasSecrets() {
+		entry.withoutSecrets = delta.WithoutSecrets().Encode()
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -80,10 +80,10 @@ func (h *History) ListDeltas(after, through catalog.Revision, role rpc.Role) [][
 		if size > maxReplySize {
 			break
 		}
-		if MayReadAccessKeys(role) {
+		if MayReadSecrets(role) {
 			deltas = append(deltas, entry.complete)
 		} else {
-			deltas = append(deltas, entry.withoutAccessKeys)
+			deltas = append(deltas, entry.withoutSecrets)
 		}
 	}
 	return deltas

@@ -9,7 +9,7 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-const followerRoles = rpc.RoleNode | rpc.RoleGateway | rpc.RoleDaemon | rpc.RoleAdmin
+const followerRoles = rpc.RoleNode | rpc.RoleGateway | rpc.RoleDaemon | rpc.OperatorRoles
 
 // The methods of the controllers. Only the leader serves them.
 var (
@@ -17,9 +17,9 @@ var (
 			AsLongPoll().AsVersionedQuery()
 	FetchSnapshotMethod = rpc.NewMethod[SnapshotRequest, SnapshotReply](rpc.ControllerMethods+1, "control.fetch_snapshot", followerRoles).
 				AsVersionedQuery()
-	GetStatusMethod    = rpc.NewMethod[rpc.Empty, Status](rpc.ControllerMethods+2, "control.get_status", rpc.RoleAdmin)
+	GetStatusMethod    = rpc.NewMethod[rpc.Empty, Status](rpc.ControllerMethods+2, "control.get_status", rpc.OperatorRoles)
 	AdministerMethod   = rpc.NewMethod[AdminChange, ChangeReply](rpc.ControllerMethods+3, "control.administer", rpc.RoleAdmin)
-	PreviewMethod      = rpc.NewMethod[MembershipChange, Preview](rpc.ControllerMethods+4, "control.preview", rpc.RoleAdmin)
+	PreviewMethod      = rpc.NewMethod[MembershipChange, Preview](rpc.ControllerMethods+4, "control.preview", rpc.OperatorRoles)
 	ChangeBucketMethod = rpc.NewMethod[BucketChange, ChangeReply](rpc.ControllerMethods+5, "control.change_bucket",
 		rpc.RoleNode|rpc.RoleGateway|rpc.RoleAdmin)
 	StartDevicesMethod    = rpc.NewMethod[StartRequest, StartReply](rpc.ControllerMethods+6, "control.start_devices", rpc.RoleNode)

@@ -34,7 +34,7 @@ type storedToken struct {
 	creator rpc.Peer
 	// attemptCounts holds, for each holder, the joins that are running or may have succeeded.
 	attemptCounts map[tokenHolder]int
-	// identities holds the identity of each holder that is a gateway, an administrator or an admitted node.
+	// identities holds the identity of each holder that is a gateway, an administrator, an observer or an admitted node.
 	identities map[tokenHolder]rpc.Peer
 }
 
@@ -68,7 +68,7 @@ func makeHolder(application Application) tokenHolder {
 func checkSpec(spec controlapi.TokenSpec) error {
 	switch peer, err := rpc.ParsePeer(spec.Role + "-0"); {
 	case err != nil || peer.Role == rpc.RoleDaemon:
-		return rpc.Errorf(rpc.CodeInvalid, "role=%q is not node, controller, gateway or admin", spec.Role)
+		return rpc.Errorf(rpc.CodeInvalid, "role=%q is not node, controller, gateway, admin or observer", spec.Role)
 	case spec.NodeName != "" && peer.Role != rpc.RoleNode:
 		return rpc.Errorf(rpc.CodeInvalid, "node=%q requires role=node, not %q", spec.NodeName, spec.Role)
 	case spec.MaxUseCount < 1 || spec.MaxUseCount > maxUseCount:
@@ -177,7 +177,7 @@ func (s *TokenStore) reserveUse(secret []byte, application Application, now time
 	case len(token.attemptCounts) >= spec.MaxUseCount && token.attemptCounts[holder] == 0:
 		return nil, rpc.Errorf(rpc.CodeForbidden, "the token has reached max_uses=%d; create another", spec.MaxUseCount)
 	}
-	if token.attemptCounts[holder] == 0 && application.Role&(rpc.RoleGateway|rpc.RoleAdmin) != 0 {
+	if token.attemptCounts[holder] == 0 && application.Role&(rpc.RoleGateway|rpc.OperatorRoles) != 0 {
 		token.identities[holder] = pki.NewIdentity(application.Role)
 	}
 	token.attemptCounts[holder]++

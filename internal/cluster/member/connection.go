@@ -64,14 +64,14 @@ func ConnectWithCredentials(
 		err = follower.Start(ctx, endpoint)
 	}
 	// An administrator must be able to find and revoke the nodes that prevent the activation.
-	if err == nil && credentials.Peer().Role != rpc.RoleAdmin {
+	if err == nil && !credentials.Peer().Role.IsOperator() {
 		err = waitForMinClusterVersion(ctx, follower)
 	}
 	if err != nil {
 		connection.Close()
 		return nil, err
 	}
-	if credentials.Peer().Role != rpc.RoleAdmin {
+	if !credentials.Peer().Role.IsOperator() {
 		follower.Subscribe(logEpochChange)
 	}
 	connection.Client = follower.Client()

@@ -23,7 +23,7 @@ const (
 )
 
 var (
-	getProgressMethod  = rpc.NewMethod[progressRequest, Progress](rpc.ImportMethods+0, "import.get_progress", rpc.RoleNode|rpc.RoleAdmin)
+	getProgressMethod  = rpc.NewMethod[progressRequest, Progress](rpc.ImportMethods+0, "import.get_progress", rpc.RoleNode|rpc.OperatorRoles)
 	runBatchMethod     = rpc.NewMethod[batchRequest, batchReply](rpc.ImportMethods+1, "import.run_batch", rpc.RoleNode)
 	applyChangesMethod = rpc.NewMethod[changesRequest, batchReply](rpc.ImportMethods+2, "import.apply_changes", rpc.RoleNode|rpc.RoleGateway)
 

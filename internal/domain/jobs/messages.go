@@ -12,7 +12,7 @@ import (
 var (
 	pollMethod   = rpc.NewMethod[DaemonStatus, jobList](rpc.JobMethods+1, "jobs.poll", rpc.RoleDaemon)
 	stepMethod   = rpc.NewMethod[stepRequest, StepResult](rpc.JobMethods+2, "jobs.run_step", rpc.RoleDaemon)
-	statusMethod = rpc.NewMethod[rpc.Empty, NodeStatus](rpc.JobMethods+3, "jobs.get_status", rpc.RoleAdmin)
+	statusMethod = rpc.NewMethod[rpc.Empty, NodeStatus](rpc.JobMethods+3, "jobs.get_status", rpc.OperatorRoles)
 )
 
 // Name names one kind of background work.

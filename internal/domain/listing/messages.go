@@ -17,7 +17,7 @@ import (
 const (
 	writerRoles = rpc.RoleNode | rpc.RoleDaemon
 	readerRoles = writerRoles | rpc.RoleGateway
-	usageRoles  = readerRoles | rpc.RoleAdmin
+	usageRoles  = readerRoles | rpc.OperatorRoles
 	// maxListLength is the array limit of the decoders in this file.
 	maxListLength = 4096
 	// maxBatchBytes is the size at which a batch of entries is closed.

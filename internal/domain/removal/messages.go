@@ -19,7 +19,7 @@ import (
 var (
 	planMethod    = rpc.NewMethod[planRequest, Plan](rpc.RemovalMethods+1, "removal.plan", rpc.RoleDaemon)
 	removeMethod  = rpc.NewMethod[Request, Result](rpc.RemovalMethods+2, "removal.remove", rpc.RoleDaemon)
-	logMethod     = rpc.NewMethod[LogQuery, LogPage](rpc.RemovalMethods+3, "removal.query_log", rpc.RoleAdmin)
+	logMethod     = rpc.NewMethod[LogQuery, LogPage](rpc.RemovalMethods+3, "removal.query_log", rpc.OperatorRoles)
 	restoreMethod = rpc.NewMethod[restoreRequest, RestoreResult](rpc.RemovalMethods+4, "removal.restore", rpc.RoleAdmin)
 	digestMethod  = rpc.NewMethod[restoreRequest, digestReply](rpc.RemovalMethods+6, "removal.read_restore_digest", rpc.RoleAdmin)
 )

@@ -34,7 +34,7 @@ var (
 	surveysMethod       = rpc.NewMethod[surveyRequest, controlapi.SurveyList](firstMethod+5, "redundancy.exchange_surveys", rpc.RoleDaemon)
 	assignmentsMethod   = rpc.NewMethod[assignmentPoll, Assignments](firstMethod+7, "redundancy.poll_assignments", rpc.RoleDaemon)
 	substituteMethod    = rpc.NewMethod[substituteRequest, substituteOffer](firstMethod+8, "redundancy.request_substitute", rpc.RoleNode)
-	degradedMethod      = rpc.NewMethod[loadRequest, partitionList](firstMethod+9, "redundancy.list_degraded", rpc.RoleAdmin)
+	degradedMethod      = rpc.NewMethod[loadRequest, partitionList](firstMethod+9, "redundancy.list_degraded", rpc.OperatorRoles)
 )
 
 // Counts holds numbers of objects by Health. Degraded includes the unavailable ones.

@@ -14,7 +14,7 @@ const callTimeout = 5 * time.Second
 
 var (
 	appendMethod    = rpc.NewMethod[appendRequest, rpc.Empty](rpc.StreamMethods+0, "stream.append", rpc.RoleNode)
-	getStatusMethod = rpc.NewMethod[statusRequest, Status](rpc.StreamMethods+1, "stream.get_status", rpc.RoleNode|rpc.RoleAdmin)
+	getStatusMethod = rpc.NewMethod[statusRequest, Status](rpc.StreamMethods+1, "stream.get_status", rpc.RoleNode|rpc.OperatorRoles)
 
 	retryBackoff = sched.Backoff{Initial: 10 * time.Millisecond, Max: time.Second}
 )

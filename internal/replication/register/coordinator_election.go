@@ -90,6 +90,10 @@ func (s *Server) checkCandidate(d destination, needsSpace bool) error {
 }
 
 func (s *Server) handleObserve(caller rpc.Peer, request *observeRequest) (reply *observeReply, err error) {
+	if caller.Role == rpc.RoleObserver {
+		// An observer finds the coordinator of a listing shard, but cannot have it replaced.
+		request = &observeRequest{Route: request.Route, WithBallots: request.WithBallots}
+	}
 	d, err := s.checkPrimaryRoute(caller, request.Route)
 	if err == nil {
 		err = d.checkActive(header{})

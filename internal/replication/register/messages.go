@@ -29,7 +29,7 @@ const (
 
 // Methods of an acceptor.
 var (
-	statusMethod   = rpc.NewMethod[header, statusReply](rpc.RegisterMethods, "register.status", rpc.RoleNode|rpc.RoleAdmin)
+	statusMethod   = rpc.NewMethod[header, statusReply](rpc.RegisterMethods, "register.status", rpc.RoleNode|rpc.OperatorRoles)
 	prepareMethod  = rpc.NewMethod[prepareRequest, statusReply](rpc.RegisterMethods+1, "register.prepare", rpc.RoleNode)
 	acceptMethod   = newAcceptMethod(rpc.RegisterMethods+2, "register.accept")
 	probeMethod    = newProbeMethod(rpc.RegisterMethods+3, "register.probe")
@@ -52,7 +52,7 @@ var (
 
 // Methods of a coordinator.
 var (
-	observeMethod     = rpc.NewMethod[observeRequest, observeReply](rpc.RegisterMethods+32, "register.observe", readerRoles)
+	observeMethod     = rpc.NewMethod[observeRequest, observeReply](rpc.RegisterMethods+32, "register.observe", readerRoles|rpc.RoleObserver)
 	updateMethod      = rpc.NewMethod[updateRequest, updateReply](rpc.RegisterMethods+33, "register.update", clientRoles)
 	resolveMethod     = rpc.NewMethod[resolveRequest, resolveReply](rpc.RegisterMethods+34, "register.resolve", readerRoles)
 	recoverMethod     = rpc.NewMethod[header, rpc.Empty](rpc.RegisterMethods+35, "register.recover", rpc.RoleNode)
@@ -70,7 +70,7 @@ var (
 	workMethod   = rpc.NewMethod[rpc.Empty, workReply](rpc.RegisterMethods+64, "register.list_work", maintenanceRoles)
 	bucketMethod = rpc.NewMethod[bucketRequest, bucketReply](rpc.RegisterMethods+65, "register.find_bucket", readerRoles)
 
-	undecidedMethod = rpc.NewMethod[rpc.Empty, undecidedReply](rpc.RegisterMethods+66, "register.list_undecided", rpc.RoleNode|rpc.RoleAdmin)
+	undecidedMethod = rpc.NewMethod[rpc.Empty, undecidedReply](rpc.RegisterMethods+66, "register.list_undecided", rpc.RoleNode|rpc.OperatorRoles)
 )
 
 // IsIdempotent reports whether a second delivery of a request of method is harmless.

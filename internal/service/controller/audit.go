@@ -20,8 +20,7 @@ func logAdminChange(logger *slog.Logger, caller rpc.Peer, change *controlapi.Adm
 		redacted.CreateTenant = &controlapi.TenantCreation{Name: creation.Name, AccessKey: catalog.AccessKey{ID: creation.AccessKey.ID}}
 	}
 	if accessKey := change.CreateAccessKey; accessKey != nil {
-		redacted.CreateAccessKey = new(*accessKey)
-		redacted.CreateAccessKey.Secret, redacted.CreateAccessKey.SealedSecret = "", nil
+		redacted.CreateAccessKey = accessKey.WithoutSecret()
 	}
 	if target := change.PutTarget; target != nil {
 		redacted.PutTarget = target.WithCredential(nil)

@@ -20,7 +20,7 @@ type downloadKind uint8
 
 const (
 	completeCatalog downloadKind = iota
-	catalogWithoutKeys
+	catalogWithoutSecrets
 	stateBackup
 )
 
@@ -84,13 +84,13 @@ func (l *leader) fetchSnapshot(caller rpc.Peer, request *controlapi.SnapshotRequ
 	if err := l.checkTrusted(); err != nil {
 		return nil, err
 	}
-	if caller.Role != rpc.RoleAdmin && l.isUnconfirmed() {
+	if !caller.Role.IsOperator() && l.isUnconfirmed() {
 		return nil, controlapi.ErrUnconfirmed
 	}
 	kind, current := completeCatalog, l.machine.getMap()
 	encode := func() []byte { return current.Snapshot().Append(nil) }
-	if !controlapi.MayReadAccessKeys(caller.Role) {
-		kind, encode = catalogWithoutKeys, func() []byte { return current.Snapshot().WithoutAccessKeys().Append(nil) }
+	if !controlapi.MayReadSecrets(caller.Role) {
+		kind, encode = catalogWithoutSecrets, func() []byte { return current.Snapshot().WithoutSecrets().Append(nil) }
 	}
 	if request.Offset != 0 {
 		return l.downloads.continueDownload(kind, request)

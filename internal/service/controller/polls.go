@@ -179,12 +179,12 @@ func (l *leader) answerPolls(polls ...heldPoll) {
 			continue
 		}
 		// An administrator needs a catalog for `status` and for a backup.
-		if awaitsWitnesses && poll.role != rpc.RoleAdmin {
+		if awaitsWitnesses && !poll.role.IsOperator() {
 			poll.respond(nil, controlapi.ErrUnconfirmed)
 			continue
 		}
 		reply := common
-		reply.IsUnconfirmed = poll.role == rpc.RoleAdmin && isUnconfirmed()
+		reply.IsUnconfirmed = poll.role.IsOperator() && isUnconfirmed()
 		l.machine.history.FillReply(&reply, poll.revision, poll.role)
 		reply.WaitDuration = time.Since(poll.receivedAt)
 		poll.respond(&reply, nil)

@@ -38,8 +38,12 @@ func TestFollowersReceiveTheCatalog(t *testing.T) {
 	c.syncFollower(node.Follower)
 	c.syncFollower(daemon)
 	for _, accessKey := range []catalog.AccessKey{firstKey, secondKey} {
-		if node.Current().FindAccessKey(accessKey.ID) == nil || daemon.Current().FindAccessKey(accessKey.ID) != nil {
-			t.Errorf("expected the node, and not the daemon, to have the key of tenant_id=%d", accessKey.Tenant)
+		hasSecret := func(m *catalog.Map) bool {
+			key := m.FindAccessKey(accessKey.ID)
+			return key.Secret != "" || key.SealedSecret != nil
+		}
+		if !hasSecret(node.Current()) || hasSecret(daemon.Current()) {
+			t.Errorf("expected the node, and not the daemon, to have the secret key of tenant_id=%d", accessKey.Tenant)
 		}
 	}
 	if m := daemon.Current(); m.FindBucketByName("photos") == nil || !m.HasRing(ring.Cold) {

@@ -10,7 +10,7 @@ import (
 // checkModulus is that of ISO 7064 MOD 97-10, which detects a wrong digit and two transposed ones.
 const checkModulus = 97
 
-// NewIdentity returns a gateway or an administrator with a random ID, which renewals keep and by
+// NewIdentity returns a gateway, an administrator or an observer with a random ID, which renewals keep and by
 // which it is revoked. The ID is not a secret.
 func NewIdentity(role rpc.Role) rpc.Peer {
 	return rpc.Peer{Role: role, ID: rand.Uint32N(math.MaxUint32/checkModulus)*checkModulus + 1}

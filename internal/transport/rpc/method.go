@@ -23,7 +23,16 @@ const (
 	RoleGateway
 	RoleDaemon
 	RoleAdmin
+	// RoleObserver is a read-only administrator, and needs GateCredentials. It is a caller only of methods that change nothing,
+	// and return neither a secret key nor the content of an object.
+	RoleObserver
 )
+
+// OperatorRoles holds the roles of the administrative commands and the console.
+const OperatorRoles = RoleAdmin | RoleObserver
+
+// IsOperator reports whether r is one of OperatorRoles.
+func (r Role) IsOperator() bool { return r&OperatorRoles != 0 }
 
 // Peer is the authenticated identity of a process.
 type Peer struct {

@@ -7,7 +7,7 @@ import (
 )
 
 // roleNames is indexed by the bit position of the role. The names are part of the certificate format.
-var roleNames = [...]string{"controller", "node", "gateway", "daemon", "admin"}
+var roleNames = [...]string{"controller", "node", "gateway", "daemon", "admin", "observer"}
 
 // String returns the names of the roles in the set, separated by "|".
 func (r Role) String() string {

@@ -76,7 +76,11 @@ func (t *transaction) changeSettings(assignments []string) error {
 }
 
 func (t *transaction) revokeIdentity(identity string) error {
-	if _, err := catalog.ParseRevocableIdentity(identity); err != nil {
+	peer, err := catalog.ParseRevocableIdentity(identity)
+	if err == nil && peer.Role == rpc.RoleObserver {
+		err = catalog.CheckCredentialsGate(t.current.ClusterVersion)
+	}
+	if err != nil {
 		return err
 	}
 	t.editCatalog().RevokedIdentities = []string{identity}

@@ -44,7 +44,7 @@ func TestImportNeverReopens(t *testing.T) {
 	if stored.Import.ID != first.ID || stored.Import.PermitsRun(first.Run) || stored.Configurations["kept"][0] != 1 || len(stored.Configurations) != 2 {
 		t.Errorf("bucket=%+v import=%+v, expected the same ID, a new run, and only the missing document added", stored, stored.Import)
 	}
-	if encoded := d.Map().Snapshot().WithoutAccessKeys().Encode(); bytes.Contains(encoded, []byte("-address")) {
+	if encoded := d.Map().Snapshot().WithoutSecrets().Encode(); bytes.Contains(encoded, []byte("-address")) {
 		t.Error("the catalog without access keys holds the credential of an import")
 	}
 	d.Administer(controlapi.AdminChange{OrderPurge: &controlapi.PurgeSelector{Bucket: bucket}}, 0)

@@ -41,7 +41,7 @@ func TestTargetChangesAreValidated(t *testing.T) {
 	if m := d.Map(); !m.IsTargetRemoved(id) || m.FindTargetByName("hook").ID == id || m.IsTargetRemoved(catalog.TargetID(m.Revision+1)) {
 		t.Errorf("targets=%+v, expected a new ID, and only target_id=%d removed", m.Targets, id)
 	}
-	if encoded := d.Map().Snapshot().WithoutAccessKeys().Encode(); bytes.Contains(encoded, []byte("-address")) {
+	if encoded := d.Map().Snapshot().WithoutSecrets().Encode(); bytes.Contains(encoded, []byte("-address")) {
 		t.Error("the catalog without access keys holds the address of a target")
 	}
 }
