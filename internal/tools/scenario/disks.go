@@ -20,30 +20,16 @@ const (
 	stoppedDiskConcurrency = 16
 )
 
-// openDisks returns the disks that it has opened, also with an error.
-func (r *run) openDisks(h host) (disks []*diskcheck.Disk, err error) {
+func (r *run) readDisks(h host) (disks []*diskcheck.Disk, err error) {
 	m := r.getMap()
 	for _, name := range h.node.ListDevices() {
-		disk, err := diskcheck.OpenDisk(filepath.Join(h.node.DataDirectory, name), m.ClusterID, m.FindDeviceByName(h.id, name))
+		disk, err := diskcheck.ReadDisk(filepath.Join(h.node.DataDirectory, name), m.ClusterID, m.FindDeviceByName(h.id, name))
 		if err != nil {
-			return disks, err
+			return nil, err
 		}
 		disks = append(disks, disk)
 	}
 	return disks, nil
-}
-
-func closeDisks(disks []*diskcheck.Disk) (err error) {
-	for _, d := range disks {
-		err = errors.Join(err, d.Close())
-	}
-	return err
-}
-
-// readDisks returns closed disks.
-func (r *run) readDisks(h host) ([]*diskcheck.Disk, error) {
-	disks, err := r.openDisks(h)
-	return disks, errors.Join(err, closeDisks(disks))
 }
 
 // runWhilePaused calls action while the disk of a node does not change.
@@ -58,14 +44,13 @@ func runWhilePaused(h host, action func() error) error {
 	return errors.Join(action(), h.node.Resume())
 }
 
-// collectDisks returns the disks that it has opened, also with an error.
-func collectDisks(hosts []host, concurrency int, open func(host) ([]*diskcheck.Disk, error)) ([]*diskcheck.Disk, error) {
+func collectDisks(hosts []host, concurrency int, read func(host) ([]*diskcheck.Disk, error)) ([]*diskcheck.Disk, error) {
 	var group errgroup.Group
 	group.SetLimit(concurrency)
 	disks := make([][]*diskcheck.Disk, len(hosts))
 	for index, h := range hosts {
 		group.Go(func() (err error) {
-			disks[index], err = open(h)
+			disks[index], err = read(h)
 			return err
 		})
 	}
@@ -73,7 +58,7 @@ func collectDisks(hosts []host, concurrency int, open func(host) ([]*diskcheck.D
 	return slices.Concat(disks...), err
 }
 
-// snapshotDisks pauses each node while it reads its disk. The results are closed.
+// snapshotDisks pauses each node while it reads its disk.
 func (r *run) snapshotDisks(hosts ...host) ([]*diskcheck.Disk, error) {
 	return collectDisks(hosts, pausedDiskConcurrency, func(h host) (disks []*diskcheck.Disk, err error) {
 		if err := r.ctx.Err(); err != nil {
@@ -101,15 +86,19 @@ func (r *run) checkStoppedDisks() error {
 	}
 	r.addCount("refused_removals", int(status.RefusedRemovalCount))
 	r.logEvent("repair has finished at ring epoch %d; stopped every process", m.Epoch)
-	disks, err := collectDisks(r.listHosts(), stoppedDiskConcurrency, r.openDisks)
-	if err == nil {
-		summary := diskcheck.CheckDisks(m, disks, r.addViolation)
-		r.addCount("records_on_disk", summary.RecordCount)
-		r.addCount("anchored_blobs_on_disk", summary.AnchoredBlobCount)
-		r.addCount("verified_copies_on_disk", summary.CopyCount)
-		r.logEvent("read %d disks: %d object records reference %d verified copies", len(disks), summary.RecordCount, summary.CopyCount)
+	disks, err := collectDisks(r.listHosts(), stoppedDiskConcurrency, r.readDisks)
+	if err != nil {
+		return err
 	}
-	return errors.Join(err, closeDisks(disks))
+	summary, err := diskcheck.CheckDisks(m, disks, r.addViolation)
+	if err != nil {
+		return err
+	}
+	r.addCount("records_on_disk", summary.RecordCount)
+	r.addCount("anchored_blobs_on_disk", summary.AnchoredBlobCount)
+	r.addCount("verified_copies_on_disk", summary.CopyCount)
+	r.logEvent("read %d disks: %d object records reference %d verified copies", len(disks), summary.RecordCount, summary.CopyCount)
+	return nil
 }
 
 // restoreDiskImage restarts the node from the result of saveDiskImage, and deletes that.

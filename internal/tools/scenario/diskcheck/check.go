@@ -2,6 +2,7 @@ package diskcheck
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -25,7 +26,7 @@ type extentID struct {
 
 // CheckDisks requires a quorum of copies of every live record, and all 3 or 12 copies of every extent that
 // one references. disks holds all devices of a cluster that was stopped after its repairs and checkpoints.
-func CheckDisks(m *catalog.Map, disks []*Disk, report Reporter) (summary Summary) {
+func CheckDisks(m *catalog.Map, disks []*Disk, report Reporter) (summary Summary, err error) {
 	copies := map[extentID][]Copy{}
 	for _, d := range disks {
 		for _, stored := range d.Copies {
@@ -35,11 +36,15 @@ func CheckDisks(m *catalog.Map, disks []*Disk, report Reporter) (summary Summary
 	}
 	entries := selectChosenRecords(m, disks, report)
 	objects := newOfflineService(m, disks, entries)
+	defer func() { err = errors.Join(err, objects.closeDisks()) }()
 	for _, entry := range entries {
 		if entry.Key.Kind() != catalog.KindObject || !entry.Record.IsLive() {
 			continue
 		}
 		summary.RecordCount++
+		if err := objects.openHolders(entry); err != nil {
+			return summary, err
+		}
 		references, err := objects.ListReferences(entry.Key, entry.Record)
 		if err != nil {
 			report("lost-object", fmt.Sprintf("key=%v: %v", entry.Key, err))
@@ -62,7 +67,7 @@ func CheckDisks(m *catalog.Map, disks []*Disk, report Reporter) (summary Summary
 			}
 		}
 	}
-	return summary
+	return summary, nil
 }
 
 // hasLiveRecord requires entries in key order.

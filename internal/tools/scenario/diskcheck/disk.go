@@ -26,43 +26,47 @@ type Copy struct {
 	IsLive bool
 }
 
-// Disk holds the contents of one device. Its fields stay valid after Close.
+// Disk holds the contents of one device. It keeps no file open.
 type Disk struct {
 	ID      ring.DeviceID
 	Records []register.Entry
 	Copies  []Copy
 
 	checkpoints map[ring.PartitionID]version.Version
-	store       *storage.Device
-	blobs       *blob.Device
+	options     storage.Options
 }
 
-// OpenDisk reads every record and copy in directory, and changes nothing. The caller must Close the result.
-func OpenDisk(directory, clusterID string, device *catalog.Device) (*Disk, error) {
-	store, err := storage.Open(storage.Options{
+// ReadDisk reads every record and copy in directory, and changes nothing.
+func ReadDisk(directory, clusterID string, device *catalog.Device) (*Disk, error) {
+	d := &Disk{ID: device.ID, options: storage.Options{
 		Directory: directory, ClusterID: clusterID, DeviceID: uint32(device.ID), DeviceNonce: device.Nonce, ReadOnly: true, CacheBytes: 4 << 20,
 		Logger: slog.New(slog.DiscardHandler),
-	})
+	}}
+	store, err := d.openStore()
 	if err != nil {
-		return nil, fmt.Errorf("open directory=%q: %w", directory, err)
+		return nil, err
 	}
-	d := &Disk{ID: device.ID, store: store, blobs: blob.NewDevice(device.ID, latestIncarnation, store)}
 	var recordsErr, checkpointsErr error
 	d.Records, recordsErr = register.ReadStoredRecords(store)
 	d.checkpoints, checkpointsErr = register.ReadStoredCheckpoints(store)
-	if err := errors.Join(recordsErr, checkpointsErr, d.readCopies()); err != nil {
-		return nil, errors.Join(fmt.Errorf("read directory=%q: %w", directory, err), d.Close())
+	if err := errors.Join(recordsErr, checkpointsErr, d.readCopies(blob.NewDevice(d.ID, latestIncarnation, store)), store.Close()); err != nil {
+		return nil, fmt.Errorf("read directory=%q: %w", directory, err)
 	}
 	return d, nil
 }
 
-// Close closes the files of d.
-func (d *Disk) Close() error { return d.store.Close() }
+func (d *Disk) openStore() (*storage.Device, error) {
+	store, err := storage.Open(d.options)
+	if err != nil {
+		return nil, fmt.Errorf("open directory=%q: %w", d.options.Directory, err)
+	}
+	return store, nil
+}
 
-func (d *Disk) readCopies() error {
-	partitions, err := d.blobs.ListPartitions()
+func (d *Disk) readCopies(blobs *blob.Device) error {
+	partitions, err := blobs.ListPartitions()
 	for _, partition := range partitions {
-		err = errors.Join(err, d.blobs.ScanCopies(partition, "", "", func(info blob.CopyInfo) bool {
+		err = errors.Join(err, blobs.ScanCopies(partition, "", "", func(info blob.CopyInfo) bool {
 			d.Copies = append(d.Copies, Copy{
 				blob.Address{Partition: partition, Owner: info.Owner, CopyID: info.Header.CopyID()}, d.ID, info.IsLive(),
 			})
@@ -71,7 +75,7 @@ func (d *Disk) readCopies() error {
 	}
 	for index := range d.Copies {
 		stored := &d.Copies[index]
-		stored.IsLive = stored.IsLive && d.blobs.VerifyCopy(stored.Address) == nil
+		stored.IsLive = stored.IsLive && blobs.VerifyCopy(stored.Address) == nil
 	}
 	return err
 }
