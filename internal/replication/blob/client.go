@@ -68,6 +68,15 @@ func (c *Client) makeExtentDeadline() time.Time {
 	return c.environment.Runtime.Now().Add(extentTimeout)
 }
 
+// isRetryable reports whether a transfer that no other device can complete asks device again after err. A process that resumes
+// after a long pause finds all of its connections closed, so every device is unreachable until it has been redialed.
+func (c *Client) isRetryable(device ring.DeviceID, err error) bool {
+	if !rpc.RetryUnreachable.Covers(err) {
+		return transferRetry.Covers(err)
+	}
+	return !c.isBackground() && !rpc.IsConnectionRefused(err) && !c.environment.IsKnownDown(c.environment.Maps.Current(), device)
+}
+
 // waitBeforeRetry returns false, without waiting, if retryCount or deadline permits no further attempt.
 func (c *Client) waitBeforeRetry(retryCount int, deadline time.Time) bool {
 	return retryCount < maxRetryCount && retryBackoff.SleepBefore(c.environment.Runtime, retryCount, deadline)

@@ -269,7 +269,7 @@ func (r *extentReader) waitForResults() {
 
 func (r *extentReader) applyResult(sender *source, reply *readReply, err error) {
 	if err != nil {
-		sender.excluded, r.lastErr, r.mayRetry = allFragments, err, r.mayRetry || transferRetry.Covers(err)
+		sender.excluded, r.lastErr, r.mayRetry = allFragments, err, r.mayRetry || r.client.isRetryable(sender.device, err)
 		r.isRouteStale = r.isRouteStale || isStaleMap(err)
 		return
 	}

@@ -78,13 +78,13 @@ func (w *extentWriter) continuePuts(deadline time.Time) (Receipts, error) {
 			w.puts.RecordSuccess()
 			return w.makeReceipts(durable), nil
 		}
-		if w.retryCount < staleRetryCount && w.retryFailures(isStaleMap, deadline) {
+		if w.retryCount < staleRetryCount && w.retryFailures(func(_ ring.DeviceID, err error) bool { return isStaleMap(err) }, deadline) {
 			continue
 		}
 		if planned, isFeasible := w.planAssignment(); isFeasible {
 			w.sendCopies(planned)
 			w.puts.Wait(len(w.attempts), time.Time{})
-		} else if !w.retryFailures(transferRetry.Covers, deadline) {
+		} else if !w.retryFailures(w.client.isRetryable, deadline) {
 			if w.header.Extent < uploadWindow && w.waitForRefusals() {
 				return nil, fmt.Errorf("%w: %w", ErrNothingStored, w.makeError(durable))
 			}
@@ -180,10 +180,10 @@ func (w *extentWriter) sendCopies(planned assignment) {
 
 // retryFailures waits, and then forgets the failures that match. It returns false if there is none,
 // or if no retry is left.
-func (w *extentWriter) retryFailures(matches func(error) bool, deadline time.Time) bool {
+func (w *extentWriter) retryFailures(matches func(ring.DeviceID, error) bool, deadline time.Time) bool {
 	var selected []int
-	for index := range w.attempts {
-		if _, err := w.puts.Result(index); w.puts.State(index) == quorum.Failed && matches(err) {
+	for index, attempt := range w.attempts {
+		if _, err := w.puts.Result(index); w.puts.State(index) == quorum.Failed && matches(attempt.device, err) {
 			selected = append(selected, index)
 		}
 	}

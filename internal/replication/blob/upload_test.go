@@ -10,6 +10,7 @@ import (
 	"testing/iotest"
 	"time"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
@@ -132,6 +133,35 @@ func TestUploadWithFailedDevices(t *testing.T) {
 			})
 		}
 	}
+}
+
+// redialingTransport fails every call until connectedAt, as an rpc.Endpoint does whose connections have all been closed.
+type redialingTransport struct {
+	rpc.Transport
+	runtime     sched.Runtime
+	connectedAt time.Time
+}
+
+func (r *redialingTransport) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Message, deadline time.Time, done func(rpc.Message, error)) {
+	if r.runtime.Now().Before(r.connectedAt) {
+		r.runtime.Go(func() { done(nil, rpc.Errorf(rpc.CodeUnreachable, "peer=%v: EOF", peer)) })
+		return
+	}
+	r.Transport.Send(peer, method, request, deadline, done)
+}
+
+func TestTransfersWaitForRedials(t *testing.T) {
+	const redialDuration = 200 * time.Millisecond
+	runForPolicies(t, func(_ *testing.T, c *testCluster) {
+		transport := &redialingTransport{c.client.environment.Transport, c.gateway, c.gateway.Now().Add(redialDuration)}
+		c.client.environment.Transport = transport
+		upload, contents := c.uploadBlob(100_000)
+		c.checkWriteRuleOnDisks(upload.Ref)
+
+		c.client = NewClient(c.client.environment)
+		transport.connectedAt = c.gateway.Now().Add(redialDuration)
+		c.checkContents(upload.Ref, contents)
+	})
 }
 
 func TestUploadFollowsNewPlacement(t *testing.T) {
