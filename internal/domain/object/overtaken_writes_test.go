@@ -45,6 +45,18 @@ func TestOvertakenPutPrecedesNextOverwrite(t *testing.T) {
 	})
 }
 
+// A key with one write per second has a gap of 3 s in 5% of the cases.
+func TestOvertakenPutWaitsForLateOverwrite(t *testing.T) {
+	runWithBothPolicies(t, func(_ *testing.T, f *fixture) {
+		next := f.makeData(100)
+		finishPut := f.startOvertakenPut(f.makeData(100), f.makeData(100))
+		f.runtime.Sleep(6 * time.Second)
+		testutil.MustSucceed(f.gateway.Put(PutInput{Target: f.receiveRequest(), Payload: makePayload(next)}))
+		testutil.MustSucceed(finishPut())
+		f.checkContents(GetInput{}, next)
+	})
+}
+
 func TestOvertakenPutPrecedesNoOtherWrite(t *testing.T) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		current := f.makeData(100)

@@ -12,8 +12,9 @@ import (
 // in progress, so that order is linearizable whatever the clocks say.
 
 const (
-	// deferralTimeout is the wait for the next overwrite after which an overtaken write is refused.
-	deferralTimeout = 3 * time.Second
+	// deferralTimeout is the wait for the next overwrite after which an overtaken write is refused. It ends before the
+	// callTimeout of the gateway, which would start a new ballot.
+	deferralTimeout = 8 * time.Second
 	// maxInsertedCount bounds the deferred updates before one overwrite, so that their versions fit into the record.
 	maxInsertedCount = 8
 )
