@@ -16,6 +16,9 @@ const (
 	minSuspicionDelay     = 30 * time.Millisecond
 	stalledSuspicionDelay = 100 * time.Millisecond
 	maxSuspicionDelay     = 2 * time.Second
+	// maxUnconfirmedRoundTrip is the longest round trip that counts for a peer without a repeated ping. A slow link delays the
+	// repetition too, but a peer that has stalled answers it at once.
+	maxUnconfirmedRoundTrip = 100 * time.Millisecond
 )
 
 // liveness decides when a silent connection is pinged, suspected and closed. It does no I/O.
@@ -28,6 +31,10 @@ type liveness struct {
 	pingSentAt instant
 	// waitingSince is pingSentAt, moved forward whenever this process was stalled.
 	waitingSince instant
+	// repeatedAt is the time of the unanswered repetition of a slow ping, or 0. If isSampleReplaced is set, the repetition counts
+	// for the sharedRoundTrip in place of that ping.
+	repeatedAt       instant
+	isSampleReplaced bool
 }
 
 // observation is the input of liveness.decide.
@@ -98,15 +105,43 @@ func (r *remotePeer) getSuspicionDelay(now instant) time.Duration {
 
 func (c *connection) recordPong(now instant) {
 	c.mutex.Lock()
-	sentAt := c.liveness.pingSentAt
-	c.liveness.pingSentAt = 0
-	c.mutex.Unlock()
-	if sentAt != 0 {
-		c.endpoint.roundTrip.addSample(now-sentAt, now)
-		// The cap keeps one long pause of the peer from delaying the detection of the next.
-		sample := min(now-sentAt, c.remote.getSuspicionDelay(now))
-		c.remote.roundTrip.Store(max(int64(sample), c.remote.roundTrip.Load()*3/4))
+	defer c.mutex.Unlock()
+	if c.liveness.recordPong(c.remote, now) {
+		pingCounter.Inc()
+		c.enqueueLocked(outboundFrame{kind: framePing})
 	}
+}
+
+// recordPong updates the round trips of remote and of its endpoint, and reports whether the ping must be repeated.
+func (l *liveness) recordPong(remote *remotePeer, now instant) (needsRepetition bool) {
+	shared := &remote.endpoint.roundTrip
+	switch {
+	case l.repeatedAt != 0:
+		sample := now - l.repeatedAt
+		l.repeatedAt = 0
+		if l.isSampleReplaced {
+			shared.addSample(sample, now)
+		}
+		remote.addSample(sample, now)
+	case l.pingSentAt != 0:
+		sample := now - l.pingSentAt
+		l.pingSentAt, l.isSampleReplaced, needsRepetition = 0, false, sample > maxUnconfirmedRoundTrip
+		if needsRepetition {
+			// Prompt peers get no pings, so the stalls of one peer would otherwise look like an overload of all.
+			l.repeatedAt, l.isSampleReplaced = now, shared.lastSlowPeer.Swap(remote) == remote
+		}
+		if !l.isSampleReplaced {
+			shared.addSample(sample, now)
+		}
+		remote.addSample(min(sample, maxUnconfirmedRoundTrip), now)
+	}
+	return needsRepetition
+}
+
+func (r *remotePeer) addSample(sample time.Duration, now instant) {
+	// The cap keeps one long pause of the peer from delaying the detection of the next.
+	sample = min(sample, r.getSuspicionDelay(now))
+	r.roundTrip.Store(max(int64(sample), r.roundTrip.Load()*3/4))
 }
 
 func (c *connection) sweep(now instant, wasStalled bool) {

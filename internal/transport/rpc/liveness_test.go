@@ -95,3 +95,36 @@ func TestBaseDelayIsShortOnlyWithoutRecentStalls(t *testing.T) {
 		}
 	}
 }
+
+func TestSuspicionDelayFollowsSlowPeersButNotRepeatedStalls(t *testing.T) {
+	const slowRoundTrip, promptRoundTrip = 1500 * time.Millisecond, time.Millisecond
+	for _, test := range []struct {
+		name               string
+		peerCount          int
+		repeatedRoundTrip  time.Duration
+		minDelay, maxDelay time.Duration
+	}{
+		{"one peer stalls", 1, promptRoundTrip, stalledSuspicionDelay, 400 * time.Millisecond},
+		{"one link is slow", 1, slowRoundTrip, slowRoundTrip, maxSharedSuspicionDelay},
+		{"all peers stall", 4, promptRoundTrip, slowRoundTrip, maxSharedSuspicionDelay},
+	} {
+		endpoint, now := &Endpoint{}, time.Hour
+		peers := make([]remotePeer, test.peerCount)
+		for index := range 40 {
+			remote, l := &peers[index%len(peers)], liveness{pingSentAt: now}
+			remote.endpoint = endpoint
+			now += slowRoundTrip
+			if !l.recordPong(remote, now) {
+				t.Fatalf("%s: a ping of round_trip=%v is not repeated", test.name, slowRoundTrip)
+			}
+			now += test.repeatedRoundTrip
+			if l.recordPong(remote, now) {
+				t.Fatalf("%s: a repetition is repeated", test.name)
+			}
+		}
+		delay := max(peers[0].getSuspicionDelay(now), endpoint.roundTrip.getSuspicionDelay(now))
+		if delay < test.minDelay || delay > test.maxDelay {
+			t.Errorf("%s: suspicion_delay=%v, expected %v to %v", test.name, delay, test.minDelay, test.maxDelay)
+		}
+	}
+}

@@ -23,6 +23,8 @@ type sharedRoundTrip struct {
 	mean, sampledAt atomic.Int64
 	// marginEndsAt is the instant at which the margin for recent stalls has decayed, or 0 before the first sample.
 	marginEndsAt atomic.Int64
+	// lastSlowPeer is the last peer whose ping took over maxUnconfirmedRoundTrip.
+	lastSlowPeer atomic.Pointer[remotePeer]
 }
 
 // recordStall notes that this process or a peer has not run for duration.
