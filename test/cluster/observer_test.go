@@ -26,6 +26,8 @@ var observerMethods = map[rpc.MethodID]string{
 	rpc.ControllerMethods + 64: "control.renew_certificate",
 	rpc.ControllerMethods + 66: "control.list_tokens",
 	rpc.ControllerMethods + 80: "control.list_controllers",
+	rpc.ControllerMethods + 97: "control.get_traffic",
+	rpc.ControllerMethods + 98: "control.list_key_uses",
 	rpc.RegisterMethods + 0:    "register.status",
 	rpc.RegisterMethods + 32:   "register.observe",
 	rpc.RegisterMethods + 66:   "register.list_undecided",

@@ -17,7 +17,7 @@ import (
 
 const (
 	bucketHeader = "BUCKET\tID\tTENANT\tPOLICY\tSTATE"
-	keyHeader    = "ACCESS KEY\tTENANT\tACCESS\tBUCKETS\tPREFIXES\tCREATED\tEXPIRES\tLABEL"
+	keyHeader    = "ACCESS KEY\tTENANT\tACCESS\tBUCKETS\tPREFIXES\tCREATED\tEXPIRES\tLAST USED\tLABEL"
 )
 
 func newTenantCommand() *cobra.Command {
@@ -115,7 +115,7 @@ func listKeyCells(key admin.Key) []any {
 	formatTime := func(moment time.Time) string { return selectText(moment.IsZero(), "-", moment.Format(time.RFC3339)) }
 	return []any{
 		key.AccessKey, key.TenantName, describeKeyAccess(key.KeyScope) + selectText(key.WebIdentity.Issuer == "", "", ", OIDC"), buckets, prefixes,
-		formatTime(key.CreatedAt), formatTime(key.ExpiresAt), cmp.Or(key.Label, "-"),
+		formatTime(key.CreatedAt), formatTime(key.ExpiresAt), formatTime(key.LastUsedAt), cmp.Or(key.Label, "-"),
 	}
 }
 

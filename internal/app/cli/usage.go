@@ -10,18 +10,30 @@ import (
 )
 
 func newUsageCommand() *cobra.Command {
-	return newAdminCommand("usage [TENANT]", "Show the objects and bytes of all tenants and buckets, hot and cold",
-		func(in *invocation) error {
-			report, err := in.client.GetUsage(in.Context(), in.Flags().Arg(0))
-			if err != nil {
-				return err
-			}
-			err = printResult(in.Command, report, func(writer io.Writer) { writeUsageReport(writer, report) })
-			if err == nil && report.FailedBucketCount > 0 {
-				return fmt.Errorf("the sums omit bucket_count=%d whose listing index did not answer", report.FailedBucketCount)
-			}
-			return err
-		})
+	command := newAdminCommand("usage [TENANT]", "Show the objects and bytes of all tenants and buckets, or with --from their traffic", showUsage)
+	command.Example = "  ringstore usage --from 2027-01-01 --to 2027-01-31 --csv > january.csv"
+	command.Flags().String("from", "", "show each tenant's requests and transferred bytes from this UTC `date`, such as 2027-01-01")
+	command.Flags().String("to", "", "last `date` of the period of --from (default today)")
+	command.Flags().Bool("csv", false, "print the result of --from as CSV")
+	return command
+}
+
+func showUsage(in *invocation) error {
+	if in.Flags().Changed("from") {
+		return showTraffic(in)
+	}
+	if in.Flags().Changed("to") || in.isFlagTrue("csv") {
+		return newUsageError("--to and --csv require --from")
+	}
+	report, err := in.client.GetUsage(in.Context(), in.Flags().Arg(0))
+	if err != nil {
+		return err
+	}
+	err = printResult(in.Command, report, func(writer io.Writer) { writeUsageReport(writer, report) })
+	if err == nil && report.FailedBucketCount > 0 {
+		return fmt.Errorf("the sums omit bucket_count=%d whose listing index did not answer", report.FailedBucketCount)
+	}
+	return err
 }
 
 func writeUsageReport(writer io.Writer, report *admin.UsageReport) {

@@ -28,8 +28,10 @@ type Key struct {
 	SecretKey  string `json:"secret_key,omitempty"`
 	Label      string `json:"label,omitempty"`
 	// CreatedAt is zero for a key that is older than rpc.GateCredentials, and in the result of the creation.
-	CreatedAt   time.Time   `json:"created_at,omitzero"`
-	ExpiresAt   time.Time   `json:"expires_at,omitzero"`
+	CreatedAt time.Time `json:"created_at,omitzero"`
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// LastUsedAt is rounded down to a minute. It is zero if no gateway has reported a use.
+	LastUsedAt  time.Time   `json:"last_used_at,omitzero"`
 	WebIdentity WebIdentity `json:"oidc,omitzero"`
 	// RoleARN is set in the result of the creation of a key with WebIdentity.
 	RoleARN string `json:"role_arn,omitempty"`
@@ -150,7 +152,7 @@ func (c *Client) ListTenants(ctx context.Context) ([]Tenant, error) {
 	return tenants, nil
 }
 
-func describeKey(m *catalog.Map, key *catalog.AccessKey) Key {
+func describeKey(m *catalog.Map, key *catalog.AccessKey, uses map[string]int64) Key {
 	scope := KeyScope{
 		IsRoot: key.IsRoot, IsReadOnly: key.IsReadOnly, IsAppendOnly: key.IsAppendOnly,
 		MayConfigure: key.MayConfigure, MayBypassLocks: key.MayBypassLocks, Prefixes: key.Prefixes,
@@ -170,6 +172,7 @@ func describeKey(m *catalog.Map, key *catalog.AccessKey) Key {
 	return Key{
 		TenantID: key.Tenant.String(), TenantName: m.FindTenant(key.Tenant).Name, AccessKey: key.ID, KeyScope: scope,
 		Label: key.Label, CreatedAt: convertOptionalTime(key.CreatedAt), ExpiresAt: convertOptionalTime(key.ExpiresAt), WebIdentity: webIdentity,
+		LastUsedAt: convertOptionalTime(uses[key.ID] * 1000),
 	}
 }
 
@@ -227,7 +230,8 @@ func (c *Client) FetchKey(ctx context.Context, id string) (Key, error) {
 	if key == nil {
 		return Key{}, rpc.Errorf(rpc.CodeNotFound, "access_key=%.140q does not exist", id)
 	}
-	return describeKey(m, key), nil
+	uses, err := c.fetchKeyUses(m, key.Tenant)
+	return describeKey(m, key, uses), err
 }
 
 // ListKeys returns the keys of a tenant, or of all tenants if tenantName is empty.
@@ -236,10 +240,14 @@ func (c *Client) ListKeys(ctx context.Context, tenantName string) ([]Key, error)
 	if err != nil {
 		return nil, err
 	}
+	uses, err := c.fetchKeyUses(m, tenant)
+	if err != nil {
+		return nil, err
+	}
 	keys := []Key{}
 	for key := range m.AllAccessKeys() {
 		if tenant == 0 || key.Tenant == tenant {
-			keys = append(keys, describeKey(m, key))
+			keys = append(keys, describeKey(m, key, uses))
 		}
 	}
 	return keys, nil

@@ -49,6 +49,10 @@ func (c *controller) newMux() *rpc.Mux {
 	handleOnLeader(c, mux, controlapi.ReportMethod, (*leader).recordReport)
 	handleOnLeader(c, mux, controlapi.ExchangeSurveysMethod, (*leader).exchangeSurveys)
 
+	handleOnLeader(c, mux, controlapi.ReportTrafficMethod, (*leader).recordTraffic)
+	handleOnLeader(c, mux, controlapi.GetTrafficMethod, (*leader).getTraffic)
+	handleOnLeader(c, mux, controlapi.ListKeyUsesMethod, (*leader).listKeyUses)
+
 	handleOnLeader(c, mux, controlapi.AcquireLeaseMethod, (*leader).acquireLease)
 	handleOnLeader(c, mux, controlapi.RenewLeaseMethod, (*leader).renewLease)
 	handleOnLeader(c, mux, controlapi.RequestPermitMethod, (*leader).grantPermit)

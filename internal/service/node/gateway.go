@@ -15,6 +15,7 @@ import (
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/keyring"
 	"ringstore/internal/cluster/member"
+	"ringstore/internal/cluster/metering"
 	"ringstore/internal/cluster/ratelimit"
 	"ringstore/internal/cluster/vault"
 	"ringstore/internal/domain/client"
@@ -94,11 +95,13 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 	if err := c.keys.WaitForCurrentKey(); err != nil {
 		slog.Error("the gateway has no master key", "error", err)
 	}
+	meter := metering.NewMeter(c.connection.Follower, c.connection.Client.WithTimeout(metering.CallTimeout).ReportTraffic)
+	defer meter.Start()()
 	handler := s3.NewHandler(s3.Dependencies{
 		Catalog: c.connection.Follower, Controller: c.connection.Client, Objects: c.Objects, Listings: c.Listings,
 		IsReady: func() bool { return ctx.Err() == nil && isReady() }, Keys: c.keys, TrustedProxies: trustedProxies,
 		Domains: settings.Domains, AccessLog: accessLog, Limits: admission.Limits{MaxBufferedBytes: int64(settings.MaxBufferedBytes)},
-		RateLimiter: ratelimit.NewLimiter(c.connection.Environment),
+		RateLimiter: ratelimit.NewLimiter(c.connection.Environment), Meter: meter,
 		ApplyChanges: func(bucket *catalog.Bucket, message []byte) ([]byte, error) {
 			return importer.ApplyChanges(c.connection.Environment, bucket, message)
 		},

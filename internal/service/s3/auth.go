@@ -28,6 +28,10 @@ type requester struct {
 	session *session
 	// sessionPolicy is nil if the session has none. It is set once the signature is verified.
 	sessionPolicy *access.SessionPolicy
+	// isAuthenticated means that the signature is valid.
+	isAuthenticated bool
+	// payer is the owner of the bucket, or without one the requester's tenant. It is 0 until the request is authorized.
+	payer catalog.TenantID
 	// verifiedSubject is that of the ID token of AssumeRoleWithWebIdentity.
 	verifiedSubject string
 	// catalog is the Map under which the request was authorized.
@@ -67,6 +71,7 @@ func (r *requester) verifySignature() error {
 			return err
 		}
 	}
+	r.isAuthenticated = r.request.signature.Scheme != sigv4.Anonymous
 	return r.applySession()
 }
 

@@ -17,6 +17,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/keyring"
+	"ringstore/internal/cluster/metering"
 	"ringstore/internal/cluster/ratelimit"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/accesslog"
@@ -39,7 +40,7 @@ type Controller interface {
 	ChangeTenantKey(change controlapi.TenantKeyChange) (*controlapi.ChangeReply, error)
 }
 
-// Dependencies holds what a Handler needs. Only Domains, TrustedProxies, Logger, AccessLog, Limits and MaxSilence are optional.
+// Dependencies holds what a Handler needs. Only Domains, TrustedProxies, Logger, AccessLog, Meter, Limits and MaxSilence are optional.
 type Dependencies struct {
 	Catalog    Catalog
 	Controller Controller
@@ -57,6 +58,7 @@ type Dependencies struct {
 	Domains   []string
 	Logger    *slog.Logger
 	AccessLog *accesslog.Log
+	Meter     *metering.Meter
 	Limits    admission.Limits
 	// MaxSilence is how long the client of a copy receives nothing. The default is 20 s, below the read timeouts of the SDKs.
 	MaxSilence time.Duration
@@ -73,6 +75,7 @@ type Handler struct {
 	keys       *keyring.Cache
 	isReady    func() bool
 	accessLog  *accesslog.Log
+	meter      *metering.Meter
 	// domains is lowercase, longest first.
 	domains        []string
 	maxSilence     time.Duration
@@ -105,6 +108,7 @@ func NewHandler(dependencies Dependencies) *Handler {
 		maxSilence: cmp.Or(dependencies.MaxSilence, 20*time.Second),
 		domains:    domains,
 		accessLog:  dependencies.AccessLog,
+		meter:      dependencies.Meter,
 		sharings:   lru.New[catalog.BucketID, *sharing](maxCachedSharings, nil),
 		usages:     usageCache{listings: dependencies.Listings, estimates: lru.New[quotaScope, *usageEstimate](maxCachedUsages, nil)},
 		failures:   failureLog{logger: cmp.Or(dependencies.Logger, slog.Default()), limiter: rate.Sometimes{Interval: time.Second}},

@@ -81,6 +81,9 @@ func (c *call) recordResult(result string) {
 	if c.response.sentBytes > 0 {
 		sentByteCounter.Add(float64(c.response.sentBytes))
 	}
+	if c.handler.meter != nil {
+		c.meterRequest(metrics.name)
+	}
 	if c.handler.accessLog != nil {
 		c.logAccess(metrics.name, result, duration)
 	}

@@ -9,6 +9,9 @@ func (c *call) applyRateLimits() error {
 		ownerID = bucket.Tenant
 	}
 	owner := c.requester.catalog.FindTenant(ownerID)
+	if owner != nil {
+		c.requester.payer = owner.ID
+	}
 	if owner == nil || !owner.Quota.LimitsRate() && (bucket == nil || !bucket.Quota.LimitsRate()) {
 		return nil
 	}

@@ -87,6 +87,9 @@ const (
 	// credentials, keys for web identities, and the management of keys by a root key.
 	GateCredentials = Gate(ClusterVersion4)
 
+	// GateTrafficAccounting makes gateways report each tenant's traffic and each key's last use to the controllers.
+	GateTrafficAccounting = Gate(ClusterVersion4)
+
 	// GateDeviceFormat5 upgrades each device to format 5 of package storage.
 	GateDeviceFormat5 = Gate(ClusterVersion4)
 )

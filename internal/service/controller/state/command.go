@@ -47,6 +47,8 @@ type Command struct {
 	Epoch        *EpochChange               `msg:",omitempty"`
 	// Controllers holds the new addresses, and the version of the set that they replace. With Restore, it is the set of the Raft group.
 	Controllers *catalog.ControllerSet `msg:",omitempty"`
+	// Traffic needs rpc.GateTrafficAccounting.
+	Traffic *controlapi.TrafficReport `msg:",omitempty"`
 	// Rotate needs rpc.GateEncryption.
 	Rotate *Rotation `msg:",omitempty"`
 	// Fork is the catalog of Node, which the leader has not found in its history.

@@ -83,6 +83,7 @@ type persistentState struct {
 	SkippedTime int64
 
 	Surveys SurveyTable
+	Traffic trafficLedger
 
 	// RevokedKeys holds the IDs of the access keys that have been revoked.
 	RevokedKeys map[string]bool
@@ -259,6 +260,8 @@ func (t *transaction) execute() error {
 	case len(c.Surveys) > 0:
 		t.persistent.Surveys.ApplyReports(t.current, c.Node, c.Surveys, t.persistent.ClusterTime)
 		return nil
+	case c.Traffic != nil:
+		return t.recordTraffic(c.Traffic)
 	case c.AcquireLease != nil:
 		return t.acquireLease(c.AcquireLease.Name)
 	case c.Permit != nil:

@@ -1,0 +1,13 @@
+package mutation_test
+
+var recordGroups = []mutationGroup{
+	{[]string{"internal/service/controller/state"}, []mutation{
+		{"traffic-report-counts-once", "service/controller/state", "recordTraffic", "ledger.mayContain(report)", "false"},
+		{"forgotten-reporter-counts-once", "service/controller/state", "mayContain", "l.SequenceFloor", "0"},
+	}},
+	{[]string{"internal/cluster/controlapi"}, []mutation{
+		{"import-delta-omits-secret", "cluster/catalog", "HasSecrets", "bucket.Import.IsOpen()", "false"},
+	}},
+}
+
+func init() { groups = append(groups, recordGroups...) }
