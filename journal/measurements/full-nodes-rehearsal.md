@@ -45,3 +45,8 @@ which no further overwrite followed because the load had ended.
   with half of the cores idle on average. A request needs several machines, so it meets their stalls more often than the probe does. That share was not isolated.
 - In the second run the nodes alternated between the governor's states. Whether batching on one processor lengthens the tail on such hosts was not measured.
 - Repair has no feedback from the clients' latency, and `status` counts only the degraded objects that repair has reached.
+
+## Third run: what sets the tail
+
+**Question.** Do batching on one processor, the late hedges of blob reads or the hedge budget cause the p99 on full nodes? One machine has neither
+the tunnel nor the hosts' stalls. One cluster of 14 full nodes therefore alternates between these settings under the same load.
