@@ -41,8 +41,12 @@ func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
 	if len(data) > 0 && len(data) <= maxCachedReadBytes {
 		readCached := func() directio.CacheState { return f.watchdog.tryCachedRead(f.path, f.descriptor, data, offset) }
 		state := readCached()
+		isUncached := state == directio.CacheMiss || state == directio.CachePending
+		if isUncached {
+			cpuload.RecordUncachedRead()
+		}
 		// A blocking read would stop every request on the one processor of the governor. Without that, a short sleep takes 1 ms.
-		if (state == directio.CacheMiss || state == directio.CachePending) && cpuload.IsBatching() {
+		if isUncached && cpuload.IsBatching() {
 			_ = f.Prefetch(offset, int64(len(data))) // The blocking read reports an error.
 			state = pollPendingRead(readCached)
 		}

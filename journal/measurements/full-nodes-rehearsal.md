@@ -43,10 +43,10 @@ which no further overwrite followed because the load had ended.
 
 - The p99 is 3.5 to 5 times that of the no-op probe, against a target of 2. A disk read takes 0.2 ms, but in the first run a task waited for a CPU 40% to 50% of the time,
   with half of the cores idle on average. A request needs several machines, so it meets their stalls more often than the probe does. That share was not isolated.
-- In the second run the nodes alternated between the governor's states. Whether batching on one processor lengthens the tail on such hosts was not measured.
 - Repair has no feedback from the clients' latency, and `status` counts only the degraded objects that repair has reached.
 
 ## Third run: what sets the tail
 
 **Question.** Do batching on one processor, the late hedges of blob reads or the hedge budget cause the p99 on full nodes? One machine has neither
 the tunnel nor the hosts' stalls. One cluster of 14 full nodes therefore alternates between these settings under the same load.
+It took 18 core-hours. [Batching was the only one that mattered](../performance/batching-of-uncached-reads.md).

@@ -32,4 +32,4 @@ Reading the cached blocks on the lookup's goroutine, which every row does, gaine
 | Fewer garbage collections | They have 4% of the profile, and the memory would come from the page cache. |
 | Poll the reads of blobs too | Not built. The I/O scheduler would take the added time for a slow disk. |
 
-**Limit.** A node that the governor counts as `congested` does not batch, and gains only the 2%. On separate machines this was not measured.
+**Limit.** A node that the governor counts as `congested` does not batch, and gains only the 2%. On separate machines, [batching lengthened the tail](batching-of-uncached-reads.md), so only sparse misses are now polled.

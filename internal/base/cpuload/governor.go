@@ -23,7 +23,14 @@ var stateCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "ringstore_scheduler_seconds_total", Help: "Time in which requests were batched on one processor, or the reason why they were not.",
 }, []string{"state"})
 
-var isBusy atomic.Bool
+var (
+	isBusy atomic.Bool
+	// uncachedReadCount restarts with each sample.
+	uncachedReadCount atomic.Int64
+)
+
+// RecordUncachedRead counts one block of an index that was not in the page cache.
+func RecordUncachedRead() { uncachedReadCount.Add(1) }
 
 // IsBatching reports whether one processor runs all requests. Its timers then fire at each poll of the network.
 func IsBatching() bool { return currentSleepTime.Load() != 0 }
@@ -66,6 +73,7 @@ func RunGovernor(ctx context.Context) {
 		seconds := now.Sub(previousAt).Seconds()
 		s := takeTraffic(seconds)
 		s.coreCount = (cpuTime - previousCPUTime).Seconds() / seconds
+		s.uncachedReadRate = float64(uncachedReadCount.Swap(0)) / seconds
 		isBusy.Store(s.coreCount > float64(maxProcessorCount)/3)
 		if current != nil {
 			s.suspendedShare = current.takeSuspendedTime().Seconds() / seconds

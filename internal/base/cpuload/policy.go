@@ -10,6 +10,8 @@ const (
 	maxBulkByteRate = 32 << 20
 	// A request of a repair runs for milliseconds, and would delay every request of its round.
 	maxRepairItemRate = 1000
+	// Each uncached read costs its request another round of the poller (journal/performance/batching-of-uncached-reads.md).
+	maxUncachedReadRate = 400
 	// maxCoreCount leaves the two processors some slack.
 	maxCoreCount = 1.7
 	// A poller that is suspended this often needs more processors, also if it waits in system calls and uses no CPU.
@@ -48,7 +50,7 @@ var (
 // sample describes one sampleInterval.
 type sample struct {
 	// The rates are per second. requestRate includes closedLoopRate and clientRate.
-	requestRate, closedLoopRate, clientRate, bulkByteRate, repairItemRate float64
+	requestRate, closedLoopRate, clientRate, bulkByteRate, repairItemRate, uncachedReadRate float64
 	// These fields are times divided by the interval: on a CPU, with a suspended poller, and in requests of clients.
 	coreCount, suspendedShare, activeClientCount float64
 }
@@ -62,6 +64,7 @@ const (
 	stateLowRate        state = "low_rate"
 	stateLargeTransfers state = "large_transfers"
 	stateRepair         state = "repair"
+	stateUncachedReads  state = "uncached_reads"
 	stateCongested      state = "congested"
 	stateClosedLoop     state = "closed_loop"
 	stateStalled        state = "stalled"
@@ -101,6 +104,8 @@ func (s sample) classifyLoad(isBatching bool) state {
 		return stateLargeTransfers
 	case s.repairItemRate > maxRepairItemRate:
 		return stateRepair
+	case s.uncachedReadRate > maxUncachedReadRate:
+		return stateUncachedReads
 	case s.requestRate < stopRequestRate, s.requestRate < startRequestRate && !isBatching:
 		return stateLowRate
 	case s.coreCount > maxCoreCount, s.coreCount > busyCoreCount && s.activeClientCount > maxQueuedClients:
