@@ -292,6 +292,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 ## performance
 
 - [Background work waits until it can share its calls](performance/background-calls.md)
+- [A node with uncached keys does not batch](performance/batching-of-uncached-reads.md)
 - [The cost of a catch-up](performance/catch-up-cost.md)
 - [The Accept confirms a write](performance/confirmation-in-the-accept.md)
 - [Latency with one faulty node](performance/faulty-node-latency.md)
