@@ -205,6 +205,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 ## measurements
 
+- [240 full nodes](measurements/240-full-nodes.md)
 - [240 machines, and the last runs on smaller clusters](measurements/240-machines.md)
 - [Cluster version 4 with encryption costs about 6% at the archive's rate](measurements/cost-of-cluster-version-4.md)
 - [Safety results of earlier commits](measurements/earlier-safety-results.md)
