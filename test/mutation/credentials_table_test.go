@@ -13,6 +13,8 @@ var credentialGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/controller/state"}, []mutation{
 		{"credentials-need-gate", "cluster/catalog", "CheckCredentialsGate", "!version.Permits(rpc.GateCredentials)", "false"},
+		{"tenant-key-stays-revoked", "service/controller/state", "addAccessKey", "t.current.IsTenantKeyID(accessKey.ID)", "false"},
+		{"revoked-tenant-key-is-not-stored", "service/controller/state", "revokeAccessKey", "!isTenantKey", "true"},
 		{"tenant-key-change-needs-root-key", "service/controller/state", "changeTenantKey", " || !root.IsRoot", ""},
 	}},
 }

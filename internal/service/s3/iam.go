@@ -77,6 +77,7 @@ func (c *call) createAccessKey(parameters sigv4.Fields, result *s3xml.Writer) er
 		return err
 	}
 	key := controlapi.GenerateAccessKey(c.requester.tenant())
+	key.ID = c.requester.catalog.MakeTenantKeyID(key.ID)
 	key.Label, key.ExpiresAt = parameters.Get("UserName"), c.requester.credential.ExpiresAt
 	if err := c.requester.changeTenantKey(controlapi.TenantKeyChange{Create: new(key)}); err != nil {
 		return err

@@ -3,6 +3,7 @@ package s3
 func testTenantKeys(f *fixture) {
 	other := f.withNewTenant("other")
 	created := f.withCredentials(f.callService("iam", "CreateAccessKey", "UserName=vendor"))
+	checkEqual(f, "ID with the checksum", created.key.ID, f.dependencies.Catalog.Current().MakeTenantKeyID(created.key.ID))
 	created.send("PUT", "/key", "content").expect("200")
 	checkEqual(f, "keys with the label", f.callService("iam", "ListAccessKeys", "UserName=vendor").joinElements("AccessKeyId"), created.key.ID)
 	checkEqual(f, "keys of the other tenant", other.callService("iam", "ListAccessKeys").joinElements("AccessKeyId"), other.key.ID)

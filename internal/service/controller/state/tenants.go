@@ -99,6 +99,9 @@ func (t *transaction) addAccessKey(accessKey *catalog.AccessKey) error {
 	if t.persistent.RevokedKeys[accessKey.ID] && t.current.ClusterVersion.Permits(rpc.GateImport) {
 		return rpc.Errorf(rpc.CodeConflict, "access_key=%q was revoked, and its signed requests must stay invalid", accessKey.ID)
 	}
+	if change := t.command.Administer; t.current.IsTenantKeyID(accessKey.ID) && (change == nil || change.RootKeyID == "") {
+		return rpc.Errorf(rpc.CodeConflict, "access_key=%q was created by a root key of this cluster, and must stay invalid", accessKey.ID)
+	}
 	if err := cmp.Or(accessKey.CheckScope(), accessKey.CheckProperties(t.current.ClusterVersion)); err != nil {
 		return err
 	}
@@ -114,7 +117,8 @@ func (t *transaction) addAccessKey(accessKey *catalog.AccessKey) error {
 
 func (t *transaction) revokeAccessKey(id string) error {
 	accessKey := t.current.FindAccessKey(id)
-	if accessKey == nil && t.persistent.RevokedKeys[id] {
+	isTenantKey := t.current.IsTenantKeyID(id)
+	if accessKey == nil && (t.persistent.RevokedKeys[id] || isTenantKey) {
 		// The caller may not have learned that the first revocation is in force.
 		t.result.IsRestricting = true
 		return nil
@@ -122,7 +126,10 @@ func (t *transaction) revokeAccessKey(id string) error {
 	if accessKey == nil {
 		return rpc.Errorf(rpc.CodeNotFound, "access_key=%.140q does not exist", id)
 	}
-	t.persistent.RevokedKeys[id] = true
+	// A tenant could grow RevokedKeys without a bound.
+	if !isTenantKey {
+		t.persistent.RevokedKeys[id] = true
+	}
 	t.editCatalog().RevokedAccessKeys = []string{id}
 	t.restrictTenant(new(*t.current.FindTenant(accessKey.Tenant)))
 	return nil
