@@ -3,7 +3,8 @@ package mutation_test
 var replicationGroups = []mutationGroup{
 	{[]string{"test/simulation"}, []mutation{
 		{"replica-is-read-only", "domain/object/machine", "checkSiteRole", "c.Put != nil && c.Put.Import == nil,", "false,"},
-		{"replica-takes-no-marker", "domain/object/machine", "checkSiteRole", "c.Delete.Selector == Selector{}", "false"},
+		{"replica-takes-no-delete", "domain/object/machine", "checkSiteRole", "c.Delete != nil && !c.isMirrored()", "false"},
+		{"failed-batch-checks-for-refusal", "domain/importer", "startBatch", "len(b.Keys) > 0", "false"},
 		{"replica-takes-no-legal-hold", "domain/object/machine", "checkSiteRole", "c.Edit.Attributes.Lock.LegalHold == LegalHoldOn", "false"},
 		{"fenced-site-is-read-only", "domain/object/machine", "checkSiteRole", "u.bucket.Import.IsPaused", "false"},
 		{"absent-version-delete-is-marked", "domain/object/machine", "noteAbsentDeletion", "u.noteRemovedSource(version)", ""},

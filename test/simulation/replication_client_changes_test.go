@@ -44,3 +44,28 @@ func TestDeletesOfFutureVersionsLeaveReplicationIntact(t *testing.T) {
 	s.waitForSite(1)
 	s.requireStatus(1, s.writeVersion(s.putVersion, 0, ""), "REPLICA")
 }
+
+// A client that still uses the former primary must not get an acknowledgment for a version that the new one keeps.
+func TestFormerPrimaryRefusesDeletes(t *testing.T) {
+	s := newSiteScenario(t)
+	id := s.writeVersion(s.putVersion, 0, "")
+	s.waitForSite(1)
+	s.changeMode(1, modePrimary)
+	s.rejoinSite()
+	s.requireResult(object.CodeInvalidBucketState, func() error { return s.deleteVersion(0, siteKey, id) })
+	s.requireStatus(1, id, "REPLICA")
+	s.requireResult("", s.checkSitesAreEqual)
+}
+
+func TestRepeatedDeleteRemovesVersionThatWasLockedAtReplica(t *testing.T) {
+	s := newSiteScenario(t)
+	id, target := s.writeVersion(s.putVersion, 0, ""), s.makeTarget(1, siteKey)
+	s.waitForSite(1)
+	retention := object.Retention{Mode: object.Governance, RetainUntil: s.world.Now().Add(time.Hour).UnixMilli()}
+	s.requireResult("", func() error { return s.objects.PutRetention(target, id, retention, false) })
+	s.removeVersion(0, id)
+	s.requireStatus(1, id, "REPLICA")
+	s.requireResult("", func() error { return s.objects.PutRetention(target, id, object.Retention{}, true) })
+	s.removeVersion(0, id)
+	s.requireStatus(1, id, "absent")
+}

@@ -160,9 +160,9 @@ func (m *siteModel) repeatMessage(message siteMessage) error {
 func (m *siteModel) runRandomAction() {
 	site, name := m.world.Random.IntN(2), sim.DrawElement(m.world, m.sites.names...)
 	versions, _ := m.listSite(site, name)
-	// A deletion before the gateway knows of the failover would be one at a replica, which stays local.
+	// A replica refuses the action, so it gets only some.
 	if bucket := m.getEnvironment().Maps.Current().FindBucket(m.sites.buckets[site]); bucket == nil || bucket.Import.FindLink() == nil ||
-		!bucket.Import.Link.IsPrimary {
+		!bucket.Import.Link.IsPrimary && !m.world.DrawBool(0.2) {
 		site = 0
 		versions, _ = m.listSite(site, name)
 	}

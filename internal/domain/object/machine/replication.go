@@ -10,8 +10,8 @@ import (
 
 func (c *Command) isMirrored() bool { return c.Delete != nil && c.Delete.Mirror != nil }
 
-// checkSiteRole refuses a client's command that would give a replica a version, tags or a legal hold of its own, a primary a version
-// that the other site cannot read, or a fenced site any change.
+// checkSiteRole refuses a client's command that would give a replica a version, a deletion, tags or a legal hold of its own, a primary
+// a version that the other site cannot read, or a fenced site any change.
 func (u *update) checkSiteRole() error {
 	switch c, link := &u.command, u.configuration.Link; {
 	case link == nil:
@@ -20,12 +20,12 @@ func (u *update) checkSiteRole() error {
 		return NewError(CodeInvalidRequest, "bucket=%q is replicated, and the other site cannot read an object under SSE-C", u.bucket.Name)
 	case link.IsPrimary:
 	case c.Put != nil && c.Put.Import == nil, c.CreateUpload != nil && c.CreateUpload.Attributes.Source == nil,
-		c.Delete != nil && c.Delete.Selector == Selector{}, c.Edit != nil && c.Edit.ReplacesTags && c.Edit.Import == nil:
+		c.Delete != nil && !c.isMirrored(), len(c.DeletePaged) > 0, c.Edit != nil && c.Edit.ReplacesTags && c.Edit.Import == nil:
 		return NewError(CodeInvalidBucketState, "bucket=%q is a replica: write to its primary site", u.bucket.Name)
 	case c.Edit != nil && c.Edit.Import == nil && c.Edit.Attributes.Lock.LegalHold == LegalHoldOn:
 		// The next edit or backfill would replace the hold with the status at the primary.
 		return NewError(CodeInvalidBucketState, "bucket=%q is a replica: set the legal hold at its primary site", u.bucket.Name)
-	case u.bucket.Import.IsPaused && (c.Delete != nil && !c.isMirrored() || len(c.DeletePaged) > 0 || c.Edit != nil && c.Edit.Import == nil):
+	case u.bucket.Import.IsPaused && c.Edit != nil && c.Edit.Import == nil:
 		// The clients of a former primary expect their changes at the next one.
 		return NewError(CodeInvalidBucketState, "bucket=%q is read-only during a failback", u.bucket.Name)
 	}
