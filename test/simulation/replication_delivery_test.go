@@ -86,23 +86,41 @@ func TestFeedBarrierWaitsForUnqueuedEdit(t *testing.T) {
 	}
 }
 
-func TestBackfillReportsReplacedSource(t *testing.T) {
-	s := newSiteScenario(t)
-	s.sites.listingError = importer.ErrSourceReplaced
-	s.setMode(1, controlapi.LinkMode{})
-	waitForProgress := func(isReplaced bool) {
-		s.runUntil(10*time.Second, func() (err error) {
-			s.admin.Run(time.Minute, func() {
-				var progress *importer.Progress
-				progress, err = importer.FetchProgress(s.admin.getEnvironment(), s.newClients(s.admin).records, s.getMap().FindBucket(s.sites.buckets[1]))
-				if err == nil && (progress.IsSourceReplaced != isReplaced || progress.IsDone == isReplaced || (progress.LastError != "") != isReplaced) {
-					err = fmt.Errorf("progress=%+v, expected source_replaced=%t", progress, isReplaced)
-				}
-			})
-			return err
+// waitForBackfill waits until the run of site 1 is blocked by cause, or is done if that is nil.
+func (s siteScenario) waitForBackfill(timeout time.Duration, cause error) {
+	isBlocked := cause != nil
+	s.runUntil(timeout, func() (err error) {
+		s.admin.Run(time.Minute, func() {
+			var progress *importer.Progress
+			progress, err = importer.FetchProgress(s.admin.getEnvironment(), s.newClients(s.admin).records, s.getMap().FindBucket(s.sites.buckets[1]))
+			if err == nil && (progress.IsBlocked != isBlocked || progress.IsDone == isBlocked || (progress.LastError != "") != isBlocked ||
+				isBlocked && !strings.Contains(progress.LastError, cause.Error())) {
+				err = fmt.Errorf("progress=%+v, expected blocked=%t", progress, isBlocked)
+			}
 		})
+		return err
+	})
+}
+
+func TestBackfillReportsReplacedOrRefusingSource(t *testing.T) {
+	s := newSiteScenario(t)
+	for _, cause := range []error{importer.ErrSourceReplaced, importer.ErrSourceRefused} {
+		s.sites.listingError = cause
+		s.setMode(1, controlapi.LinkMode{})
+		s.waitForBackfill(10*time.Second, cause)
+		s.sites.listingError = nil
+		s.waitForBackfill(10*time.Second, nil)
 	}
-	waitForProgress(true)
-	s.sites.listingError = nil
-	waitForProgress(false)
+}
+
+func TestBackfillReportsRefusalAfterItsListing(t *testing.T) {
+	s := newSiteScenario(t)
+	s.writeVersion(s.putVersion, 0, "")
+	s.writeVersion(s.putVersion, 0, "")
+	s.waitForSite(1)
+	s.sites.afterMetadataRead = func(siteClient) { s.sites.isCut, s.sites.listingError = true, importer.ErrSourceRefused }
+	s.setMode(1, controlapi.LinkMode{})
+	s.waitForBackfill(time.Minute, importer.ErrSourceRefused)
+	s.sites.isCut, s.sites.listingError = false, nil
+	s.waitForBackfill(time.Minute, nil)
 }

@@ -194,7 +194,7 @@ func waitForImport(in *invocation) error {
 		return err
 	}
 	bar, imported := newProgressBar(), describe()
-	for ; imported.State == admin.ImportRunning && sched.SleepContext(in.Context(), importPollInterval); imported = describe() {
+	for ; imported.State == admin.ImportRunning && !imported.IsBlocked && sched.SleepContext(in.Context(), importPollInterval); imported = describe() {
 		bar.showLine(formatImportProgress(imported) + selectText(imported.LastError == "", "", "; retrying after: "+imported.LastError))
 	}
 	bar.close()
@@ -207,6 +207,8 @@ func waitForImport(in *invocation) error {
 	switch count := imported.Report.Counts.CountProblems(); {
 	case err != nil:
 		return err
+	case imported.State == admin.ImportRunning && imported.IsBlocked:
+		return fmt.Errorf("the run is blocked, and keeps retrying: %s", imported.LastError)
 	case !imported.IsDone:
 		return fmt.Errorf("the run is incomplete, and has state=%s", imported.State)
 	case count > 0:

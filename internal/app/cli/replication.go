@@ -87,7 +87,8 @@ func listLinkCells(link admin.Link) []any {
 		return append(cells, "?", "?", run, link.QueueError)
 	}
 	lag := (time.Duration(link.Queue.DelayMilliseconds) * time.Millisecond).Round(time.Second)
-	return append(cells, link.Queue.EventCount, lag, run, cmp.Or(link.Queue.LastError, link.LastError, "-"))
+	blockedRunError := selectText(link.IsBlocked, link.LastError, "")
+	return append(cells, link.Queue.EventCount, lag, run, cmp.Or(blockedRunError, link.Queue.LastError, link.LastError, "-"))
 }
 
 func runAtReplica(in *invocation, isComparison bool) error {

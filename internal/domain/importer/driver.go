@@ -96,7 +96,7 @@ func (d *driver) snapshotProgress() *Progress {
 	for _, pending := range d.spans {
 		progress.Report.addReport(pending.report)
 	}
-	if progress.IsDone || !progress.IsSourceReplaced && d.store.runtime.Now().Sub(d.failedAt) > errorRetention {
+	if progress.IsDone || !progress.IsBlocked && d.store.runtime.Now().Sub(d.failedAt) > errorRetention {
 		progress.LastError = ""
 	}
 	return &progress
@@ -108,12 +108,30 @@ func (d *driver) waitBeforeRetry(retryCount int, cause error) {
 		return
 	}
 	d.stateMutex.Lock()
-	if isReplaced := errors.Is(cause, ErrSourceReplaced); isReplaced || !d.progress.IsSourceReplaced {
+	if !d.progress.IsBlocked {
 		d.progress.LastError, d.failedAt = truncateText(cause.Error(), 1024), d.store.runtime.Now()
-		d.progress.IsSourceReplaced = isReplaced
 	}
 	d.stateMutex.Unlock()
 	retryBackoff.Sleep(d.store.runtime, retryCount)
+}
+
+// listPage also updates Progress.IsBlocked.
+func (d *driver) listPage(prefix string, marker Marker) (page Page, _ error) {
+	source, err := d.getSource(d.bucket)
+	if err == nil {
+		page, err = source.ListVersions(prefix, marker)
+	}
+	isBlocked := errors.Is(err, ErrSourceReplaced) || errors.Is(err, ErrSourceRefused)
+	d.stateMutex.Lock()
+	defer d.stateMutex.Unlock()
+	if isBlocked && !d.progress.IsBlocked {
+		slog.Warn("import run is blocked", "bucket", d.bucket.Name, "error", err)
+	}
+	d.progress.IsBlocked = isBlocked
+	if isBlocked {
+		d.progress.LastError = truncateText("list the source: "+err.Error(), 1024)
+	}
+	return page, err
 }
 
 // listSource starts the batches of all keys above after. After a failure it returns to the last complete batch, because a token may expire.
@@ -121,16 +139,7 @@ func (d *driver) listSource(after string) {
 	batches := batcher{maxKeyCount: cmp.Or(d.MaxBatchKeyCount, maxBatchKeyCount)}
 	marker := batches.restartAfter(after)
 	for retryCount := 0; d.isActive(); {
-		var page Page
-		source, err := d.getSource(d.bucket)
-		if err == nil {
-			page, err = source.ListVersions("", marker)
-		}
-		if !errors.Is(err, ErrSourceReplaced) {
-			d.stateMutex.Lock()
-			d.progress.IsSourceReplaced = false
-			d.stateMutex.Unlock()
-		}
+		page, err := d.listPage("", marker)
 		if err != nil {
 			d.waitBeforeRetry(retryCount, fmt.Errorf("list the source: %w", err))
 			marker, retryCount = batches.restartAfter(batches.current.After), retryCount+1
@@ -171,6 +180,10 @@ func (d *driver) startBatch(b *batch) {
 				return
 			}
 			d.waitBeforeRetry(retryCount, fmt.Errorf("node=%s: %w", node.Name, err))
+			if len(b.Keys) > 0 {
+				// The listing may have ended, or wait for this batch. Only the effect on Progress.IsBlocked is needed.
+				_, _ = d.listPage(b.Keys[0].Name, Marker{})
+			}
 		}
 	})
 }
@@ -224,6 +237,8 @@ func (d *driver) recordReply(pending *span, reply *batchReply) {
 	d.stateMutex.Lock()
 	defer d.stateMutex.Unlock()
 	pending.report, pending.isDone = reply.Report, reply.IsDone
+	// The next failure sets IsBlocked again if the batch has not needed the source.
+	d.progress.IsBlocked = d.progress.IsBlocked && !reply.IsDone
 	for index := len(d.spans) - 1; index > 0; index-- {
 		if earlier, later := d.spans[index-1], d.spans[index]; earlier.isDone && later.isDone {
 			earlier.report.addReport(later.report)

@@ -97,8 +97,9 @@ type Progress struct {
 	IsDone    bool  `json:"done"`
 	// LastError is the cause of a recent retry.
 	LastError string `json:"last_error,omitempty"`
-	// IsSourceReplaced means that the latest listing has failed with ErrSourceReplaced, which LastError then describes.
-	IsSourceReplaced bool `json:"source_replaced,omitempty"`
+	// IsBlocked means that the latest listing has failed with ErrSourceReplaced or ErrSourceRefused, which LastError then describes.
+	// The run still retries, but needs an operator.
+	IsBlocked bool `json:"blocked,omitempty"`
 }
 
 // Report is the outcome of a range of keys.

@@ -655,7 +655,7 @@ func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.UpdatedAt)
 	o = msgp.AppendBool(o, z.IsDone)
 	o = msgp.AppendString(o, z.LastError)
-	o = msgp.AppendBool(o, z.IsSourceReplaced)
+	o = msgp.AppendBool(o, z.IsBlocked)
 	return
 }
 
@@ -818,9 +818,9 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsSourceReplaced, bts, err = msgp.ReadBoolBytes(bts)
+		z.IsBlocked, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsSourceReplaced")
+			err = msgp.WrapError(err, "IsBlocked")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

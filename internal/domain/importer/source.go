@@ -18,6 +18,8 @@ var (
 	ErrUnreadable = errors.New("the source does not return the version")
 	// ErrSourceReplaced means that the address of a catalog.Link serves a bucket other than the linked one.
 	ErrSourceReplaced = errors.New("the other site's bucket is not the linked one")
+	// ErrSourceRefused means that the source lacks the bucket, or rejects the credentials.
+	ErrSourceRefused = errors.New("the source lacks the bucket or denies access to it")
 )
 
 // Source is a bucket of another store. It is safe for concurrent use. Each call ends in bounded time.

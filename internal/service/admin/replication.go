@@ -161,11 +161,12 @@ func (s *Site) Inspect(ctx context.Context) (Link, error) {
 	return s.waitUntil(ctx, func(*Link) bool { return true })
 }
 
-// WaitForRun returns when the latest backfill or comparison has covered every key. It fails if the other site's bucket was replaced.
+// WaitForRun returns when the latest backfill or comparison has covered every key. It fails if the run is blocked.
 func (s *Site) WaitForRun(ctx context.Context) (Link, error) {
-	described, err := s.waitUntil(ctx, func(described *Link) bool { return described.IsDone || described.IsSourceReplaced })
+	described, err := s.waitUntil(ctx, func(described *Link) bool { return described.IsDone || described.IsBlocked })
 	if err == nil && !described.IsDone {
-		err = fmt.Errorf("bucket=%q: %s: correct endpoint=%s with `ringstore replication link`, or run `ringstore replication failover` or `unlink`",
+		err = fmt.Errorf("bucket=%q: %s: correct the key or endpoint=%s with `ringstore replication link`, "+
+			"or run `ringstore replication failover` or `unlink`",
 			s.Bucket.Name, described.LastError, described.Endpoint)
 	}
 	return described, err

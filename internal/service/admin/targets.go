@@ -36,6 +36,8 @@ type Target struct {
 	QueueError string `json:"queue_error,omitempty"`
 	// IsLinkAborted means that the target belongs to a replicated bucket that has had a purge order, or was deleted.
 	IsLinkAborted bool `json:"link_aborted,omitempty"`
+	// BlockedRunError is empty unless the backfill or comparison of that bucket has importer.Progress.IsBlocked.
+	BlockedRunError string `json:"blocked_run_error,omitempty"`
 }
 
 func describeTarget(m *catalog.Map, target *catalog.Target) Target {
@@ -101,15 +103,24 @@ func inspectTargets(environment catalog.Environment) []Target {
 		} else {
 			described[index].Status = status
 		}
+		// The progress shares the partition of the queue, so err would apply to it too.
+		if bucket := m.FindBucket(targets[index].LinkedBucket); err == nil && bucket != nil && bucket.Import.IsOpen() {
+			if run := inspectImport(environment, router, bucket); run.State == ImportRunning && run.IsBlocked {
+				described[index].BlockedRunError = run.LastError
+			}
+		}
 	})
 	return described
 }
 
 func (r *Report) addTargets(targets []Target) {
-	var unavailable, discarding, behind, aborted []string
+	var unavailable, discarding, behind, aborted, blocked []string
 	for _, target := range targets {
 		if target.IsLinkAborted {
 			aborted = append(aborted, target.Name)
+		}
+		if target.BlockedRunError != "" {
+			blocked = append(blocked, target.Name)
 		}
 		if target.Status == nil {
 			unavailable = append(unavailable, target.Name)
@@ -127,6 +138,8 @@ func (r *Report) addTargets(targets []Target) {
 		"run `ringstore target list` for the error, and start the nodes that are down")
 	r.addNames(HealthAttention, "replication_aborted", "links that a purge order or DeleteBucket has ended", aborted,
 		"run `ringstore replication link` with an empty replica, or `ringstore target remove NAME`")
+	r.addNames(HealthAttention, "replication_blocked", "links whose other site refuses the backfill or comparison", blocked,
+		"run `ringstore replication list` for the error, and correct the key or the endpoint with `ringstore replication link`")
 	r.addNames(HealthAttention, "target_discarding", "targets that have lost events and have not received the gap event", discarding,
 		"run `ringstore target list` for the error, repair the receiver, and have it list the buckets that the gap event names")
 	r.addNames(HealthAttention, "target_behind", "targets with a backlog", behind,

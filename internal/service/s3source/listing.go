@@ -17,6 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
 
 	"ringstore/internal/domain/importer"
 	"ringstore/internal/domain/object"
@@ -35,7 +36,16 @@ func (s *Source) ListVersions(prefix string, marker importer.Marker) (importer.P
 		// A bucket never regains its name, so an earlier page was of that bucket too.
 		err = s.checkIdentity()
 	}
+	// Amazon answers an expired session token with 400.
+	if failure, found := errors.AsType[smithy.APIError](err); isRefusal(getStatusCode(err)) || found && failure.ErrorCode() == "ExpiredToken" {
+		err = fmt.Errorf("%w: %w", importer.ErrSourceRefused, err)
+	}
 	return page, err
+}
+
+// isRefusal takes the status of a request for the bucket itself.
+func isRefusal(status int) bool {
+	return status == http.StatusUnauthorized || status == http.StatusForbidden || status == http.StatusNotFound
 }
 
 func (s *Source) listPage(ctx context.Context, prefix string, marker importer.Marker) (page importer.Page, err error) {

@@ -52,7 +52,11 @@ func (s *Source) SendChanges(message []byte) ([]byte, error) {
 		var failure struct{ Code, Message string }
 		// A proxy's error is no such document, and the status describes it.
 		_ = xml.NewDecoder(body).Decode(&failure)
-		return nil, fmt.Errorf("the other site has answered status=%d %.64s: %.600s", response.StatusCode, failure.Code, failure.Message)
+		err := fmt.Errorf("the other site has answered status=%d %.64s: %.600s", response.StatusCode, failure.Code, failure.Message)
+		if isRefusal(response.StatusCode) {
+			err = fmt.Errorf("%w: %w", importer.ErrSourceRefused, err)
+		}
+		return nil, err
 	}
 	return io.ReadAll(body)
 }
