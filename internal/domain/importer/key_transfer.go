@@ -36,15 +36,17 @@ func (w *worker) importKey(name string, history []object.SourceVersion) error {
 	for index, version := range history {
 		step := func() error { return t.importVersion(index) }
 		err := t.retryStep(step)
-		if t.isVersionFailure(err) {
+		isVersionFailure := t.isVersionFailure(err)
+		if isVersionFailure {
 			// An outage may have ended just before that check.
 			err = t.retryStep(step)
+			isVersionFailure = t.isVersionFailure(err)
 		}
 		switch code := object.GetCode(err); {
 		case err == nil:
 		case code == object.CodeImportDeleted:
 			w.addReport(Report{Counts: Counts{Deleted: 1}})
-		case t.isVersionFailure(err):
+		case isVersionFailure:
 			w.addFinding(kindFailed, name, version.ID, err)
 			w.addReport(Report{Counts: Counts{KeyCount: 1, Failed: int64(len(history) - index - 1)}})
 			return nil
