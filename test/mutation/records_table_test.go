@@ -5,6 +5,10 @@ var recordGroups = []mutationGroup{
 		{"traffic-report-counts-once", "service/controller/state", "recordTraffic", "ledger.mayContain(report)", "false"},
 		{"forgotten-reporter-counts-once", "service/controller/state", "mayContain", "l.SequenceFloor", "0"},
 	}},
+	{[]string{"internal/domain/removal"}, []mutation{
+		{"log-transfer-awaits-outcome", "domain/removal", "readBatch", "entry.Time > intentCutoff", "entry.Time > intentCutoff && false"},
+		{"log-query-passes-adopted-slots", "domain/removal", "searchLog", "!hasBound && entry.Origin == 0", "!hasBound"},
+	}},
 	{[]string{"internal/cluster/controlapi"}, []mutation{
 		{"import-delta-omits-secret", "cluster/catalog", "HasSecrets", "bucket.Import.IsOpen()", "false"},
 	}},

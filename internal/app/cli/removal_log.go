@@ -26,7 +26,7 @@ func newRemovalLogCommand() *cobra.Command {
 	})
 	command.Flags().StringVar(&query.Bucket, "bucket", "", "`name` of a bucket, which may be deleted")
 	command.Flags().StringVar(&query.Key, "key", "", "`name` of an object in --bucket")
-	command.Flags().StringVar(&query.Node, "node", "", "`name` of the only node to ask")
+	command.Flags().StringVar(&query.Node, "node", "", "`name` of the node that has logged the entries")
 	command.Flags().StringVar((*string)(&query.Action), "action", "",
 		"one `action` of trashed, removed, restored, refused, quarantined, rebuilt and unknown")
 	command.Flags().StringVar((*string)(&query.Reason), "reason", "", "one `reason`, as the log prints it")

@@ -72,6 +72,17 @@ func parseSlotOffset(key []byte) uint64 {
 	return binary.BigEndian.Uint64(key[slotKeySize-8:])
 }
 
+func decodeSlot(contents []byte) (entries []Entry, _ error) {
+	body, err := jobs.RemoveFormatVersion(contents)
+	for len(body) > 0 && err == nil {
+		var entry Entry
+		if body, err = entry.UnmarshalMsg(body); err == nil {
+			entries = append(entries, entry)
+		}
+	}
+	return entries, err
+}
+
 func (d *device) loadLog() error {
 	for log := range logCount {
 		iterator, err := d.Store.NewIterator(jobs.MakeKey(jobs.LogTag, byte(log)), jobs.MakeKey(jobs.LogTag, byte(log+1)))
@@ -103,7 +114,10 @@ func (d *device) encodeSlots(entries []Entry, store func(log int, contents []byt
 	var slots [logCount][]byte
 	now := d.Maps.ReferenceTime().UnixMilli()
 	for index, entry := range entries {
-		entry.Time, entry.Key, entry.Reason, entry.Detail = now, truncateText(entry.Key), truncateText(entry.Reason), truncateText(entry.Detail)
+		entry.Key, entry.Reason, entry.Detail = truncateText(entry.Key), truncateText(entry.Reason), truncateText(entry.Detail)
+		if entry.Origin == 0 {
+			entry.Time = now
+		}
 		if entry.Key.Kind() != catalog.KindInvalid {
 			entry.Bucket = entry.Key.Bucket()
 		}

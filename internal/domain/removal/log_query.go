@@ -3,6 +3,7 @@ package removal
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -45,24 +46,28 @@ func selectNewest(entries []Entry, limit int) []Entry {
 	return slices.Delete(entries, 0, max(len(entries)-limit, 0))
 }
 
-// searchLog reads windows of log, from the newest, until it has query.Limit matches.
+// searchLog reads windows of log, from the newest, until no earlier slot can hold one of the newest query.Limit matches.
 func (d *device) searchLog(log int, query *LogQuery) (entries []Entry, err error) {
-	offset := d.log.getNextOffset(log)
-	for hasMore := true; hasMore && len(entries) < query.Limit && err == nil; offset -= logWindowSize {
+	// No unread entry is newer than unreadTime. An adopted slot gives no such bound, because it is older than its position.
+	offset, unreadTime := d.log.getNextOffset(log), int64(math.MaxInt64)
+	for hasMore := true; hasMore && (len(entries) < query.Limit || entries[0].Time < unreadTime) && err == nil; offset -= logWindowSize {
 		lower := makeSlotKey(log, offset-logWindowSize)
 		hasMore = offset > logWindowSize && offset-logWindowSize > d.log.getTrimmedOffset(log)
 		if !hasMore {
 			lower = jobs.MakeKey(jobs.LogTag, byte(log))
 		}
 		var window []Entry
+		hasBound := false
 		err = d.IterateValues(lower, makeSlotKey(log, offset), func(_, contents []byte) (bool, error) {
-			if !query.mayMatchSlot(contents) {
+			if hasBound && !query.mayMatchSlot(contents) {
 				return true, nil
 			}
-			body, err := jobs.RemoveFormatVersion(contents)
-			for len(body) > 0 && err == nil {
-				var entry Entry
-				if body, err = entry.UnmarshalMsg(body); err == nil && query.matchesEntry(&entry) {
+			stored, err := decodeSlot(contents)
+			for _, entry := range stored {
+				if !hasBound && entry.Origin == 0 {
+					unreadTime, hasBound = entry.Time, true
+				}
+				if query.matchesEntry(&entry) && (query.Origin == 0 || query.Origin == cmp.Or(entry.Origin, d.Jobs.Node)) {
 					window = append(window, entry)
 				}
 			}

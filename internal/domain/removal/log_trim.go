@@ -22,10 +22,25 @@ type logTrimmer struct {
 	nextCheckAt time.Time
 }
 
+// readSlotTime returns the time of the newest entry. Only the entries of an adopted slot differ in their time.
 func readSlotTime(contents []byte) (int64, error) {
 	var first Entry
-	err := jobs.DecodeValue(contents, &first)
+	if err := jobs.DecodeValue(contents, &first); err != nil || first.Origin == 0 {
+		return first.Time, err
+	}
+	entries, err := decodeSlot(contents)
+	for _, entry := range entries {
+		first.Time = max(first.Time, entry.Time)
+	}
 	return first.Time, err
+}
+
+func deleteSlot(batch *storage.Batch, key []byte) {
+	suffix := key[len(jobs.MakeKey(jobs.LogTag)):]
+	batch.Delete(jobs.MakeKey(jobs.LogTag, suffix...))
+	if len(key) != slotKeySize {
+		batch.Delete(jobs.MakeKey(jobs.LogHeadTag, suffix...))
+	}
 }
 
 // iterateExpired visits the slots of log that are beyond a limit, oldest first, until visit returns false.
@@ -91,11 +106,7 @@ func (t *logTrimmer) dropSlots(m *catalog.Map, log int) (count int, err error) {
 	var lastOffset uint64
 	batch := &storage.Batch{UsesReserve: true}
 	err = t.iterateExpired(m, log, func(key []byte, slotTime int64) bool {
-		suffix := key[len(jobs.MakeKey(jobs.LogTag)):]
-		batch.Delete(jobs.MakeKey(jobs.LogTag, suffix...))
-		if len(key) != slotKeySize {
-			batch.Delete(jobs.MakeKey(jobs.LogHeadTag, suffix...))
-		}
+		deleteSlot(batch, key)
 		count, droppedTime, lastOffset = count+1, max(droppedTime, slotTime), parseSlotOffset(key)
 		return count < PlanSize
 	})

@@ -12,7 +12,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
-//msgp:vartuple Target Plan Request Result Entry LogQuery LogPage planRequest restoreRequest RestoreResult digestReply
+//msgp:vartuple Target Plan Request Result Entry LogQuery LogPage planRequest restoreRequest RestoreResult digestReply adoptRequest
 //msgp:replace jobs.Name with:string
 //msgp:limit arrays:65536 maps:16
 
@@ -22,6 +22,8 @@ var (
 	logMethod     = rpc.NewMethod[LogQuery, LogPage](rpc.RemovalMethods+3, "removal.query_log", rpc.OperatorRoles)
 	restoreMethod = rpc.NewMethod[restoreRequest, RestoreResult](rpc.RemovalMethods+4, "removal.restore", rpc.RoleAdmin)
 	digestMethod  = rpc.NewMethod[restoreRequest, digestReply](rpc.RemovalMethods+6, "removal.read_restore_digest", rpc.RoleAdmin)
+	// adoptMethod needs rpc.GateLogTransfer.
+	adoptMethod = rpc.NewMethod[adoptRequest, rpc.Empty](rpc.RemovalMethods+8, "removal.adopt_log", rpc.RoleNode)
 )
 
 // The jobs that remove blobs, records and versions.
@@ -45,7 +47,7 @@ const (
 	JobTransition  jobs.Name = "transition"
 )
 
-// JobLog trims the removal log. It is a jobs.Worker.
+// JobLog trims the removal log, and transfers that of a removed device. It is a jobs.Worker.
 const JobLog jobs.Name = "log"
 
 // Target names blobs, or the records, of one partition on one device.
@@ -140,6 +142,8 @@ type Entry struct {
 	Version version.Version
 	// Detail holds further evidence, or the cause of a refusal.
 	Detail string
+	// Origin is the node that has logged the entry, or 0 if the entry is still on the device that first stored it.
+	Origin ring.NodeID
 }
 
 // LogQuery selects entries. A zero field matches all.
@@ -151,6 +155,8 @@ type LogQuery struct {
 	Reason Reason
 	// Limit is the number of newest entries to return, from 1 to MaxLogLimit.
 	Limit int
+	// Origin is the node that has logged the entries.
+	Origin ring.NodeID
 }
 
 // RestoreResult counts the trashed versions of one key.
@@ -174,6 +180,9 @@ type LogPage struct {
 	// dropped an entry, or 0 if none ever has.
 	CompleteSince [4]int64
 }
+
+// adoptRequest holds entries of a removed device of the caller, each with its Origin.
+type adoptRequest struct{ Entries []Entry }
 
 type planRequest struct{ Job jobs.Name }
 

@@ -47,8 +47,8 @@ func (z Action) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendString(o, string(z.Action))
 	o = msgp.AppendString(o, string(z.Reason))
@@ -89,6 +89,11 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, z.Detail)
+	o, err = z.Origin.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Origin")
+		return
+	}
 	return
 }
 
@@ -205,6 +210,14 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Origin.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -219,7 +232,7 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Entry) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Action)) + msgp.StringPrefixSize + len(string(z.Reason)) + z.Device.Msgsize() + z.Partition.Msgsize() + z.Bucket.Msgsize() + z.Key.Msgsize() + z.Blob.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + z.Version.Msgsize() + msgp.StringPrefixSize + len(z.Detail)
+	s = 1 + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Action)) + msgp.StringPrefixSize + len(string(z.Reason)) + z.Device.Msgsize() + z.Partition.Msgsize() + z.Bucket.Msgsize() + z.Key.Msgsize() + z.Blob.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + z.Version.Msgsize() + msgp.StringPrefixSize + len(z.Detail) + z.Origin.Msgsize()
 	return
 }
 
@@ -322,8 +335,8 @@ func (z *LogPage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LogQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Bucket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Bucket")
@@ -337,6 +350,11 @@ func (z *LogQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, string(z.Action))
 	o = msgp.AppendString(o, string(z.Reason))
 	o = msgp.AppendInt(o, z.Limit)
+	o, err = z.Origin.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Origin")
+		return
+	}
 	return
 }
 
@@ -397,6 +415,14 @@ func (z *LogQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Origin.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -411,7 +437,7 @@ func (z *LogQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LogQuery) Msgsize() (s int) {
-	s = 1 + z.Bucket.Msgsize() + z.Key.Msgsize() + msgp.StringPrefixSize + len(string(z.Action)) + msgp.StringPrefixSize + len(string(z.Reason)) + msgp.IntSize
+	s = 1 + z.Bucket.Msgsize() + z.Key.Msgsize() + msgp.StringPrefixSize + len(string(z.Action)) + msgp.StringPrefixSize + len(string(z.Reason)) + msgp.IntSize + z.Origin.Msgsize()
 	return
 }
 
@@ -923,6 +949,77 @@ func (z *Target) Msgsize() (s int) {
 	s = 1 + z.Device.Msgsize() + z.Partition.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Blobs {
 		s += z.Blobs[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *adoptRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
+	for za0001 := range z.Entries {
+		o, err = z.Entries[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *adoptRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Entries) >= int(zb0002) {
+			z.Entries = (z.Entries)[:zb0002]
+		} else {
+			z.Entries = make([]Entry, zb0002)
+		}
+		for za0001 := range z.Entries {
+			bts, err = z.Entries[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *adoptRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Entries {
+		s += z.Entries[za0001].Msgsize()
 	}
 	return
 }

@@ -87,6 +87,7 @@ func (s *Server) AddDisk(disk register.Disk) error {
 	}
 	s.devices.SetValue(d.ID, d)
 	s.Jobs.AddWorker(JobLog, d.Disk, &logTrimmer{device: d})
+	s.Jobs.AddWorker(JobLog, d.Disk, &logSender{device: d})
 	for _, queue := range []trashQueue{abandonedQueue, retiredQueue, retainedQueue} {
 		s.AddPlanner(JobTrash, d.Disk, &trashPlanner{device: d, queue: queue})
 	}
@@ -117,6 +118,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	planMethod.Handle(mux, s.handlePlan)
 	removeMethod.Handle(mux, s.handleRemove)
 	logMethod.Handle(mux, s.handleQueryLog)
+	adoptMethod.Handle(mux, s.handleAdoptLog)
 	lostPagesMethod.Handle(mux, s.handleLostPages)
 	restoreMethod.Handle(mux, s.handleRestore)
 	digestMethod.Handle(mux, s.handleReadRestoreDigest)

@@ -1,9 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -95,6 +99,7 @@ type RemovalEntry struct {
 	Action     removal.Action   `json:"action"`
 	Reason     removal.Reason   `json:"reason"`
 	Device     ring.DeviceID    `json:"device_id,omitempty"`
+	DeviceName string           `json:"device,omitempty"`
 	Partition  string           `json:"partition,omitempty"`
 	Bucket     string           `json:"bucket,omitempty"`
 	BucketID   catalog.BucketID `json:"bucket_id,omitempty"`
@@ -119,27 +124,53 @@ func (c *Client) QueryRemovalLog(ctx context.Context, query RemovalQuery) (*Remo
 		return nil, err
 	}
 	log := &RemovalLog{Entries: []RemovalEntry{}, SilentNodes: []string{}, ClassCompleteSince: map[string]time.Time{}}
-	isSelected := func(m *catalog.Map, node *catalog.Node) bool {
-		// A drained node has logged removals too. They have expired only once it has been down for the whole retention.
-		hasExpired := node.IsDown && node.DownSince < m.TimeGaps.Subtract(clusterTime, m.Settings.RemovalLogRetention).UnixMilli()
-		return node.Name == query.Node || query.Node == "" && (!hasExpired || hasUndrainedDevice(m, node))
+	hasRemovedDevice := func(node *catalog.Node) bool {
+		return slices.ContainsFunc(m.ListNodeDevices(node.ID), func(device *catalog.Device) bool { return device.IsRemoved })
 	}
-	nodes, pages, errs := queryNodes(connection.Environment, isSelected, func(node jobs.Client) (*removal.LogPage, error) {
-		return removal.Client(node).QueryLog(resolved)
-	})
-	for index, node := range nodes {
-		if errs[index] != nil {
-			log.SilentNodes = append(log.SilentNodes, node.Name)
-			continue
+	origin := m.FindNode(resolved.Origin)
+	asksAllNodes := origin == nil || hasRemovedDevice(origin) && m.ClusterVersion.Permits(rpc.GateLogTransfer)
+	var entries []removal.Entry
+	// Entries move away from removed devices, so those answer first.
+	for _, isSender := range []bool{true, false} {
+		isSelected := func(m *catalog.Map, node *catalog.Node) bool {
+			// A drained node has logged removals too. They have expired only once it has been down for the whole retention.
+			hasExpired := node.IsDown && node.DownSince < m.TimeGaps.Subtract(clusterTime, m.Settings.RemovalLogRetention).UnixMilli()
+			return hasRemovedDevice(node) == isSender && (node.ID == resolved.Origin || asksAllNodes && (!hasExpired || hasUndrainedDevice(m, node)))
 		}
-		log.mergeCompleteSince(pages[index])
-		for _, entry := range pages[index].Entries {
-			log.Entries = append(log.Entries, describeRemovalEntry(m, node, entry))
+		nodes, pages, errs := queryNodes(connection.Environment, isSelected, func(node jobs.Client) (*removal.LogPage, error) {
+			return removal.Client(node).QueryLog(resolved)
+		})
+		for index, node := range nodes {
+			if errs[index] != nil {
+				log.SilentNodes = append(log.SilentNodes, node.Name)
+				continue
+			}
+			log.mergeCompleteSince(pages[index])
+			entries = mergeEntries(entries, node.ID, pages[index].Entries, query.Limit)
 		}
-		slices.SortStableFunc(log.Entries, func(a, b RemovalEntry) int { return a.Time.Compare(b.Time) })
-		log.Entries = slices.Delete(log.Entries, 0, max(len(log.Entries)-query.Limit, 0))
+	}
+	for _, entry := range entries {
+		log.Entries = append(log.Entries, describeRemovalEntry(connection.Follower.Current(), entry))
 	}
 	return log, nil
+}
+
+// mergeEntries returns the newest limit of merged and the entries that node holds, each with its Origin. It omits an adopted entry
+// that it already has, because a transfer can leave it on two devices.
+func mergeEntries(merged []removal.Entry, node ring.NodeID, held []removal.Entry, limit int) []removal.Entry {
+	isMerged := map[removal.Entry]bool{}
+	for _, entry := range merged {
+		isMerged[entry] = true
+	}
+	for _, entry := range held {
+		isAdopted := entry.Origin != 0
+		entry.Origin = cmp.Or(entry.Origin, node)
+		if !isAdopted || !isMerged[entry] {
+			merged, isMerged[entry] = append(merged, entry), true
+		}
+	}
+	slices.SortStableFunc(merged, func(a, b removal.Entry) int { return cmp.Compare(a.Time, b.Time) })
+	return slices.Delete(merged, 0, max(len(merged)-limit, 0))
 }
 
 func (l *RemovalLog) mergeCompleteSince(page *removal.LogPage) {
@@ -163,8 +194,11 @@ func (q RemovalQuery) resolveNames(m *catalog.Map) (removal.LogQuery, error) {
 			resolved.Bucket = bucket.ID
 		}
 	}
+	if node := m.FindNodeByName(q.Node); node != nil {
+		resolved.Origin = node.ID
+	}
 	switch {
-	case q.Node != "" && m.FindNodeByName(q.Node) == nil:
+	case q.Node != "" && resolved.Origin == 0:
 		return resolved, rpc.Errorf(rpc.CodeNotFound, "node=%q does not exist", q.Node)
 	case q.Bucket != "" && resolved.Bucket == 0:
 		return resolved, rpc.Errorf(rpc.CodeNotFound, "bucket=%q has never existed", q.Bucket)
@@ -176,10 +210,33 @@ func (q RemovalQuery) resolveNames(m *catalog.Map) (removal.LogQuery, error) {
 	return resolved, resolved.Validate()
 }
 
-func describeRemovalEntry(m *catalog.Map, node *catalog.Node, entry removal.Entry) RemovalEntry {
+// deviceListPattern matches the IDs in the evidence of an entry, such as "confirmed by devices=[1 2 3]".
+var deviceListPattern = regexp.MustCompile(`devices=\[[0-9 ]+\]`)
+
+// nameDevices replaces each listed device ID in detail with NODE/DEVICE.
+func nameDevices(m *catalog.Map, detail string) string {
+	return deviceListPattern.ReplaceAllStringFunc(detail, func(list string) string {
+		names := strings.Fields(list[len("devices=[") : len(list)-1])
+		for index, text := range names {
+			id, err := strconv.ParseUint(text, 10, 32)
+			if device := m.FindDevice(ring.DeviceID(id)); err == nil && device != nil {
+				names[index] = m.FindNode(device.Node).Name + "/" + device.Name
+			}
+		}
+		return "devices=[" + strings.Join(names, " ") + "]"
+	})
+}
+
+func describeRemovalEntry(m *catalog.Map, entry removal.Entry) RemovalEntry {
 	described := RemovalEntry{
-		Time: time.UnixMilli(entry.Time).UTC(), Node: node.Name, Action: entry.Action, Reason: entry.Reason, Device: entry.Device,
-		BucketID: entry.Bucket, Epoch: entry.Epoch, LeaseToken: entry.LeaseToken, Detail: entry.Detail,
+		Time: time.UnixMilli(entry.Time).UTC(), Action: entry.Action, Reason: entry.Reason, Device: entry.Device,
+		BucketID: entry.Bucket, Epoch: entry.Epoch, LeaseToken: entry.LeaseToken, Detail: nameDevices(m, entry.Detail),
+	}
+	if node := m.FindNode(entry.Origin); node != nil {
+		described.Node = node.Name
+	}
+	if device := m.FindDevice(entry.Device); device != nil {
+		described.DeviceName = device.Name
 	}
 	if entry.Device != 0 {
 		described.Partition = entry.Partition.String()

@@ -90,6 +90,9 @@ const (
 	// GateTrafficAccounting makes gateways report each tenant's traffic and each key's last use to the controllers.
 	GateTrafficAccounting = Gate(ClusterVersion4)
 
+	// GateLogTransfer makes a removed device move its removal log to other devices.
+	GateLogTransfer = Gate(ClusterVersion4)
+
 	// GateDeviceFormat5 upgrades each device to format 5 of package storage.
 	GateDeviceFormat5 = Gate(ClusterVersion4)
 )
