@@ -235,3 +235,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has dropped access log lines."
           action: Free space for the file, or move it to a faster disk.
+      - alert: RingstoreBucketLogIncomplete
+        expr: increase(ringstore_bucket_log_lost_lines_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has lost lines of a bucket's log."
+          action: Find "bucket log lines lost" in its log. Have the tenant correct the target's policy, or raise its quota.

@@ -106,6 +106,7 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 			return importer.ApplyChanges(c.connection.Environment, bucket, message)
 		},
 	})
+	defer handler.Close()
 	defer telemetry.RegisterSource(handler.CollectMetrics)()
 	defer telemetry.RegisterSource(c.collectCacheMetrics)()
 	server, err := s3.NewServer(handler, s3.ServerOptions{CertificateFile: settings.TLSCertificatePath, KeyFile: settings.TLSKeyPath})

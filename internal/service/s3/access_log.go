@@ -24,9 +24,8 @@ func (c *call) logAccess(operationName, result string, duration time.Duration) {
 		entry.Session, entry.Subject = session.accessKeyID+"/"+session.name, session.subject
 	}
 	if r.operation != nil && r.operation.isCopy {
-		if bucketName, key, versionID, err := parseCopySource(r.header(copySourceHeader)); err == nil {
-			entry.SourceBucket, entry.SourceKey = bucketName, key
-			entry.SourceVersionID = cmp.Or(c.response.headers.Get("x-amz-copy-source-version-id"), string(versionID))
+		if bucketName, key, versionID, err := c.getLoggedCopySource(); err == nil {
+			entry.SourceBucket, entry.SourceKey, entry.SourceVersionID = bucketName, key, versionID
 		}
 	}
 	for index := range r.deletions {
@@ -38,6 +37,12 @@ func (c *call) logAccess(operationName, result string, duration time.Duration) {
 		entry.Deletions = append(entry.Deletions, logged)
 	}
 	c.handler.accessLog.Record(&entry)
+}
+
+// getLoggedCopySource returns the version that the copy has read, or else the one that it has named.
+func (c *call) getLoggedCopySource() (bucketName, key, versionID string, err error) {
+	bucketName, key, namedID, err := parseCopySource(c.request.header(copySourceHeader))
+	return bucketName, key, cmp.Or(c.response.headers.Get("x-amz-copy-source-version-id"), string(namedID)), err
 }
 
 func (r *request) describeAuthentication() string {

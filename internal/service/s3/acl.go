@@ -25,6 +25,7 @@ var aclHeaders = []string{
 
 var groupURIs = map[access.Grantee]string{
 	access.AllUsers: groupURIPrefix + "AllUsers", access.AuthenticatedUsers: groupURIPrefix + "AuthenticatedUsers",
+	access.LogDelivery: "http://acs.amazonaws.com/groups/s3/LogDelivery",
 }
 
 // parseGrantee takes the kind "id", "uri" or "emailAddress", in any letter case.
@@ -43,7 +44,7 @@ func (r *requester) parseGrantee(kind, name string) (access.Grantee, error) {
 			}
 		}
 	}
-	return 0, newArgumentError("A grantee", name, "the ID of a tenant, or the URI of AllUsers or AuthenticatedUsers")
+	return 0, newArgumentError("A grantee", name, "the ID of a tenant, or the URI of AllUsers, AuthenticatedUsers or LogDelivery")
 }
 
 // parseACLHeaders returns nil if the headers state no ACL.
@@ -64,21 +65,25 @@ func (r *requester) parseACLHeaders(owner catalog.TenantID) (acl access.ACL, err
 	}
 	name := r.request.header(cannedACLHeader)
 	if name == "" {
-		return acl, checkGrantCount(acl)
+		return acl, r.checkGrants(acl)
 	}
 	if acl != nil {
 		return nil, newError(object.CodeInvalidRequest, "A request cannot have both a canned ACL and grant headers.")
 	}
 	acl, found := access.MakeCannedACL(name, owner)
 	if !found {
-		return nil, newArgumentError(cannedACLHeader, name, "private, public-read, public-read-write, authenticated-read or bucket-owner-*")
+		return nil, newArgumentError(cannedACLHeader, name,
+			"private, public-read, public-read-write, authenticated-read, log-delivery-write or bucket-owner-*")
 	}
-	return acl, nil
+	return acl, r.checkGrants(acl)
 }
 
-func checkGrantCount(acl access.ACL) error {
+func (r *requester) checkGrants(acl access.ACL) error {
 	if len(acl) > access.MaxGrants {
 		return newError("MalformedACLError", "The ACL has %d grants, and the limit is %d.", len(acl), access.MaxGrants)
+	}
+	if slices.ContainsFunc(acl, func(grant access.Grant) bool { return grant.Grantee == access.LogDelivery }) {
+		return r.checkLoggingGate("A grant to LogDelivery")
 	}
 	return nil
 }
@@ -112,7 +117,7 @@ func (t *target) parseACL() (access.ACL, error) {
 		}
 		acl = append(acl, access.Grant{Grantee: grantee, Permission: permission})
 	}
-	return acl, checkGrantCount(acl)
+	return acl, t.requester.checkGrants(acl)
 }
 
 // checkNewACL applies the object ownership and the public access block.
@@ -227,7 +232,7 @@ func (t *target) sendACL(r *response, bucket *catalog.Bucket, encoded []byte) er
 	case current.AreACLsDisabled:
 		acl = access.MakePrivateACL(current.Owner)
 	case current.Block.IgnoresACLs:
-		acl = slices.DeleteFunc(acl, func(grant access.Grant) bool { return groupURIs[grant.Grantee] != "" })
+		acl = slices.DeleteFunc(acl, func(grant access.Grant) bool { return grant.Grantee.IsPublic() })
 	}
 	slices.SortStableFunc(acl, func(a, b access.Grant) int { return cmp.Compare(a.Grantee, b.Grantee) })
 	writer := s3xml.NewResultWriter("AccessControlPolicy")

@@ -45,6 +45,8 @@ type requester struct {
 	conditions access.ConditionCache
 	// evaluationErr is set once evaluateRules has returned false without an evaluation.
 	evaluationErr atomic.Pointer[error]
+	// isGrantedByACL means that only an ACL has permitted an action of the request.
+	isGrantedByACL atomic.Bool
 	// denyingBucket is the entry whose configuration has last refused the request, or nil.
 	denyingBucket atomic.Pointer[catalog.Bucket]
 	// exceededQuotas is set if the quotas of denyingBucket have refused the request.

@@ -235,6 +235,9 @@ func (a *authorizer) checkRules(rules *access.Rules, version *object.Attributes)
 			return a.newDenial(action)
 		}
 	}
+	if request.IsGrantedByACL {
+		a.requester.isGrantedByACL.Store(true)
+	}
 	return a.checkUploadRules(rules)
 }
 

@@ -32,6 +32,7 @@ var conditionReaders = func() map[string]conditionReader {
 	readers := map[string]conditionReader{
 		access.SourceIPKey:    (*requester).findSourceIP,
 		access.AccountKey:     func(r *requester) (string, bool) { return r.tenant().String(), r.tenant() != access.Anonymous },
+		access.IsServiceKey:   func(r *requester) (string, bool) { return "false", r.tenant() != access.Anonymous },
 		"aws:securetransport": func(r *requester) (string, bool) { return strconv.FormatBool(r.request.exchange.IsSecure), true },
 		"aws:currenttime":     func(r *requester) (string, bool) { return r.request.startedAt.UTC().Format(time.RFC3339), true },
 		"aws:epochtime":       func(r *requester) (string, bool) { return strconv.FormatInt(r.request.startedAt.Unix(), 10), true },
@@ -80,6 +81,10 @@ var conditionReaders = func() map[string]conditionReader {
 		"s3:object-lock-legal-hold": func(r *requester) (string, bool) {
 			return legalHoldNames[r.request.lock.LegalHold], r.request.lock.LegalHold != object.LegalHoldUnset
 		},
+	}
+	// Only the delivery of a log has a source.
+	for _, name := range []string{access.SourceARNKey, access.SourceAccountKey} {
+		readers[name] = func(*requester) (string, bool) { return "", false }
 	}
 	for _, name := range []string{"prefix", "delimiter"} {
 		readers["s3:"+name] = readParameter(name)

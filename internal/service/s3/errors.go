@@ -74,13 +74,17 @@ func convertError(err error) *object.Error {
 	return &object.Error{Code: code, Message: err.Error()}
 }
 
+func getStatus(code object.Code) int {
+	if status, found := statusByCode[code]; found {
+		return status
+	}
+	return code.HTTPStatus()
+}
+
 // describeError returns the status and the error that the client sees. It logs server failures.
 func (r *response) describeError(err error) (int, *object.Error) {
 	failure := convertError(err)
-	status, found := statusByCode[failure.Code]
-	if !found {
-		status = failure.Code.HTTPStatus()
-	}
+	status := getStatus(failure.Code)
 	if status == 500 || status == 503 {
 		r.logFailure(err)
 	}

@@ -48,6 +48,8 @@ func TestGateway(t *testing.T) {
 		"conditions": testConditions, "multipart": testMultipart, "versions": testVersions, "object-lock": testObjectLock,
 		"virtual-hosts": testVirtualHosts, "customer-keys": testCustomerKeys, "cluster-keys": testClusterKeys,
 		"notification-rules": testNotificationRules, "event-types": testEventTypes,
+		"logging-configuration": testLoggingConfiguration, "logging-gate": testLoggingGate, "logged-lines": testLoggedLines,
+		"self-logging": testLoggingToSourceBucket, "log-permissions": testLogPermissions,
 		"encryption-policy": testEncryptionPolicy, "access-log": testAccessLog, "trusted-proxies": testTrustedProxies,
 		"unimplemented": testUnimplemented, "corrupt-bodies": testCorruptBodies, "truncated": testTruncatedBodies,
 		"oversized":    testOversizedRequests,
@@ -156,6 +158,7 @@ func checkEqual[Value comparable](t testing.TB, name string, actual, expected Va
 // startServer directs f to a new gateway.
 func (f *fixture) startServer(options ServerOptions) {
 	f.handler = NewHandler(f.dependencies)
+	f.Cleanup(f.handler.Close)
 	server, err := NewServer(f.handler, options)
 	testutil.RequireNoError(f, err)
 	listener, err := new(net.ListenConfig).Listen(f.Context(), "tcp", "127.0.0.1:0")

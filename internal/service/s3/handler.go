@@ -76,6 +76,7 @@ type Handler struct {
 	isReady    func() bool
 	accessLog  *accesslog.Log
 	meter      *metering.Meter
+	bucketLogs *accesslog.Deliverer
 	// domains is lowercase, longest first.
 	domains        []string
 	maxSilence     time.Duration
@@ -93,14 +94,14 @@ type Handler struct {
 	recentSharings [recentSharingCount]atomic.Pointer[sharing]
 }
 
-// NewHandler returns a Handler. It needs no shutdown.
+// NewHandler returns a Handler. The caller must Close it after its last request.
 func NewHandler(dependencies Dependencies) *Handler {
 	var domains []string
 	for _, domain := range dependencies.Domains {
 		domains = append(domains, strings.ToLower(domain))
 	}
 	slices.SortFunc(domains, func(a, b string) int { return len(b) - len(a) })
-	return &Handler{
+	h := &Handler{
 		keys: dependencies.Keys, rateLimiter: dependencies.RateLimiter, applyChanges: dependencies.ApplyChanges,
 		catalog: dependencies.Catalog, controller: dependencies.Controller, objects: dependencies.Objects,
 		listings: dependencies.Listings, isReady: dependencies.IsReady, trustedProxies: dependencies.TrustedProxies,
@@ -113,4 +114,9 @@ func NewHandler(dependencies Dependencies) *Handler {
 		usages:     usageCache{listings: dependencies.Listings, estimates: lru.New[quotaScope, *usageEstimate](maxCachedUsages, nil)},
 		failures:   failureLog{logger: cmp.Or(dependencies.Logger, slog.Default()), limiter: rate.Sometimes{Interval: time.Second}},
 	}
+	h.bucketLogs = accesslog.NewDeliverer(h.storeLogObject, h.failures.logger)
+	return h
 }
+
+// Close delivers the remaining lines of bucket logs.
+func (h *Handler) Close() { h.bucketLogs.Close() }

@@ -63,7 +63,7 @@ func getOperationMetrics(routed *operation) *operationMetrics {
 	return metrics.(*operationMetrics)
 }
 
-// recordResult adds the finished call to the metrics and the access log.
+// recordResult adds the finished call to the metrics and the logs.
 func (c *call) recordResult(result string) {
 	metrics, duration := getOperationMetrics(c.request.operation), time.Since(c.request.startedAt)
 	metrics.durations.Observe(duration.Seconds())
@@ -86,6 +86,9 @@ func (c *call) recordResult(result string) {
 	}
 	if c.handler.accessLog != nil {
 		c.logAccess(metrics.name, result, duration)
+	}
+	if c.request.bucketName != "" {
+		c.logToBuckets(result, duration)
 	}
 }
 

@@ -71,6 +71,7 @@ func (h multipartHandler) uploadPart() (err error) {
 		return err
 	}
 	h.quotas.recordUsage(part.Size)
+	h.response.setObjectSize(part.Size)
 	h.response.setEncryptionHeaders(part.Encryption)
 	h.response.setETagHeader(part.ETag)
 	h.response.setChecksumHeader(part.Checksum)
@@ -102,6 +103,7 @@ func (h multipartHandler) uploadPartCopy() (err error) {
 		return err
 	}
 	h.quotas.recordUsage(output.Size)
+	h.response.setObjectSize(output.Size)
 	h.response.setEncryptionHeaders(output.Encryption)
 	h.response.setHeader("x-amz-copy-source-version-id", string(output.SourceVersionID))
 	writer := s3xml.NewResultWriter("CopyPartResult")

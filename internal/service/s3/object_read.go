@@ -69,6 +69,7 @@ func (h readHandler) getObject() error {
 	if output.Body != nil {
 		defer output.Body.Close()
 	}
+	h.response.setObjectSize(output.Size)
 	h.response.setETagHeader(output.ETag)
 	h.response.setTimeHeader("Last-Modified", output.LastModified)
 	h.response.setHeader(versionIDHeader, string(output.VersionID))

@@ -38,9 +38,10 @@ type response struct {
 	isKeptAlive bool
 	// reserveVersionID, unless it is nil, must succeed before such a response starts.
 	reserveVersionID func() (object.VersionID, bool)
-	// status and sentBytes are kept for recordResult.
-	status    int
-	sentBytes int64
+	// The status and the sizes are kept for recordResult.
+	status                int
+	sentBytes, objectSize int64
+	hasObjectSize         bool
 
 	headerStorage [10]sigv4.Field
 	// values holds the text of the formatted headers, so that they share one allocation.
@@ -53,6 +54,9 @@ func (r *response) setHeader(name, value string) {
 		r.headers = append(r.headers, sigv4.Field{Name: name, Value: value})
 	}
 }
+
+// setObjectSize takes the whole size of the object or part that the request has read or written.
+func (r *response) setObjectSize(size int64) { r.objectSize, r.hasObjectSize = size, true }
 
 func (r *response) storeValue(text []byte) string {
 	start := r.values.Len()

@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/access"
+	"ringstore/internal/service/s3/accesslog"
 	"ringstore/internal/service/s3/s3xml"
 )
 
@@ -35,6 +36,8 @@ const (
 type sharing struct {
 	access.Rules
 	corsRules []corsRule
+	// logTarget is nil unless the bucket has a loggingDocument.
+	logTarget *accesslog.Target
 	bucket    catalog.BucketID
 	revision  catalog.Revision
 }
@@ -59,7 +62,7 @@ func (h *Handler) loadSharing(bucket *catalog.Bucket) (*sharing, error) {
 		Owner: bucket.Tenant, AreACLsDisabled: documents[ownershipDocument] != nil,
 		HasSharedVersions: documents[controlapi.SharedVersionsDocument] != nil,
 	}}
-	var errs [4]error
+	var errs [5]error
 	decoded.ACL, errs[0] = access.DecodeACL(documents[aclDocument], bucket.Tenant)
 	if document := documents[policyDocument]; document != nil {
 		decoded.Policy, errs[1] = decodePolicy(document, bucket.Name)
@@ -69,6 +72,9 @@ func (h *Handler) loadSharing(bucket *catalog.Bucket) (*sharing, error) {
 	}
 	if document := documents[corsDocument]; document != nil {
 		decoded.corsRules, errs[3] = decodeCORS(document)
+	}
+	if document := documents[loggingDocument]; document != nil {
+		decoded.logTarget, _, errs[4] = parseLoggingDocument(document)
 	}
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, newError(object.CodeInternalError, "decode the documents of bucket_id=%d: %v", bucket.ID, err)
@@ -126,6 +132,11 @@ func (h configurationHandler) putBucketPolicy() error {
 	}
 	if err != nil {
 		return newError("MalformedPolicy", "The policy is invalid: %v", err)
+	}
+	if policy.UsesLogDelivery() {
+		if err := h.requester.checkLoggingGate("A policy with a service principal, its condition keys or an Arn operator"); err != nil {
+			return err
+		}
 	}
 	return h.configureSharing(204, policyDocument, func(current *sharing) ([]byte, error) {
 		if current.Block.BlocksPolicy && policy.IsPublic() {

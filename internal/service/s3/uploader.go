@@ -143,6 +143,7 @@ func (u uploader) admitCopySource(byteRange *object.Range) (source object.CopySo
 // reportVersion counts a new version toward the quotas and sets its response headers.
 func (u uploader) reportVersion(output *object.PutOutput) {
 	u.quotas.recordUsage(output.Size)
+	u.response.setObjectSize(output.Size)
 	u.response.setHeader(versionIDHeader, string(output.VersionID))
 	u.response.setExpirationHeader(output.Expiration)
 	u.response.setEncryptionHeaders(output.Encryption)

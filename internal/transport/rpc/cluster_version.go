@@ -93,6 +93,9 @@ const (
 	// GateLogTransfer makes a removed device move its removal log to other devices.
 	GateLogTransfer = Gate(ClusterVersion4)
 
+	// GateBucketLogging adds the logging document of a bucket, and the service that delivers logs to policies and ACLs.
+	GateBucketLogging = Gate(ClusterVersion4)
+
 	// GateDeviceFormat5 upgrades each device to format 5 of package storage.
 	GateDeviceFormat5 = Gate(ClusterVersion4)
 )

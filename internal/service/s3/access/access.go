@@ -12,10 +12,15 @@ import (
 // Anonymous is the tenant of a request without a signature.
 const Anonymous catalog.TenantID = 0
 
+// LogService is the principal that delivers the logs of buckets.
+const LogService = "logging.s3.amazonaws.com"
+
 // Request is one action on one bucket or object.
 type Request struct {
 	Tenant      catalog.TenantID
 	AccessKeyID string
+	// IsLogDelivery means that the requester is LogService, whose Tenant is Anonymous.
+	IsLogDelivery bool
 	// IsRootKey means that the access key is a root key of Tenant.
 	IsRootKey bool
 	// IsNewTenant means that Tenant was created after the last policy that was stored without Validate.
@@ -33,6 +38,8 @@ type Request struct {
 	CandidateValues map[string]Candidates
 	// Conditions may be nil.
 	Conditions *ConditionCache
+	// IsGrantedByACL is set by Rules.Allows if only an ACL permits the request.
+	IsGrantedByACL bool
 }
 
 // Candidates holds the possible values of a condition key. A condition of an Allow must hold for all, and one of a Deny for any.
@@ -47,7 +54,7 @@ type Candidates struct {
 type PublicAccessBlock struct {
 	// BlocksACLs and BlocksPolicy refuse new public ACLs and policies.
 	BlocksACLs, BlocksPolicy bool
-	// IgnoresACLs voids grants to groups. RestrictsPolicy lets a public policy allow nothing.
+	// IgnoresACLs voids grants to public groups. RestrictsPolicy lets a public policy allow nothing, except to LogService.
 	IgnoresACLs, RestrictsPolicy bool
 }
 
@@ -75,37 +82,43 @@ func (r *Rules) Allows(request *Request) bool {
 		if isDenied {
 			return isOwner && request.IsRootKey && isPolicyAction
 		}
-		if isAllowed && (!r.Block.RestrictsPolicy || !r.Policy.IsPublic()) {
+		if isAllowed && (!r.Block.RestrictsPolicy || request.IsLogDelivery || !r.Policy.IsPublic()) {
 			return true
 		}
 		if isPolicyAction && request.Action.IsWrite() && !request.IsRootKey && r.Policy.restrictsRequester(request) {
 			return false
 		}
 	}
-	switch {
-	case isOwner:
+	if isOwner {
 		return true
-	case request.IsUpload:
-		return (request.Action == PutObjectACL || request.Action == PutObjectTagging) && r.isGranted(r.ACL, request.Tenant, Write)
 	}
-	return r.isGranted(r.ACL, request.Tenant, bucketPermissions[request.Action]) ||
-		r.isGranted(request.VersionACL, request.Tenant, versionPermissions[request.Action])
+	isGranted := r.isGrantedByACL(request)
+	request.IsGrantedByACL = request.IsGrantedByACL || isGranted
+	return isGranted
+}
+
+func (r *Rules) isGrantedByACL(request *Request) bool {
+	if request.IsUpload {
+		return (request.Action == PutObjectACL || request.Action == PutObjectTagging) && r.isGranted(r.ACL, request, Write)
+	}
+	return r.isGranted(r.ACL, request, bucketPermissions[request.Action]) ||
+		r.isGranted(request.VersionACL, request, versionPermissions[request.Action])
 }
 
 // MayAllow reports whether Allows can hold for the requester and the action of request, or its form for a version, with any
 // key and any values of the condition keys. No version's ACL may be able to grant that action.
 func (r *Rules) MayAllow(request *Request) bool {
 	action, versionAction := strings.ToLower(string(request.Action)), strings.ToLower(string(request.Action.ForVersion("any")))
-	return request.Tenant == r.Owner || r.isGranted(r.ACL, request.Tenant, bucketPermissions[request.Action]) ||
+	return request.Tenant == r.Owner || r.isGranted(r.ACL, request, bucketPermissions[request.Action]) ||
 		r.Policy != nil && slices.ContainsFunc(r.Policy.statements, func(s statement) bool {
 			return !s.isDenial && s.coversRequester(request) && (s.actions.matches(action) || s.actions.matches(versionAction))
 		})
 }
 
-func (r *Rules) isGranted(acl ACL, tenant catalog.TenantID, required Permission) bool {
+func (r *Rules) isGranted(acl ACL, request *Request, required Permission) bool {
 	return required != noPermission && !r.AreACLsDisabled && slices.ContainsFunc(acl, func(grant Grant) bool {
 		return (grant.Permission == required || grant.Permission == FullControl) &&
-			grant.Grantee.includes(tenant) && (grant.Grantee > 0 || !r.Block.IgnoresACLs)
+			grant.Grantee.includes(request) && (!grant.Grantee.IsPublic() || !r.Block.IgnoresACLs)
 	})
 }
 

@@ -43,11 +43,19 @@ type Grantee int64
 const (
 	AllUsers           Grantee = -1
 	AuthenticatedUsers Grantee = -2
+	// LogDelivery holds only LogService.
+	LogDelivery Grantee = -3
 )
 
-func (g Grantee) includes(tenant catalog.TenantID) bool {
-	return g == AllUsers || tenant != Anonymous && (g == AuthenticatedUsers || g == Grantee(tenant))
+func (g Grantee) includes(request *Request) bool {
+	if request.IsLogDelivery {
+		return g == LogDelivery || g.IsPublic()
+	}
+	return g == AllUsers || request.Tenant != Anonymous && (g == AuthenticatedUsers || g == Grantee(request.Tenant))
 }
+
+// IsPublic reports whether g includes every tenant.
+func (g Grantee) IsPublic() bool { return g == AllUsers || g == AuthenticatedUsers }
 
 // Grant is one entry of an ACL.
 type Grant struct {
@@ -64,6 +72,7 @@ var cannedGrants = map[string]ACL{
 	"public-read":        {{AllUsers, Read}},
 	"public-read-write":  {{AllUsers, Read}, {AllUsers, Write}},
 	"authenticated-read": {{AuthenticatedUsers, Read}},
+	"log-delivery-write": {{LogDelivery, Write}, {LogDelivery, ReadACP}},
 }
 
 // MakePrivateACL returns the default ACL.
@@ -85,9 +94,9 @@ func (a ACL) ListCannedNames(owner catalog.TenantID) (names []string) {
 	return names
 }
 
-// IsPublic reports whether a has a grant to a group.
+// IsPublic reports whether a has a grant to a public group.
 func (a ACL) IsPublic() bool {
-	return slices.ContainsFunc(a, func(grant Grant) bool { return grant.Grantee < 0 })
+	return slices.ContainsFunc(a, func(grant Grant) bool { return grant.Grantee.IsPublic() })
 }
 
 // IsShared reports whether a has a grant to anyone but owner.

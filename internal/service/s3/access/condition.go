@@ -20,6 +20,10 @@ const (
 	RequestTagKey  = "s3:requestobjecttag"
 	SourceIPKey    = "aws:sourceip"
 	AccountKey     = "aws:principalaccount"
+
+	SourceARNKey     = "aws:sourcearn"
+	SourceAccountKey = "aws:sourceaccount"
+	IsServiceKey     = "aws:principalisawsservice"
 )
 
 // Key is a condition key. Name is lowercase, and Tag is set with ExistingTagKey and RequestTagKey.
@@ -40,6 +44,8 @@ type condition struct {
 	// isOptional is the suffix IfExists, and testsAbsence is the operator Null.
 	isOptional, testsAbsence bool
 	fixesRequester           bool
+	// usesLogDelivery means that the operator or the key is unknown to a release without LogService.
+	usesLogDelivery bool
 	// accounts holds the tenants that a condition on AccountKey names.
 	accounts []principal
 }
@@ -76,6 +82,7 @@ var operators = func() map[string]operator {
 		"StringEquals": {equals, false}, "StringNotEquals": {equals, true},
 		"StringEqualsIgnoreCase": {folds, false}, "StringNotEqualsIgnoreCase": {folds, true},
 		"StringLike": {resembles, false}, "StringNotLike": {resembles, true},
+		"ArnLike": {resembles, false}, "ArnNotLike": {resembles, true}, "ArnEquals": {resembles, false}, "ArnNotEquals": {resembles, true},
 		"IpAddress": {compileNetwork, false}, "NotIpAddress": {compileNetwork, true},
 		"Bool": {compileBoolean, false}, "Null": {compileBoolean, false},
 	}
@@ -184,6 +191,7 @@ func parseCondition(operatorName string, key Key, values []any) (condition, erro
 	parsed := condition{key: key, isNegated: selected.isNegated, isOptional: isOptional, testsAbsence: baseName == "Null"}
 	parsed.fixesRequester = operatorName == "StringEquals" && key.Name == AccountKey ||
 		operatorName == "IpAddress" && key.Name == SourceIPKey && !slices.ContainsFunc(values, isPublicNetwork)
+	parsed.usesLogDelivery = strings.HasPrefix(baseName, "Arn") || slices.Contains([]string{SourceARNKey, SourceAccountKey, IsServiceKey}, key.Name)
 	var texts []string
 	for _, value := range values {
 		switch value.(type) {

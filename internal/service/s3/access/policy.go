@@ -37,6 +37,14 @@ type Policy struct {
 // Size returns the length of the policy's text in bytes.
 func (p *Policy) Size() int { return p.size }
 
+// UsesLogDelivery reports whether a release without LogService would be unable to parse p.
+func (p *Policy) UsesLogDelivery() bool {
+	return slices.ContainsFunc(p.statements, func(s statement) bool {
+		return slices.Contains(s.principals, principal{isLogService: true}) ||
+			slices.ContainsFunc(s.conditions, func(c condition) bool { return c.usesLogDelivery })
+	})
+}
+
 type statement struct {
 	isDenial bool
 	// principals holds the zero principal for "*".
@@ -47,10 +55,11 @@ type statement struct {
 	conditions         []condition
 }
 
-// principal is a tenant, or one of its access keys if accessKeyID is set.
+// principal is LogService, a tenant, or one of its access keys if accessKeyID is set.
 type principal struct {
-	tenant      catalog.TenantID
-	accessKeyID string
+	tenant       catalog.TenantID
+	accessKeyID  string
+	isLogService bool
 }
 
 type patternSet struct {
@@ -205,15 +214,21 @@ func parsePrincipals(text []byte) (principals []principal, err error) {
 	if string(text) == `"*"` {
 		return []principal{{}}, nil
 	}
-	var names struct{ AWS, CanonicalUser list[string] }
-	if err := decodeStrictly(text, &names); err != nil || len(names.AWS)+len(names.CanonicalUser) == 0 {
-		return nil, errors.New(`a principal must be "*", or name AWS or CanonicalUser principals`)
+	var names struct{ AWS, CanonicalUser, Service list[string] }
+	if err := decodeStrictly(text, &names); err != nil || len(names.AWS)+len(names.CanonicalUser)+len(names.Service) == 0 {
+		return nil, errors.New(`a principal must be "*", or name AWS, CanonicalUser or Service principals`)
+	}
+	for _, name := range names.Service {
+		if name != LogService {
+			return nil, fmt.Errorf("service=%.128q is not %s", name, LogService)
+		}
+		principals = append(principals, principal{isLogService: true})
 	}
 	for _, name := range slices.Concat(names.AWS, names.CanonicalUser) {
 		var parsed principal
 		if groups := principalPattern.FindStringSubmatch(name); groups != nil {
 			if id, err := strconv.ParseUint(groups[1]+groups[2], 10, 64); err == nil {
-				parsed = principal{catalog.TenantID(id), groups[3]}
+				parsed = principal{tenant: catalog.TenantID(id), accessKeyID: groups[3]}
 			}
 		}
 		if parsed.tenant == Anonymous && name != "*" {
@@ -248,6 +263,9 @@ func (p *Policy) evaluate(request *Request) (isAllowed, isDenied bool) {
 // coversRequester reports whether the principals of s include the requester.
 func (s *statement) coversRequester(request *Request) bool {
 	return s.excludesPrincipals != slices.ContainsFunc(s.principals, func(named principal) bool {
+		if named.isLogService {
+			return request.IsLogDelivery
+		}
 		return named == principal{} || named.tenant == request.Tenant && (named.accessKeyID == "" || named.accessKeyID == request.AccessKeyID)
 	})
 }

@@ -57,7 +57,7 @@ func (s *statement) validate(bucketName string, principalExists func(catalog.Ten
 		principals = append(principals, c.accounts...)
 	}
 	for _, named := range principals {
-		if named != (principal{}) && !principalExists(named.tenant, named.accessKeyID) {
+		if named != (principal{}) && !named.isLogService && !principalExists(named.tenant, named.accessKeyID) {
 			return fmt.Errorf("the principal with tenant_id=%d access_key=%.128q does not exist", named.tenant, named.accessKeyID)
 		}
 	}

@@ -2,6 +2,7 @@ package accesslog
 
 import (
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -90,17 +91,36 @@ func appendNumber(line []byte, prefix string, value int64) []byte {
 // appendText omits an empty value. It uses percent-encoding and not JSON's escapes, so that invalid UTF-8
 // survives, and a value holds no control character even after a JSON parser has decoded it.
 func appendText(line []byte, prefix, value string) []byte {
-	const hexDigits = "0123456789ABCDEF"
 	if value == "" {
 		return line
 	}
-	line, value = append(line, prefix...), value[:min(len(value), maxTextLength)]
+	return append(appendEscaped(append(line, prefix...), truncateText(value), escapedInJSON), '"')
+}
+
+func truncateText(value string) string { return value[:min(len(value), maxTextLength)] }
+
+// escapeSet is true at the index of each byte that gets percent-encoded.
+type escapeSet [256]bool
+
+var escapedInJSON = makeEscapeSet("%")
+
+// makeEscapeSet returns the set of characters, the quote, the backslash, and all bytes outside printable ASCII.
+func makeEscapeSet(characters string) *escapeSet {
+	var set escapeSet
+	for character := range set {
+		set[character] = character < ' ' || character > '~' || strings.ContainsRune(characters+`"\`, rune(character))
+	}
+	return &set
+}
+
+func appendEscaped(line []byte, value string, escaped *escapeSet) []byte {
+	const hexDigits = "0123456789ABCDEF"
 	start := 0
 	for index := range len(value) {
-		if character := value[index]; character < ' ' || character > '~' || character == '"' || character == '\\' || character == '%' {
+		if character := value[index]; escaped[character] {
 			line = append(append(line, value[start:index]...), '%', hexDigits[character>>4], hexDigits[character&15])
 			start = index + 1
 		}
 	}
-	return append(append(line, value[start:]...), '"')
+	return append(line, value[start:]...)
 }

@@ -1,5 +1,5 @@
-// Package accesslog writes one JSON line for each S3 request. A request never waits for the disk: lines
-// are batched in memory, and are dropped and counted when the disk cannot keep up.
+// Package accesslog records S3 requests: Log as JSON in a file, and Deliverer in Amazon's format in a bucket. A request never
+// waits for either: lines are batched in memory, and are dropped and counted when their destination cannot keep up.
 package accesslog
 
 import (

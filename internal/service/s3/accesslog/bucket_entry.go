@@ -1,0 +1,104 @@
+package accesslog
+
+import (
+	"cmp"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"ringstore/internal/service/s3/sigv4"
+)
+
+// UnknownSize is the ObjectSize of a request that has read or written no object.
+const UnknownSize = -1
+
+// secretParameters holds the lowercase names of the parameters with which a reader of the log could repeat a presigned request.
+var secretParameters = []string{"x-amz-signature", "signature", "x-amz-security-token"}
+
+var (
+	// escapedInField has the characters that end or open a field for the usual parsers.
+	escapedInField  = makeEscapeSet(" '[]")
+	escapedInQuotes = makeEscapeSet("")
+)
+
+// BucketEntry is one line in the format of Amazon's server access logs. Its strings may hold any bytes.
+type BucketEntry struct {
+	BucketOwner, Bucket            string
+	StartedAt                      time.Time
+	RemoteIP, Requester, RequestID string
+	Operation, Key                 string
+	// Method is empty in the additional lines of a copy and of DeleteObjects, which have no request line.
+	Method, RawPath, RawQuery     string
+	Status                        int
+	ErrorCode                     string
+	SentBytes, ObjectSize         int64
+	Duration                      time.Duration
+	Referer, UserAgent, VersionID string
+	SignatureVersion, CipherSuite string
+	AuthenticationType, Host      string
+	TLSVersion                    string
+	IsACLRequired                 bool
+}
+
+// appendLine appends 26 fields that consist of printable ASCII, and a newline.
+func (e *BucketEntry) appendLine(line []byte) []byte {
+	line = appendFields(line, e.BucketOwner, e.Bucket)
+	line = e.StartedAt.UTC().AppendFormat(line, "[02/Jan/2006:15:04:05 -0700] ")
+	line = appendFields(line, e.RemoteIP, e.Requester, e.RequestID, e.Operation)
+	if e.Key == "-" {
+		line = append(line, "%2D "...)
+	} else {
+		line = append(sigv4.AppendEscapedPath(line, cmp.Or(e.Key, "-")), ' ')
+	}
+	line = appendFields(appendCount(appendQuoted(line, e.formatRequestLine()), int64(e.Status)), e.ErrorCode)
+	line = appendCount(appendCount(line, cmp.Or(e.SentBytes, UnknownSize)), e.ObjectSize)
+	// The turn-around time, the host ID and the access point are always absent.
+	line = appendFields(appendCount(line, e.Duration.Milliseconds()), "")
+	line = appendQuoted(appendQuoted(line, truncateText(e.Referer)), truncateText(e.UserAgent))
+	line = appendFields(line, e.VersionID, "", e.SignatureVersion, e.CipherSuite, e.AuthenticationType, e.Host, e.TLSVersion, "")
+	if e.IsACLRequired {
+		return append(line, "Yes\n"...)
+	}
+	return append(line, "-\n"...)
+}
+
+func (e *BucketEntry) formatRequestLine() string {
+	switch {
+	case e.Method == "":
+		return ""
+	case e.RawQuery == "":
+		return e.Method + " " + e.RawPath + " HTTP/1.1"
+	}
+	return e.Method + " " + e.RawPath + "?" + redactQuery(e.RawQuery) + " HTTP/1.1"
+}
+
+func redactQuery(rawQuery string) string {
+	parameters := strings.Split(rawQuery, "&")
+	for index, parameter := range parameters {
+		rawName, _, _ := strings.Cut(parameter, "=")
+		if name, _ := url.QueryUnescape(rawName); slices.Contains(secretParameters, strings.ToLower(name)) {
+			parameters[index] = rawName + "=XXXX"
+		}
+	}
+	return strings.Join(parameters, "&")
+}
+
+func appendFields(line []byte, values ...string) []byte {
+	for _, value := range values {
+		line = append(appendEscaped(line, cmp.Or(truncateText(value), "-"), escapedInField), ' ')
+	}
+	return line
+}
+
+func appendQuoted(line []byte, value string) []byte {
+	return append(appendEscaped(append(line, '"'), cmp.Or(value, "-"), escapedInQuotes), `" `...)
+}
+
+func appendCount(line []byte, count int64) []byte {
+	if count == UnknownSize {
+		return append(line, "- "...)
+	}
+	return append(strconv.AppendInt(line, count, 10), ' ')
+}

@@ -1,0 +1,114 @@
+package s3
+
+import (
+	"cmp"
+
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/accesslog"
+	"ringstore/internal/service/s3/s3xml"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// loggingDocument is in S3's own format. It needs rpc.GateBucketLogging.
+	loggingDocument = "logging"
+	loggingRootName = "BucketLoggingStatus"
+	// maxLogPrefixLength leaves room for the rest of a partitioned key.
+	maxLogPrefixLength = 512
+
+	codeInvalidLogTarget object.Code = "InvalidTargetBucketForLogging"
+)
+
+// parseLoggingDocument returns nil results for a document that turns logging off.
+func parseLoggingDocument(document []byte) (_ *accesslog.Target, grants []*s3xml.Element, _ error) {
+	root, err := s3xml.Parse(document, s3xml.LoggingShape, loggingRootName)
+	if err != nil || root.ChildCount() == 0 {
+		return nil, nil, err
+	}
+	enabled := root.FindChild("LoggingEnabled")
+	target := &accesslog.Target{Bucket: enabled.GetToken("TargetBucket"), Prefix: enabled.GetText("TargetPrefix")}
+	if len(target.Prefix) > maxLogPrefixLength {
+		return nil, nil, newError(object.CodeInvalidArgument, "TargetPrefix has %d bytes, and the limit is %d.", len(target.Prefix), maxLogPrefixLength)
+	}
+	if partitioning := enabled.FindChild("TargetObjectKeyFormat").FindChild("PartitionedPrefix"); partitioning != nil {
+		target.DateSource = cmp.Or(partitioning.GetToken("PartitionDateSource"), accesslog.EventTime)
+		if target.DateSource != accesslog.EventTime && target.DateSource != accesslog.DeliveryTime {
+			return nil, nil, s3xml.NewMalformedError("PartitionDateSource is %.64q, expected EventTime or DeliveryTime", target.DateSource)
+		}
+	}
+	return target, enabled.FindChild("TargetGrants").FindChildren("Grant"), nil
+}
+
+func encodeLoggingDocument(target *accesslog.Target) []byte {
+	writer := s3xml.NewResultWriter(loggingRootName)
+	writer.OpenElement("LoggingEnabled")
+	writer.AddText("TargetBucket", target.Bucket)
+	writer.AddText("TargetPrefix", target.Prefix)
+	writer.OpenElement("TargetObjectKeyFormat")
+	if target.DateSource == "" {
+		writer.OpenElement("SimplePrefix")
+	} else {
+		writer.OpenElement("PartitionedPrefix")
+		writer.AddText("PartitionDateSource", target.DateSource)
+	}
+	return writer.Finish()
+}
+
+// checkLoggingGate refuses feature until every gateway implements bucket logging.
+func (r *requester) checkLoggingGate(feature string) error {
+	if r.catalog.ClusterVersion.Permits(rpc.GateBucketLogging) {
+		return nil
+	}
+	return newError(codeNotImplemented, "%s needs cluster version %d.", feature, rpc.GateBucketLogging)
+}
+
+// putBucketLogging does not check the target's policy, which may be set later. Each delivery does.
+func (h configurationHandler) putBucketLogging() error {
+	owner := h.target.bucket.Tenant
+	if err := h.requester.checkLoggingGate("PutBucketLogging"); err != nil {
+		return err
+	}
+	if h.requester.tenant() != owner {
+		return newError(object.CodeAccessDenied, "Only the owner of bucket=%q may configure its logging.", h.target.bucket.Name)
+	}
+	target, grants, err := parseLoggingDocument(h.request.document)
+	switch {
+	case err != nil:
+		return err
+	case target == nil:
+		return h.storeDocument(200, loggingDocument, nil)
+	}
+	for _, grant := range grants {
+		// The owner has full control of every log object anyway.
+		if grant.FindChild("Grantee").GetToken("ID") != owner.String() {
+			return newError(codeNotImplemented, "TargetGrants for others than the owner are not implemented. Use the policy of the target bucket.")
+		}
+	}
+	if err := h.checkLogTarget(target.Bucket); err != nil {
+		return err
+	}
+	return h.storeDocument(200, loggingDocument, encodeLoggingDocument(target))
+}
+
+func (h configurationHandler) checkLogTarget(name string) error {
+	// The target may be newer than the gateway's catalog.
+	if err := h.requester.syncCatalog(); err != nil {
+		return err
+	}
+	bucket, err := findLogTarget(h.requester.catalog, name, h.target.bucket.Tenant)
+	if err != nil {
+		return err
+	}
+	configuration, err := h.objects.GetConfiguration(bucket)
+	if err == nil && dereference(configuration.Lock).DefaultMode != object.NoRetention {
+		return newError(codeInvalidLogTarget, "TargetBucket=%q has a default retention.", name)
+	}
+	return err
+}
+
+func (h configurationHandler) getBucketLogging() error {
+	if document := h.target.bucket.Configurations[loggingDocument]; document != nil {
+		return h.response.sendXML(200, s3xml.NewStoredWriter(document))
+	}
+	return h.response.sendXML(200, s3xml.NewResultWriter(loggingRootName))
+}

@@ -1,0 +1,17 @@
+package mutation_test
+
+var bucketLoggingGroups = []mutationGroup{
+	{[]string{"internal/service/s3"}, []mutation{
+		{"log-target-has-same-tenant", "service/s3", "findLogTarget", "bucket.Tenant != owner", "false"},
+		{"log-needs-permission", "service/s3", "checkDelivery", "!sharing.Allows(", "false && !sharing.Allows("},
+		{"log-requester-is-authenticated", "service/s3", "formatIdentity", "!r.isAuthenticated", "r.credential == nil || r.credential == anonymousCredential"},
+		{"logging-needs-gate", "service/s3", "checkLoggingGate", "r.catalog.ClusterVersion.Permits(rpc.GateBucketLogging)", "true"},
+		{"log-service-excludes-clients", "service/s3/access", "coversRequester", "return request.IsLogDelivery", "return true"},
+	}},
+	{[]string{"internal/service/s3/accesslog"}, []mutation{
+		{"log-omits-signature", "service/s3/accesslog", "formatRequestLine", "redactQuery(e.RawQuery)", "e.RawQuery"},
+		{"log-backlog-is-bounded", "service/s3/accesslog", "queueLine", "d.pendingBytes+addedBytes > maxTotalBytes", "false"},
+	}},
+}
+
+func init() { groups = append(groups, bucketLoggingGroups...) }
