@@ -34,6 +34,7 @@ var gatewayGroups = []mutationGroup{
 		{"quota-buckets-are-confirmed", "service/s3", "listScopeBuckets", "!handler.catalog.HoldsCatalogLease()", "false"},
 		{"preflight-is-confirmed", "service/s3", "answerPreflight", "h.requester.confirmEntry(bucket)", "error(nil)"},
 		{"cors-headers-are-current", "service/s3", "checkCatalog", "a.requester.hasOutdatedCORS(bucket)", "false"},
+		{"default-encryption-is-current", "service/s3", "checkCatalog", "a.hasOutdatedEncryption(bucket)", "false"},
 		{"refused-change-is-confirmed", "service/s3", "changeDocument", "t.requester.confirmEntry(t.bucket)", "nil"},
 		{"expected-owner-is-confirmed", "service/s3", "findBucket", "r.denyingBucket.Store(bucket)", ""},
 		{"denial-is-confirmed", "service/s3", "confirmEntry", "bucket == nil || r.hadCatalogLease", "true"},

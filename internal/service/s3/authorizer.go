@@ -99,7 +99,7 @@ func (a *authorizer) checkCatalog(m *catalog.Map) error {
 		return errAccessChanged
 	case bucket.IsFinished() || bucket.State == catalog.BucketPurging:
 		return newNoSuchBucketError(bucket.Name)
-	case a.requester.hasOutdatedCORS(bucket):
+	case a.requester.hasOutdatedCORS(bucket), a.hasOutdatedEncryption(bucket):
 		return errAccessChanged
 	case a.action == access.PutObject && m.MasterKey != 0 && a.requester.catalog.MasterKey == 0:
 		// The write may hold plaintext.

@@ -9,7 +9,9 @@ import (
 	"strings"
 
 	"ringstore/internal/base/encryption"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/access"
 	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/transport/rpc"
 )
@@ -120,6 +122,13 @@ func (t *target) selectEncryption() object.Encryption {
 	}
 	selected.IsRequired = selected.IsRequired || document != nil
 	return selected
+}
+
+// hasOutdatedEncryption reports whether bucket has another default than the one under which the write has selected its encryption.
+// Parts and completions keep the encryption of their upload.
+func (a *authorizer) hasOutdatedEncryption(bucket *catalog.Bucket) bool {
+	return a.action == access.PutObject && a.uploadHeaders == nil &&
+		!bytes.Equal(a.bucket.Configurations[encryptionDocument], bucket.Configurations[encryptionDocument])
 }
 
 // readKeyName returns the key for SSE-KMS in a document that putBucketEncryption has written, or "". A key name needs no escaping.

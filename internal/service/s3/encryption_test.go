@@ -11,7 +11,11 @@ import (
 	"ringstore/internal/base/encryption/encryptiontest"
 )
 
-const requestedEncryption = encryptionHeader + ": AES256"
+const (
+	requestedEncryption      = encryptionHeader + ": AES256"
+	encryptionDocumentFormat = "<ServerSideEncryptionConfiguration><Rule><ApplyServerSideEncryptionByDefault>" +
+		"<SSEAlgorithm>%s</SSEAlgorithm></ApplyServerSideEncryptionByDefault></Rule></ServerSideEncryptionConfiguration>"
+)
 
 func (h customerKeyHeaders) formatKey(key string) []string {
 	digest := md5.Sum([]byte(key))
@@ -69,12 +73,10 @@ func testCustomerKeys(f *fixture) {
 }
 
 func testClusterKeys(f *fixture) {
-	const document = "<ServerSideEncryptionConfiguration><Rule><ApplyServerSideEncryptionByDefault><SSEAlgorithm>%s</SSEAlgorithm>" +
-		"</ApplyServerSideEncryptionByDefault></Rule></ServerSideEncryptionConfiguration>"
 	withoutKeys := f.withKey(f.key)
 	withoutKeys.startServerWithKeyring(nil)
 	withoutKeys.send("PUT", "/key", "content", requestedEncryption).expect("501 NotImplemented")
-	withoutKeys.send("PUT", "?encryption", fmt.Sprintf(document, aesAlgorithm)).expect("501 NotImplemented")
+	withoutKeys.send("PUT", "?encryption", fmt.Sprintf(encryptionDocumentFormat, aesAlgorithm)).expect("501 NotImplemented")
 	withoutKeys.send("PUT", "/plain", "content").expect("200").expectHeader(encryptionHeader, "")
 
 	f.startServerWithKeyring(&encryptiontest.Keyring{})
@@ -88,14 +90,34 @@ func testClusterKeys(f *fixture) {
 	f.send("GET", "/key", "", requestedEncryption).expect("400 InvalidArgument")
 	withoutKeys.send("GET", "/key", "").expect("503 ServiceUnavailable", "encryption key")
 
-	f.send("PUT", "?encryption", fmt.Sprintf(document, "aws:kms")).expect("501 NotImplemented")
-	f.send("PUT", "?encryption", fmt.Sprintf(document, "AES128")).expect("400 MalformedXML")
+	f.send("PUT", "?encryption", fmt.Sprintf(encryptionDocumentFormat, "aws:kms")).expect("501 NotImplemented")
+	f.send("PUT", "?encryption", fmt.Sprintf(encryptionDocumentFormat, "AES128")).expect("400 MalformedXML")
 	f.send("PUT", "?encryption", "<ServerSideEncryptionConfiguration><Rule/></ServerSideEncryptionConfiguration>").expect("400 MalformedXML")
-	f.send("PUT", "?encryption", fmt.Sprintf(document, aesAlgorithm)).expect("200")
+	f.send("PUT", "?encryption", fmt.Sprintf(encryptionDocumentFormat, aesAlgorithm)).expect("200")
 	withoutKeys.send("GET", "?encryption", "").expect("200", "<SSEAlgorithm>AES256<")
 	withoutKeys.send("PUT", "/plain", "content").expect("501 NotImplemented")
 	f.send("DELETE", "?encryption", "").expect("204")
 	f.send("GET", "?encryption", "").expect("404 " + string(codeNoEncryption))
+}
+
+// testEncryptionChangeDuringWrite also covers a gateway that has missed the change, because both select the default under an old catalog.
+func testEncryptionChangeDuringWrite(f *fixture) {
+	f.dependencies = connectGateway(f.T, f.cluster)
+	f.dependencies.Objects.SetKeyring(&encryptiontest.Keyring{})
+	f.startServer(ServerOptions{})
+	for _, change := range []struct {
+		method, target, document, changeOutcome, writeOutcome, readOutcome string
+	}{
+		{"PUT", "?encryption", fmt.Sprintf(encryptionDocumentFormat, aesAlgorithm), "200", "503 ServiceUnavailable", "404 NoSuchKey"},
+		{"DELETE", "?encryption", "", "204", "503 ServiceUnavailable", "404 NoSuchKey"},
+		{"PUT", "?tagging", "<Tagging><TagSet><Tag><Key>k</Key><Value>v</Value></Tag></TagSet></Tagging>", "204", "200", "200"},
+	} {
+		upload := f.startUpload("/key", 1)
+		f.send(change.method, change.target, change.document).expect(change.changeOutcome)
+		upload.write("x")
+		upload.readReply().expect(change.writeOutcome)
+		f.send("GET", "/key", "").expect(change.readOutcome)
+	}
 }
 
 func testEncryptionPolicy(f *fixture) {

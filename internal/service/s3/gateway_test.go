@@ -47,7 +47,7 @@ func TestGateway(t *testing.T) {
 		"sdk-over-https": testSDKOverHTTPS, "ranged-checksum": testRangedChecksum, "presigned": testPresigned, "opaque-keys": testOpaqueKeys,
 		"conditions": testConditions, "multipart": testMultipart, "versions": testVersions, "object-lock": testObjectLock,
 		"virtual-hosts": testVirtualHosts, "customer-keys": testCustomerKeys, "cluster-keys": testClusterKeys,
-		"notification-rules": testNotificationRules, "event-types": testEventTypes,
+		"notification-rules": testNotificationRules, "event-types": testEventTypes, "encryption-change": testEncryptionChangeDuringWrite,
 		"logging-configuration": testLoggingConfiguration, "logging-gate": testLoggingGate, "logged-lines": testLoggedLines,
 		"self-logging": testLoggingToSourceBucket, "log-permissions": testLogPermissions,
 		"encryption-policy": testEncryptionPolicy, "access-log": testAccessLog, "trusted-proxies": testTrustedProxies,

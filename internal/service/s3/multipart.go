@@ -30,7 +30,7 @@ func (r *request) newUploadWriter(root string) *s3xml.Writer {
 }
 
 func (h multipartHandler) createUpload() error {
-	input := object.CreateUploadInput{Target: h.target.makeObjectTarget()}
+	var input object.CreateUploadInput
 	var errs [3]error
 	input.Attributes, errs[0] = h.parseAttributes()
 	input.ChecksumAlgorithm, errs[1] = h.request.parseChecksumAlgorithm()
@@ -41,6 +41,7 @@ func (h multipartHandler) createUpload() error {
 	if err := h.quotas.checkQuotas(object.UnknownSize); err != nil {
 		return err
 	}
+	input.Target = h.target.makeObjectTarget()
 	h.requester.addUploadHeaders(&input.Attributes)
 	upload, err := h.objects.CreateUpload(input)
 	if err != nil {

@@ -59,7 +59,7 @@ func (r *request) parseDirective(name string) (bool, error) {
 }
 
 func (h writeHandler) copyObject() (err error) {
-	input := object.CopyInput{Target: h.target.makeObjectTarget(), SetsStorageClass: h.request.header(storageClassHeader) != ""}
+	input := object.CopyInput{SetsStorageClass: h.request.header(storageClassHeader) != ""}
 	var errs [5]error
 	input.Attributes, errs[0] = h.parseAttributes()
 	input.Conditions, errs[1] = h.parseAuthorizedConditions()
@@ -76,7 +76,7 @@ func (h writeHandler) copyObject() (err error) {
 	if len(h.request.tags) > 0 && !input.ReplacesTags {
 		return newError(object.CodeInvalidRequest, "x-amz-tagging requires x-amz-tagging-directive=REPLACE.")
 	}
-	input.Reservation = &object.VersionReservation{}
+	input.Target, input.Reservation = h.target.makeObjectTarget(), &object.VersionReservation{}
 	h.response.reserveVersionID = func() (object.VersionID, bool) { return h.objects.ReserveVersionID(&input) }
 	if input.Source, err = h.admitCopySource(nil); err != nil {
 		return err

@@ -57,6 +57,7 @@ func (t *target) authorize() (err error) {
 	return err
 }
 
+// makeObjectTarget selects the encryption under t.bucket, so it must follow parseAttributes, which can advance that entry.
 func (t *target) makeObjectTarget() object.Target {
 	objectTarget := t.authorizer.makeTarget()
 	objectTarget.Encryption = t.selectEncryption()
