@@ -448,6 +448,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 ## s3
 
+- [Bucket logs are batched in the gateway's memory](s3/bucket-logging.md)
 - [An upload listing restarted a key after a closed upload](s3/closed-upload-marker.md)
 - [The retry of an interrupted DeleteBucket failed for 2 minutes](s3/delete-bucket-retry.md)
 - [A version listing restarted a key after a deleted null version](s3/deleted-null-marker.md)
