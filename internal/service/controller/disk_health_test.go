@@ -3,6 +3,7 @@ package controller
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,10 +32,13 @@ func checkSlowLeaderIsReplaced(t *testing.T, syncDuration time.Duration) {
 	t.Parallel()
 	var slowID atomic.Uint32
 	var isHung atomic.Bool
+	// One write of veryFastWriteDuration to a busy disk would exclude a successor for fastPeriod.
+	directory := testutil.MustSucceed(os.MkdirTemp("/dev/shm", "controller-test"))
+	t.Cleanup(func() { testutil.RequireNoError(t, os.RemoveAll(directory)) })
 	c := startCluster(t, 3, func(options *Options) {
 		keepWholeLog(options)
 		id := options.Credentials.Peer().ID
-		options.stallTimeout = time.Hour
+		options.DataDirectory, options.stallTimeout = filepath.Join(directory, options.Credentials.Peer().String()), time.Hour
 		options.syncFile = func(*os.File) error {
 			if slowID.Load() == id {
 				time.Sleep(syncDuration)

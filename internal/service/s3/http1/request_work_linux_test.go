@@ -27,6 +27,7 @@ func TestWorkDoesNotAgeRequest(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			server, runtime := newPausedServer(time.Hour)
+			runtime.stoppedAt = time.Now()
 			server.Handle = func(e *Exchange) {
 				e.IsResponseOptional = c.isResponseOptional
 				finishWork := e.StartWork()

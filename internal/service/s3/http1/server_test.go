@@ -60,6 +60,24 @@ func handleTestRequest(e *Exchange) {
 }
 
 func startServer(t *testing.T, s *Server) (dial func() *net.TCPConn) {
+	dial, startServing := prepareServer(t, s)
+	startServing()
+	return dial
+}
+
+// startServerWithRequest sends nextRequest before s accepts the connection, so that no StallTimeout can precede it.
+func startServerWithRequest(t *testing.T, s *Server) *net.TCPConn {
+	dial, startServing := prepareServer(t, s)
+	client := dial()
+	_, err := io.WriteString(client, nextRequest)
+	startServing()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return client
+}
+
+func prepareServer(t *testing.T, s *Server) (dial func() *net.TCPConn, startServing func()) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
@@ -68,13 +86,15 @@ func startServer(t *testing.T, s *Server) (dial func() *net.TCPConn) {
 	if s.Handle == nil {
 		s.Handle = handleTestRequest
 	}
-	served := make(chan error)
-	go func() { served <- s.Serve(listener) }()
-	t.Cleanup(func() {
-		if err := errors.Join(s.Close(), <-served); err != nil {
-			t.Error(err)
-		}
-	})
+	startServing = func() {
+		served := make(chan error)
+		go func() { served <- s.Serve(listener) }()
+		t.Cleanup(func() {
+			if err := errors.Join(s.Close(), <-served); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 	return func() *net.TCPConn {
 		client, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 		if err != nil {
@@ -83,7 +103,7 @@ func startServer(t *testing.T, s *Server) (dial func() *net.TCPConn) {
 		_ = client.SetDeadline(time.Now().Add(testTimeout))
 		t.Cleanup(func() { _ = client.Close() })
 		return client
-	}
+	}, startServing
 }
 
 // readResponse returns the status, followed by the body if the status is 200, or "" at the end of the stream.
@@ -234,15 +254,14 @@ func TestStalledRequests(t *testing.T) {
 
 func TestStalledResponse(t *testing.T) {
 	failures := make(chan error, 1)
-	client := startServer(t, &Server{StallTimeout: shortTimeout, Handle: func(e *Exchange) {
+	startServerWithRequest(t, &Server{StallTimeout: shortTimeout, Handle: func(e *Exchange) {
 		e.StartResponse(200, sigv4.Fields{{Name: "Content-Length", Value: "999999999999"}})
 		var err error
 		for chunk := make([]byte, 1<<20); err == nil; {
 			_, err = e.Write(chunk)
 		}
 		failures <- err
-	}})()
-	_, _ = io.WriteString(client, nextRequest)
+	}})
 	if err := <-failures; !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("error=%v, expected a timeout", err)
 	}

@@ -2,6 +2,7 @@ package http1
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -17,10 +18,12 @@ import (
 type pausedRuntime struct {
 	sched.System
 	pausedDuration, suspendedDuration atomic.Int64
+	// stoppedAt, unless it is zero, replaces the real time, so that the clocks show no pause of the host.
+	stoppedAt time.Time
 }
 
 func (r *pausedRuntime) Now() time.Time {
-	return time.Now().Add(time.Duration(r.pausedDuration.Load()))
+	return cmp.Or(r.stoppedAt, time.Now()).Add(time.Duration(r.pausedDuration.Load()))
 }
 
 func (r *pausedRuntime) BootNow() time.Time {
