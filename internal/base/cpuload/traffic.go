@@ -19,26 +19,28 @@ const (
 var (
 	closedLoopCount, clientNanoseconds atomic.Int64
 	clientRequestCount, immediateCount atomic.Int64
-	repairItemCount                    atomic.Int64
 	hasClosedLoopClients               atomic.Bool
 )
 
 // These counters never restart. sampledTraffic holds their values at the last sample.
 var (
-	requestCount, bulkBytes atomic.Int64
-	sampledTraffic          Traffic
+	requestCount, bulkBytes, repairItemCount atomic.Int64
+	sampledTraffic                           Traffic
 )
 
-// Traffic counts the requests of clients and of other processes, and the bytes of the messages of large transfers.
+// Traffic counts the requests of clients and of other processes, the bytes of the messages of large transfers, and the copies of repairs.
 type Traffic struct {
-	RequestCount, BulkBytes int64
+	RequestCount, BulkBytes, RepairItemCount int64
 }
 
 // ReadIncrease returns the traffic since the previous call on t, or since the start of the process if t is zero.
 func (t *Traffic) ReadIncrease() Traffic {
 	previous := *t
-	*t = Traffic{RequestCount: requestCount.Load(), BulkBytes: bulkBytes.Load()}
-	return Traffic{RequestCount: t.RequestCount - previous.RequestCount, BulkBytes: t.BulkBytes - previous.BulkBytes}
+	*t = Traffic{RequestCount: requestCount.Load(), BulkBytes: bulkBytes.Load(), RepairItemCount: repairItemCount.Load()}
+	return Traffic{
+		RequestCount: t.RequestCount - previous.RequestCount, BulkBytes: t.BulkBytes - previous.BulkBytes,
+		RepairItemCount: t.RepairItemCount - previous.RepairItemCount,
+	}
 }
 
 // currentSleepTime is the timing.sleepTime in nanoseconds, or 0. The poller may add that much to a think time.
@@ -69,7 +71,7 @@ func RecordRequest(isClosedLoop bool) {
 	}
 }
 
-// RecordRepairItems counts the copies that one request of a repair or a move reads or stores.
+// RecordRepairItems counts the copies that one request of a repair or a move lists, reads or stores.
 func RecordRepairItems(count int) { repairItemCount.Add(int64(count)) }
 
 // RecordTransfer counts one message of size bytes, in either direction.
@@ -89,7 +91,7 @@ func takeTraffic(seconds float64) sample {
 	traffic := sampledTraffic.ReadIncrease()
 	s := sample{
 		requestRate: float64(traffic.RequestCount) / seconds, bulkByteRate: float64(traffic.BulkBytes) / seconds,
-		closedLoopRate: takeRate(&closedLoopCount), clientRate: takeRate(&clientRequestCount), repairItemRate: takeRate(&repairItemCount),
+		closedLoopRate: takeRate(&closedLoopCount), clientRate: takeRate(&clientRequestCount), repairItemRate: float64(traffic.RepairItemCount) / seconds,
 		activeClientCount: takeRate(&clientNanoseconds) / float64(time.Second),
 	}
 	hasClosedLoopClients.Store(takeRate(&immediateCount) > minImmediateShare*s.clientRate)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ringstore/internal/base/cpuload"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
 	"ringstore/internal/storage"
@@ -18,6 +19,10 @@ const (
 	maxVerifiedSize   = 64 << 20
 	maxVerifyDuration = 5 * time.Second
 )
+
+// minBulkPageLength is the number of copies from which a page takes much longer than the request of a client. The surveys of
+// changed keys in a healthy cluster are shorter.
+const minBulkPageLength = 128
 
 // ListCopies returns the page of device's copies that starts at cursor, which is nil for the first
 // page. The page reflects every removal that passed its epoch check before the request.
@@ -76,6 +81,9 @@ func (s *Server) handleInventory(caller rpc.Peer, request *inventoryRequest) (*I
 	}
 	page, err := device.ListPage(request.Route.Partition, request.Query, request.Cursor)
 	page.SurplusRemovalCount = surplusRemovalCount
+	if len(page.Copies) >= minBulkPageLength {
+		cpuload.RecordRepairItems(len(page.Copies))
+	}
 	if err == nil && request.Query.Verify {
 		err = s.verifyPage(device, request, page)
 	}
@@ -89,6 +97,9 @@ func (d *Device) ListPage(partition ring.PartitionID, query Query, cursor []byte
 		if len(page.Copies) == maxPageLength || query.Verify && totalSize >= maxVerifiedSize {
 			page.NextCursor = makeCursor(&info)
 			return false
+		}
+		if page.Copies == nil {
+			page.Copies = make([]CopyInfo, 0, len(query.Blobs))
 		}
 		page.Copies, totalSize = append(page.Copies, info), totalSize+int(info.StoredSize)
 		return true

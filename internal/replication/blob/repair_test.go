@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/base/cpuload"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
@@ -171,6 +172,24 @@ func TestListCopiesReturnsEveryPage(t *testing.T) {
 	}
 	if len(remaining) != 0 || len(page.Copies) != 5 || len(page.NextCursor) != 0 {
 		t.Errorf("unlisted_count=%d last_page_length=%d next_cursor=%q", len(remaining), len(page.Copies), page.NextCursor)
+	}
+}
+
+func TestOnlyLongInventoriesCountAsRepairTraffic(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot, 5)
+	for _, step := range []struct{ uploadCount, expectedItemCount int64 }{{minBulkPageLength - 1, 0}, {1, minBulkPageLength}} {
+		for range step.uploadCount {
+			c.uploadBlob(1)
+		}
+		var traffic cpuload.Traffic
+		traffic.ReadIncrease()
+		c.requireSuccess(func() error {
+			_, err := c.client.ListCopies(c.placement, c.placement.Current[0], Query{}, nil, c.gateway.Now().Add(time.Second))
+			return err
+		})
+		if count := traffic.ReadIncrease().RepairItemCount; count != step.expectedItemCount {
+			t.Errorf("repair_item_count=%d, expected %d", count, step.expectedItemCount)
+		}
 	}
 }
 
