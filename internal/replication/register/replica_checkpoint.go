@@ -161,16 +161,44 @@ func (r *replica) copyPageLocked(batch *replicaBatch, request *stageRequest) err
 	if r.state.Markers.CompleteThrough.Less(floor) {
 		floor = version.Version{}
 	}
-	for _, entry := range request.Entries {
-		held, err := r.readVersionLocked(entry.Key)
-		if err != nil {
-			return err
-		}
-		if version.Max(held, floor).Less(entry.Record.Version) {
+	heldVersions, err := r.scanVersionsLocked(request.Entries)
+	if err != nil {
+		return err
+	}
+	for index, entry := range request.Entries {
+		if held := heldVersions[index]; version.Max(held, floor).Less(entry.Record.Version) {
 			r.putRecordLocked(batch, entry.Key, held, entry.Record)
 		}
 	}
 	return nil
+}
+
+// scanVersionsLocked is readVersionLocked for the ascending keys of entries. Most are absent on a new primary, and a lookup of each
+// would displace cached records and make the store scan all others for its filter.
+func (r *replica) scanVersionsLocked(entries []Entry) ([]version.Version, error) {
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	versions, nextIndex := make([]version.Version, len(entries)), 0
+	lower, upper := makeRecordBounds(r.partition, entries[0].Key, entries[len(entries)-1].Key.Next())
+	err := seekStore(r.device.Store, lower, upper, func(storageKey, value []byte) (skipTo []byte, proceed bool, err error) {
+		key := catalog.Key(storageKey[partitionPrefixSize:])
+		for entries[nextIndex].Key < key {
+			nextIndex++
+		}
+		if entries[nextIndex].Key != key {
+			return makeRecordKey(r.partition, entries[nextIndex].Key), true, nil
+		}
+		held, _, err := inspectRecord(value, false)
+		versions[nextIndex] = held.Version
+		return nil, true, err
+	})
+	for index, entry := range entries {
+		if pending := r.pending[entry.Key]; pending != nil {
+			versions[index] = pending.Record.GetVersion()
+		}
+	}
+	return versions, err
 }
 
 // findPageInstallLocked returns the Install of which request is the next page.
