@@ -39,10 +39,11 @@ const (
 type stepPace struct{ rateFactor, minConcurrency float64 }
 
 // The copying and the verification of a move each have a Pacer. A move that restores redundancy yields early, which keeps the
-// tail of a moderate load short, but not without limit (journal/performance/move-cost.md).
+// tail of a moderate load short, but not without limit (journal/repair/client-latency.md).
 var (
-	scanPace      = stepPace{rateFactor: 1, minConcurrency: 0.25}
-	movePace      = stepPace{rateFactor: 2.5, minConcurrency: 0.4}
+	transferPace  = stepPace{rateFactor: 1, minConcurrency: 0.25}
+	scanPace      = stepPace{rateFactor: 3, minConcurrency: 0.25}
+	movePace      = stepPace{rateFactor: 6, minConcurrency: 0.4}
 	rebalancePace = stepPace{rateFactor: 8, minConcurrency: 0.25}
 )
 
@@ -192,7 +193,7 @@ func (p *Pacer) RunTransfer(size int, transfer func()) {
 	p.transferCount.Add(1)
 	defer p.transferCount.Add(-1)
 	p.transfers.runOperation(p.runtime, func() float64 {
-		return p.computeConcurrency(scanPace) * transfersPerStep * float64(max(p.options.CountDevices(), 1))
+		return p.computeConcurrency(transferPace) * transfersPerStep * float64(max(p.options.CountDevices(), 1))
 	}, transfer)
 }
 

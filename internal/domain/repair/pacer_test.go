@@ -45,7 +45,7 @@ func TestStepsYieldToClients(t *testing.T) {
 	}{
 		{"idle", 0, nil, 10 * time.Second},
 		{"light load", halvingRate, nil, 10 * time.Second},
-		{"heavy load", (2*StepConcurrency - 1) * halvingRate, nil, 20 * time.Second},
+		{"heavy load", (2*StepConcurrency - 1) * halvingRate / scanPace.rateFactor, nil, 20 * time.Second},
 		{"overload", 1e9, nil, 40 * time.Second},
 		{"silent node", 1e9, errors.New("no reply"), 10 * time.Second},
 	} {
@@ -60,7 +60,7 @@ func TestStepsYieldToClients(t *testing.T) {
 }
 
 func TestTransfersFollowTheirMeasuredDuration(t *testing.T) {
-	// At this rate, one step runs at a time.
+	// At this rate, transferPace permits one step at a time.
 	const heavyRate = (StepConcurrency - 1) * halvingRate
 	for _, c := range []struct {
 		name                              string
