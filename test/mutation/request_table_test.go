@@ -49,7 +49,7 @@ var requestGroups = []mutationGroup{
 		{"listing-repeats-dropped-while-joint", "replication/register", "runMonitor", "s.feedDroppedChanges(m)", ""},
 	}},
 	{[]string{"internal/domain/usage"}, []mutation{
-		{"usage-follows-move", "domain/usage", "IsDue", "m.Epoch != c.epoch", "false"},
+		{"usage-follows-move", "domain/usage", "IsDue", "isCounted != c.isResponsible(m, bucket.ID)", "isCounted && false"},
 	}},
 	{[]string{"internal/domain/listing"}, []mutation{
 		{"listing-refuses-old-observation", "domain/listing", "acknowledges", " && !observed.Less(r.MinObserved)", ""},

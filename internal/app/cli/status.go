@@ -88,7 +88,8 @@ func writeNodeObservations(writer io.Writer, report *admin.Report) {
 	}
 	writeRow(writer, "Ring",
 		fmt.Sprintf("epoch %d, %d partitions to move", report.Epoch, report.MovingPartitionCount+report.HeldPartitionCount))
-	writeRow(writer, "Objects", fmt.Sprintf("%d degraded, %d lost", report.Statistics.DegradedObjectCount, report.Statistics.LostObjectCount))
+	writeRow(writer, "Objects", fmt.Sprintf("%s%d degraded, %d lost", selectText(report.Redundancy.IsDegradedCountEstimated, "about ", ""),
+		report.Statistics.DegradedObjectCount, report.Statistics.LostObjectCount))
 	writeRow(writer, "Unconfirmed", fmt.Sprintf("%d partitions", report.Statistics.ScanningPartitionCount))
 	if backlog := report.Statistics.Transitions; backlog.VersionCount > 0 {
 		remainingTime := time.Duration(backlog.RemainingSeconds) * time.Second

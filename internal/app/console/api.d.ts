@@ -28,7 +28,7 @@ interface ClusterStatus {
   moving_partitions: number;
   held_partitions: number;
   moves_held: boolean;
-  redundancy: { unsurveyed_partitions: number };
+  redundancy: { unsurveyed_partitions: number; degraded_objects_estimated: boolean };
   fork_evidence?: string;
   state_disputed: boolean;
   removals_paused: boolean;

@@ -161,6 +161,14 @@ func (m *Map) IsDeviceDown(id ring.DeviceID) bool {
 	return device == nil || device.IsOffline || m.Nodes[device.Node].IsDown
 }
 
+// GetDownSince returns the cluster time, in Unix milliseconds, at which device was marked offline, or else its node down.
+func (m *Map) GetDownSince(device *Device) int64 {
+	if device.IsOffline {
+		return device.OfflineSince
+	}
+	return m.Nodes[device.Node].DownSince
+}
+
 // FindTenant returns nil if id is unknown.
 func (m *Map) FindTenant(id TenantID) *Tenant {
 	tenant, _ := m.tenants.Get(id)

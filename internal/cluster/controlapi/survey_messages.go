@@ -126,6 +126,9 @@ type RedundancyStatus struct {
 	// OverduePartitionCount counts the other partitions whose survey is older than twice SurveyInterval.
 	OverduePartitionCount int64 `json:"overdue_partitions"`
 	MisplacedObjectCount  int64 `json:"misplaced_objects"`
+	// IsDegradedCountEstimated means that Statistics.DegradedObjectCount follows from the object counts of the buckets, because
+	// repair has found fewer. An earlier release skips it.
+	IsDegradedCountEstimated bool `json:"degraded_objects_estimated" msg:",omitempty"`
 	// DeviceRevision is at or above the revision of the last change of a node or device.
 	DeviceRevision catalog.Revision `json:"device_revision"`
 }

@@ -15,6 +15,7 @@ import (
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/repair"
+	"ringstore/internal/transport/rpc"
 )
 
 // Job counts the buckets.
@@ -38,15 +39,16 @@ func AddJob(server *jobs.Server, dependencies Dependencies) {
 	server.AddWorker(Job, nil, &objectCounter{Dependencies: dependencies, node: server.Node})
 }
 
-// objectCounter counts the buckets for which the node is at position 0 of the partition of the first listing shard.
+// objectCounter counts the buckets for which the node has the first primary that is up in the partition of the first listing shard.
 type objectCounter struct {
 	Dependencies
 	node ring.NodeID
 	// countedAt is when the latest pass began. No change through revision needs another.
 	countedAt time.Time
 	revision  catalog.Revision
-	epoch     ring.Epoch
-	remaining []catalog.BucketID
+	// downDeviceCount is that of revision.
+	downDeviceCount int
+	remaining       []catalog.BucketID
 	// counts holds nil for a bucket that the node has not yet counted.
 	counts map[catalog.BucketID]*listing.Usage
 	// mayHaveReported means that the controller may hold counts of this node.
@@ -55,6 +57,7 @@ type objectCounter struct {
 
 // IsDue also holds as soon as a bucket has a new purge order or lifecycle configuration, or a move has passed it to or from the node.
 // The controllers add the counts of all nodes, and would otherwise count that bucket twice or not at all.
+// It holds after the failure of a device too, because the controllers estimate the degraded objects from the counts.
 func (c *objectCounter) IsDue(m *catalog.Map) bool {
 	if len(c.remaining) > 0 || c.Runtime.Now().Sub(c.countedAt) >= countRetryDelayCount*jobs.GetRetryDelay(m) {
 		return true
@@ -62,26 +65,45 @@ func (c *objectCounter) IsDue(m *catalog.Map) bool {
 	if m.Revision == c.revision {
 		return false
 	}
+	downDeviceCount := countDownDevices(m)
+	if downDeviceCount > c.downDeviceCount && len(c.counts) > 0 {
+		return true
+	}
 	for bucket := range m.AllBucketsByName() {
 		if bucket.Revision > c.revision && (bucket.State == catalog.BucketPurging || object.HasLifecycle(bucket)) {
 			return true
 		}
-		if _, isCounted := c.counts[bucket.ID]; m.Epoch != c.epoch && isCounted != c.isResponsible(m, bucket.ID) {
+		if _, isCounted := c.counts[bucket.ID]; isCounted != c.isResponsible(m, bucket.ID) {
 			return true
 		}
 	}
-	c.revision, c.epoch = m.Revision, m.Epoch
+	c.revision, c.downDeviceCount = m.Revision, downDeviceCount
 	return false
 }
 
 func (c *objectCounter) isResponsible(m *catalog.Map, bucket catalog.BucketID) bool {
 	placement, _ := m.Locate(catalog.MakeIndexKey(bucket, 0, ""))
-	return m.FindDevice(placement.Current[0]).Node == c.node
+	index := slices.IndexFunc(placement.Primaries(), func(device ring.DeviceID) bool { return !m.IsDeviceDown(device) })
+	// Before rpc.ClusterVersion3 the controllers would add the count to that of the node that is down.
+	if index < 0 || m.ClusterVersion < rpc.ClusterVersion3 {
+		index = 0
+	}
+	return m.FindDevice(placement.Current[index]).Node == c.node
+}
+
+func countDownDevices(m *catalog.Map) (count int) {
+	for device := range m.AllDevices() {
+		if m.IsDeviceDown(device.ID) {
+			count++
+		}
+	}
+	return count
 }
 
 func (c *objectCounter) startPass(m *catalog.Map) {
 	previous := c.counts
-	c.countedAt, c.revision, c.epoch, c.counts = c.Runtime.Now(), m.Revision, m.Epoch, map[catalog.BucketID]*listing.Usage{}
+	c.countedAt, c.revision, c.downDeviceCount = c.Runtime.Now(), m.Revision, countDownDevices(m)
+	c.counts = map[catalog.BucketID]*listing.Usage{}
 	for bucket := range m.AllBucketsByName() {
 		if c.isResponsible(m, bucket.ID) {
 			c.remaining, c.counts[bucket.ID] = append(c.remaining, bucket.ID), previous[bucket.ID]

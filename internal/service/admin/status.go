@@ -237,7 +237,11 @@ func (r *Report) assessRedundancy(m *catalog.Map) {
 		"bring back every missing disk, then run `ringstore verify` to name them; upload again or delete those that stay lost "+
 			"and whose GET fails, after `ringstore removals drop-lost-pages` if a delete gets 503")
 	r.assessPlacements(m)
-	r.addCount(HealthDegraded, "degraded_objects", "objects short of full redundancy", r.Statistics.DegradedObjectCount,
+	degradedLabel := "objects short of full redundancy"
+	if r.Redundancy.IsDegradedCountEstimated {
+		degradedLabel += ", estimated"
+	}
+	r.addCount(HealthDegraded, "degraded_objects", degradedLabel, r.Statistics.DegradedObjectCount,
 		"if the count does not fall, check that the daemons are running")
 	r.addCount(HealthDegraded, "recovering", "partition replicas catching up after a restart", r.Statistics.RecoveringPartitionCount,
 		"wait for 0 before restarting another node")

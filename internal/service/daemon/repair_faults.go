@@ -23,10 +23,7 @@ type faultSet map[ring.DeviceID]fault
 func findFaults(m *catalog.Map, clusterTime time.Time) faultSet {
 	faults := faultSet{}
 	for device := range m.AllDevices() {
-		downSince := m.FindNode(device.Node).DownSince
-		if device.IsOffline {
-			downSince = device.OfflineSince
-		}
+		downSince := m.GetDownSince(device)
 		// No object is older than the absence of a device that never started.
 		isOverdue := clusterTime.Sub(time.UnixMilli(downSince)) >= m.Settings.RepairAfter
 		if m.IsDeviceDown(device.ID) && (device.Incarnation > 0 || isOverdue) {

@@ -51,6 +51,7 @@ export function renderTotals(status, traffic) {
   const { nodes_up: upCount, nodes_down: downCount } = status;
   const { degraded_objects: degradedCount, lost_objects: lostCount } = status.statistics;
   const unconfirmedCount = Math.max(status.statistics.scanning_partitions, status.redundancy.unsurveyed_partitions);
+  const isEstimated = status.redundancy.degraded_objects_estimated;
   const controllers = status.controllers ?? [];
   const voterCount = controllers.filter((controller) => controller.reachable && controller.voter).length;
   const { used_bytes: usedBytes, capacity_bytes: capacityBytes } = status.space;
@@ -68,10 +69,10 @@ export function renderTotals(status, traffic) {
     ),
     createTotal(
       "Degraded objects",
-      `${unconfirmedCount > 0 ? "≥ " : ""}${formatCount(degradedCount)}`,
+      `${isEstimated ? "≈ " : unconfirmedCount > 0 ? "≥ " : ""}${formatCount(degradedCount)}`,
       unconfirmedCount > 0
         ? `${formatCount(lostCount)} lost, ${formatCount(unconfirmedCount)} partitions not surveyed`
-        : `found by repair, ${formatCount(lostCount)} lost`,
+        : `${isEstimated ? "estimated" : "found by repair"}, ${formatCount(lostCount)} lost`,
       lostCount > 0 ? "critical" : degradedCount + unconfirmedCount > 0 && "degraded",
     ),
     createTotal("Space used", formatBytes(usedBytes), `of ${formatBytes(capacityBytes)}`),

@@ -151,6 +151,7 @@ func MakeSurveyCommand(caller rpc.Peer, reports []controlapi.SurveyReport) Comma
 // AddEvidence completes status, which holds the gauges of the nodes.
 func (s *State) AddEvidence(status *controlapi.Status) {
 	s.persistent.Surveys.AddToStatus(s.current, status)
+	s.addDegradedEstimate(status)
 	status.Redundancy.DeviceRevision = cmp.Or(s.deviceRevision, s.current.Revision)
 	status.UpdateDrainVerdicts()
 }
