@@ -8,7 +8,8 @@ const (
 	stopRequestRate  = 1100
 	// Large transfers use several processors each, and every tick would stall their pipelines.
 	maxBulkByteRate = 32 << 20
-	// A request of a repair runs for milliseconds, and would delay every request of its round.
+	// A request of a repair runs for milliseconds, and would delay every request of its round. In a closed loop, more
+	// processors cost a fifth more CPU time and do not shorten the tail (journal/performance/batching-during-repair.md).
 	maxRepairItemRate = 1000
 	// Each uncached read costs its request another round of the poller (journal/performance/batching-of-uncached-reads.md).
 	maxUncachedReadRate = 400
@@ -102,7 +103,7 @@ func (s sample) classifyLoad(isBatching bool) state {
 	switch {
 	case s.bulkByteRate > maxBulkByteRate:
 		return stateLargeTransfers
-	case s.repairItemRate > maxRepairItemRate:
+	case s.repairItemRate > maxRepairItemRate && !s.isClosedLoop():
 		return stateRepair
 	case s.uncachedReadRate > maxUncachedReadRate:
 		return stateUncachedReads

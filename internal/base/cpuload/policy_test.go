@@ -32,6 +32,9 @@ func TestPolicyFollowsTheLoad(t *testing.T) {
 		"slow disks":      {started, {sample{requestRate: 3000, coreCount: 0.5, activeClientCount: 40}, 100, lightTiming}},
 		"large transfers": {started, {sample{requestRate: 3000, coreCount: 1, bulkByteRate: 100 << 20}, 1, nil}, started},
 		"repair":          {started, {sample{requestRate: 3000, coreCount: 0.8, repairItemRate: 5000}, 1, nil}, started},
+		"repair in a closed loop": {
+			started, {sample{requestRate: 3000, closedLoopRate: 2000, activeClientCount: 10, coreCount: 0.8, repairItemRate: 5000}, 100, busyTiming},
+		},
 		"uncached reads": {
 			started, {sample{requestRate: 3000, coreCount: 0.8, uncachedReadRate: 100}, 100, busyTiming},
 			{sample{requestRate: 3000, coreCount: 0.8, uncachedReadRate: 1500}, 1, nil}, started,
