@@ -88,6 +88,39 @@ measure_cut() {
 	measure_network_fault "$1" --endpoint "$(query_cluster '.endpoints | del(.[3]) | join(",")')"
 }
 
+# stall_node INDEX SECONDS pauses the node for up to 1.9 s at a time, and lets it run for 50 to 250 ms in between.
+stall_node() {
+	local deadline=$((SECONDS + $2)) pid
+	pid=$(get_process_field "node-$1" pid)
+	while ((SECONDS < deadline)); do
+		kill -STOP "$pid"
+		sleep "$((RANDOM % 2)).$((RANDOM % 10))"
+		kill -CONT "$pid"
+		sleep "0.$((RANDOM % 3))5"
+	done
+}
+
+# With 30 tenants, every node is a primary of some listing shard. The gateways of the faulty nodes get no request.
+case_stalling-node() {
+	local index load=(--tenants-file "$case_directory/tenants" --keys 20000 --size 512 --cold-share 0.3 --distribution hotspot
+		--state "$case_directory/state")
+	start_cluster 14 --max-threads 2
+	for index in $(seq 30); do run_admin tenant create "tenant-$index"; done >"$case_directory/tenants"
+	run_load preload "${load[@]}" --warmup 0 --operations 1
+	start_load result "${load[@]}" --rate 2000 --connections 3000 --warmup 0 --duration 75s \
+		--endpoint "$(query_cluster '.endpoints | del(.[3, 5, 8, 11]) | join(",")')"
+	sleep 4
+	signal_node STOP 3
+	sleep 7
+	run_admin node remove node-3 >/dev/null
+	for index in 8 5 11; do
+		sleep 2
+		stall_node "$index" 17
+	done
+	wait_for_load "$load_pid"
+	echo "p99 of all operations $(query_report result '.total.p99_ms | tenths') ms; $(format_report result)"
+}
+
 case_slow-disk() { measure_disk_fault 10 0; }
 case_hung-disk() { measure_disk_fault 0 2; }
 case_packet-loss() { measure_network_fault loss; }
