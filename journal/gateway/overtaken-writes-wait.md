@@ -21,7 +21,7 @@ That is linearizable only if another overwrite takes effect after the write was 
 | Refusal | 148 | 0.99 s | 1.25 s |
 | Deferral | 3 | 1.09 s | 2.98 s |
 
-**What remains.** A key that is written during the stall, and then not for 3 s, still refuses the write. No rule without a clock can avoid that: the same messages
+**What remains.** A key that is written during the stall, and then not for 8 s ([at first 3 s](../performance/repeated-stalls.md#the-other-errors-of-these-runs)), still refuses the write. No rule without a clock can avoid that: the same messages
 arrive if the other write was acknowledged before this one was sent, and a clock stood still. Conditional writes, parts and edits are refused as before, because a later overwrite does not hide their effect.
 
 **Long copies.** A copy with a [reserved version ID](../s3/long-copy-reserves-version-id.md) fails after any newer version, so it starved on a busy key.

@@ -52,3 +52,7 @@ of acknowledged writes, so a page either waits or gets them from another holder.
 | A second primary, which gets each hint | Up to one more call for each PUT, where CPU time is the scarcer resource |
 | Every Feeder, asked once to make its changes of the bucket durable, and to refuse the replies of the old ballot | The best candidate: no cost without a fault. It needs a second holder for the 1/N of the writes whose Feeder is the paused node, one call for each node and session, and still waits 5 s beside a second silent node |
 | The voters, from their change indexes | It tolerates two silent nodes, but their fed position lags by seconds, so each session would read tens of thousands of records |
+| The voters, only for the partitions of which the silent node is a primary | It reads 3/N of the changes, covers the silent node's own Feeder, and costs nothing without a fault. But every stall of a primary would make each of its sessions call all nodes and start disk reads there, also under overload |
+
+With 30 tenants and `stalling-node`, the slowest listing took 2.3 to 5.0 s after the dead node fell silent. On 240 nodes, two silent ones coordinate under 1% of the shards,
+so in a run of 5 minutes the wait affects under 0.02% of the listings, by calculation.
