@@ -293,6 +293,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 ## performance
 
 - [Background work waits until it can share its calls](performance/background-calls.md)
+- [A repair stops the batching only in an open loop](performance/batching-during-repair.md)
 - [A node with uncached keys does not batch](performance/batching-of-uncached-reads.md)
 - [The cost of a catch-up](performance/catch-up-cost.md)
 - [The Accept confirms a write](performance/confirmation-in-the-accept.md)
@@ -309,6 +310,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Few processors, and batching at the receiver](performance/processor-governor.md)
 - [The register's share of a small request](performance/register-request-path.md)
 - [The cost of a repaired copy](performance/repair-cost.md)
+- [A node that stalled repeatedly was no longer suspected](performance/repeated-stalls.md)
 - [A second response of a handler could answer another request](performance/second-rpc-response.md)
 - [One poller, also at saturation](performance/single-poller.md)
 - [Small cold objects](performance/small-cold-objects.md)
