@@ -231,7 +231,7 @@ func (d *deployment) checkRepeatedJoinPermitsNoFormat() {
 func (d *deployment) checkIdentityRevocation(client *s3.Client) {
 	formatRevocation := func(path string) string { return "credentials revoke " + d.loadCredentials(path).Peer().String() }
 	d.requireFailure(formatRevocation("c1/admin.pem"), 1, "own")
-	d.requireFailure(formatRevocation("n1/node.pem"), 2, "gateway-ID or admin-ID")
+	d.requireFailure(formatRevocation("n1/node.pem"), 2, "gateway-ID, admin-ID or observer-ID")
 	d.requireFailure(fmt.Sprint("credentials revoke gateway-", d.loadCredentials("g/gateway.pem").Peer().ID+1), 2, "mistyped")
 	d.requireJSON(formatRevocation("laptop/admin.pem")+" --dry-run", "applied=false")
 	d.requireJSON("tenant list --config laptop/admin.toml", "tenants.#=1")
