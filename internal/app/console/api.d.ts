@@ -105,6 +105,11 @@ interface RingMap {
   states: string;
 }
 
+interface AffectedPartitions {
+  count: number;
+  partitions: { name: string; state: number }[];
+}
+
 interface PartitionPlacement {
   partition: string;
   placement_epoch: number;
@@ -191,6 +196,7 @@ interface RemovalEntry {
 interface Documents {
   overview: Overview;
   partition: PartitionPlacement;
+  "node/partitions": AffectedPartitions;
   object: ObjectLocation;
   daemons: Daemon[];
   "removals/log": RemovalLog;

@@ -51,6 +51,9 @@ func (s *Server) listEndpoints() map[string]endpoint {
 			return struct{}{}, nil
 		},
 		"GET /api/overview": func(*http.Request) (any, error) { return s.sampler.getOverview(), nil },
+		"GET /api/node/partitions": func(request *http.Request) (any, error) {
+			return s.sampler.getAffectedPartitions(request.FormValue("id"))
+		},
 		"GET /api/partition": s.limitConcurrency(func(request *http.Request) (any, error) {
 			return s.client.DescribePartition(request.Context(), request.FormValue("name"))
 		}),

@@ -35,6 +35,8 @@ func openMockConsole(t *testing.T) (*mockConsole, *page) {
 	m := &mockConsole{Server: newDetachedServer(), status: *large.Status.Status, pauseResults: make(chan error)}
 	m.documents = map[string]any{
 		"daemons": []admin.Daemon{}, "removals/log": admin.RemovalLog{Entries: []admin.RemovalEntry{}, SilentNodes: []string{}},
+		"node/partitions": affectedPartitions{70, []partitionState{{"cold/7", 4}, {"hot/1", 3}, {"hot/2", 3}}},
+		"partition":       admin.Partition{Name: "hot/2", HasQuorum: true, Current: []admin.Position{}},
 	}
 	m.status.ReferenceTime = 1e12
 	mux := http.NewServeMux()
@@ -88,6 +90,9 @@ func TestBrowserShowsNodeStatesAndUpdatesDialogs(t *testing.T) {
 		m.status.HasHeldMoves, m.status.HeldPartitionCount, m.status.Redundancy.UnsurveyedPartitionCount = true, 17, 1234
 	})
 	p.waitForText("#details", `State\s+unreachable`)
+	p.waitForText("#details", `70 affected partitions, the worst 3.*2 or more down\s+cold/7.*1 holder down\s+hot/1 hot/2`)
+	p.clickElement("#details button[value='hot/2']")
+	p.waitForText("#details", `Partition hot/2.*Quorum\s+present`)
 	p.clickElement("#details button")
 	p.waitForText("#zones .zone", `^Unhealthy.*unreachable.*down.*down.*links down.*awaits approval.*daemon silent`)
 	p.waitForText("#daemons", `silent.*taken over.*running`)
@@ -156,7 +161,7 @@ func TestBrowserShowsObjectsAndRemovalsOnANarrowScreen(t *testing.T) {
 			}}
 	})
 	p.submitForm("#locate-form", "cold", "key")
-	p.waitForText("#location", `GET 404 NoSuchKey.*12 of 12 fragments.*The current version is a delete marker`)
+	p.waitForText("#location", `GET 404 NoSuchKey.*12 of 12 fragments.*as of 2001-09-09.*The current version is a delete marker`)
 	p.expectTrue(`!document.querySelector("#location header .ok")`)
 
 	location.GetStatus, location.GetAnswer, location.Health, location.VerifiedCopyCount = 200, "OK", repair.Degraded, 11

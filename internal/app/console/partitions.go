@@ -1,6 +1,9 @@
 package console
 
 import (
+	"cmp"
+	"slices"
+
 	"ringstore/internal/cluster/activity"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
@@ -48,6 +51,44 @@ func describeRings(m *catalog.Map, reports map[rpc.Peer]*activity.Report, unavai
 		rings = append(rings, ringMap{policyRing.Policy().String(), string(states)})
 	}
 	return rings
+}
+
+// maxListedPartitionCount bounds affectedPartitions.Partitions.
+const maxListedPartitionCount = 48
+
+// affectedPartitions describes the partitions of a node whose state is not stateFull.
+type affectedPartitions struct {
+	Count int `json:"count"`
+	// Partitions holds those with the most severe states.
+	Partitions []partitionState `json:"partitions"`
+}
+
+type partitionState struct {
+	Name string `json:"name"`
+	// State is the value of a digit of ringMap.States.
+	State byte `json:"state"`
+}
+
+// listAffectedPartitions includes the partitions that are moving to node. rings is a result of describeRings for m.
+func listAffectedPartitions(m *catalog.Map, rings []ringMap, node ring.NodeID) affectedPartitions {
+	var devices []ring.DeviceID
+	for _, device := range m.ListNodeDevices(node) {
+		devices = append(devices, device.ID)
+	}
+	partitions := []partitionState{}
+	for _, policyRing := range m.Rings {
+		if policyRing == nil {
+			continue
+		}
+		states := rings[slices.IndexFunc(rings, func(described ringMap) bool { return described.Policy == policyRing.Policy().String() })].States
+		for placement := range policyRing.PlacementsWithDevices(devices...) {
+			if state := states[placement.Partition.Index()]; state != stateFull {
+				partitions = append(partitions, partitionState{placement.Partition.String(), state - stateFull})
+			}
+		}
+	}
+	slices.SortStableFunc(partitions, func(a, b partitionState) int { return cmp.Compare(b.State, a.State) })
+	return affectedPartitions{len(partitions), partitions[:min(len(partitions), maxListedPartitionCount)]}
 }
 
 // classifyPlacement counts the copy holders of the current list, which has the data until a move is committed.

@@ -2,13 +2,16 @@ package console
 
 import (
 	"context"
+	"strconv"
 	"sync"
 	"time"
 
 	"ringstore/internal/cluster/activity"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/member"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/service/admin"
+	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -40,6 +43,8 @@ type overview struct {
 type sampler struct {
 	mutex  sync.Mutex
 	latest overview
+	// ringCatalog is the Map of latest.Rings, or nil.
+	ringCatalog *catalog.Map
 	// statusRequestedAt and statusAt are the start and the end of the sample that returned latest.Status.
 	statusRequestedAt, statusAt time.Time
 	// isPaused is the state of removals that the controllers confirmed to this console at pauseChangedAt.
@@ -66,6 +71,21 @@ func (s *sampler) getOverview() overview {
 		}
 	}
 	return s.latest
+}
+
+// getAffectedPartitions uses the latest sample, so it asks no node.
+func (s *sampler) getAffectedPartitions(nodeID string) (affectedPartitions, error) {
+	s.mutex.Lock()
+	m, rings := s.ringCatalog, s.latest.Rings
+	s.mutex.Unlock()
+	if m == nil {
+		return affectedPartitions{}, rpc.Errorf(rpc.CodeUnavailable, "the partitions have not been sampled yet")
+	}
+	id, err := strconv.ParseUint(nodeID, 10, 32)
+	if err != nil || m.FindNode(ring.NodeID(id)) == nil {
+		return affectedPartitions{}, rpc.Errorf(rpc.CodeNotFound, "node_id=%.16q does not exist", nodeID)
+	}
+	return listAffectedPartitions(m, rings, ring.NodeID(id)), nil
 }
 
 func repeatSample(ctx context.Context, takeSample func()) {
@@ -111,10 +131,11 @@ func (s *sampler) sampleActivity(ctx context.Context, client *admin.Client) {
 		if report := s.getOverview().Status; report != nil {
 			waiting = report.WaitingPartitions
 		}
-		points, rings := traffic.addReports(now, reports), describeRings(connection.Follower.Current(), reports, waiting...)
+		m := connection.Follower.Current()
+		points, rings := traffic.addReports(now, reports), describeRings(m, reports, waiting...)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.latest.Traffic, s.latest.Rings, s.latest.SilentNodeCount = points, rings, silentCount
+		s.latest.Traffic, s.latest.Rings, s.latest.SilentNodeCount, s.ringCatalog = points, rings, silentCount, m
 	})
 }
 

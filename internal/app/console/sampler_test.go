@@ -1,6 +1,8 @@
 package console
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,6 +39,36 @@ func TestRebalanceProgressSurvivesAddedMoves(t *testing.T) {
 		if progress := meter.addSample(time.Unix(int64(index), 0), expected.RemainingCount); progress != expected {
 			t.Errorf("step=%d: progress=%+v, expected %+v", index, progress, expected)
 		}
+	}
+}
+
+func TestAffectedPartitionsOfANode(t *testing.T) {
+	m := catalogtest.NewMap(catalogtest.Options{NodeCount: 14, PartitionCount: 128})
+	var s sampler
+	if _, err := s.getAffectedPartitions("1"); rpc.GetCode(err) != rpc.CodeUnavailable {
+		t.Errorf("error=%v before the first sample, expected CodeUnavailable", err)
+	}
+	last := m.Rings[ring.Cold].Placement(127)
+	node := m.FindDevice(last.Current[0]).Node
+	s.ringCatalog, s.latest.Rings = m, describeRings(m, nil)
+	if affected, err := s.getAffectedPartitions(fmt.Sprint(node)); err != nil || affected.Count != 0 {
+		t.Errorf("affected=%+v error=%v in a healthy cluster, expected none", affected, err)
+	}
+	m = catalogtest.SetNodeDown(m, node, true)
+	s.ringCatalog, s.latest.Rings = m, describeRings(m, nil, last.Partition)
+	expectedCount := 0
+	for placement := range m.AllPlacements() {
+		if slices.Contains(placement.BlobPrimaries(), last.Current[0]) {
+			expectedCount++
+		}
+	}
+	affected, err := s.getAffectedPartitions(fmt.Sprint(node))
+	if err != nil || affected.Count != expectedCount || len(affected.Partitions) != maxListedPartitionCount ||
+		affected.Partitions[0] != (partitionState{"cold/127", stateUnavailable - stateFull}) {
+		t.Errorf("affected=%+v error=%v, expected count=%d with cold/127 first", affected, err, expectedCount)
+	}
+	if _, err := s.getAffectedPartitions("99"); rpc.GetCode(err) != rpc.CodeNotFound {
+		t.Errorf("error=%v for an unknown node, expected CodeNotFound", err)
 	}
 }
 

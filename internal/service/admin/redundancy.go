@@ -109,8 +109,13 @@ func (r *Report) assessDaemons() {
 		}
 	}
 	if r.Health < HealthDegraded {
-		r.addNames(HealthAttention, "uninspected_writes", "nodes whose recent writes repair has not checked since a device failed or started",
-			uninspected, "run `ringstore status` again in a few seconds, or once no partition moves")
+		// An order to add, remove or reweight a device is a change too, so the text must not report a failure.
+		action := "run `ringstore status` again in a few seconds"
+		if r.MovingPartitionCount > 0 {
+			action = "this is expected while partitions move; `ringstore ring progress --wait` waits for them"
+		}
+		r.addNames(HealthAttention, "uninspected_writes", "nodes whose recent writes repair is still checking after a change of the devices",
+			uninspected, action)
 	}
 	r.addNames(HealthAttention, "daemon_work_unserved", "nodes whose daemon is silent, and for which no other daemon works yet", unserved,
 		"resume or restart each daemon")

@@ -1,4 +1,5 @@
 import { fetchDocument } from "./api.js";
+import { getReferenceTimeMs } from "./cluster.js";
 import {
   createBadge,
   createCode,
@@ -11,7 +12,7 @@ import {
   handleSubmissions,
   loadContent,
 } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatTime } from "./format.js";
 import { showPartition } from "./partitions.js";
 
 /** @type {Record<ObjectLocation["health"], Severity>} */
@@ -73,6 +74,7 @@ function describeLocation(object) {
         `partition ${partition}`,
         object.moving && " (moving)",
       ),
+      createNote(`as of ${formatTime(getReferenceTimeMs())} UTC`),
     ),
     createNote(
       cause && `${cause[0].toUpperCase()}${cause.slice(1)}. `,

@@ -1,3 +1,4 @@
+import { fetchDocument } from "./api.js";
 import {
   createElement,
   createFields,
@@ -5,12 +6,14 @@ import {
   createNote,
   createPlaceholder,
   createTable,
+  describeError,
   getElement,
   handleClicks,
   showDetails,
   updateContent,
 } from "./dom.js";
 import { formatBytes, formatCount } from "./format.js";
+import { describeAffectedPartitions } from "./partitions.js";
 
 /** In a larger cluster, a node that is up is a square without a label. */
 const MAX_LABELLED_NODE_COUNT = 30;
@@ -132,7 +135,11 @@ function listDeviceCells(device) {
 }
 
 /** @param {number} id */
-function describeNode(id) {
+async function describeNode(id) {
+  const affected = await fetchDocument("node/partitions", { id: String(id) }).then(
+    describeAffectedPartitions,
+    (error) => [createPlaceholder(`The affected partitions are unknown: ${describeError(error)}`)],
+  );
   const node = latestNodes.find((candidate) => candidate.id === id);
   if (!node) return [createPlaceholder("The node has left the cluster.")];
   return [
@@ -147,6 +154,7 @@ function describeNode(id) {
       ["Device", "Weight", "Partitions", "Space", "Corrupt copies", "Flags"],
       node.devices.map(listDeviceCells),
     ),
+    ...affected,
   ];
 }
 

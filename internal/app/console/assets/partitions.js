@@ -5,6 +5,7 @@ import {
   createFields,
   createLegendEntry,
   createNote,
+  createPlaceholder,
   createTable,
   getElement,
   handleClicks,
@@ -172,6 +173,23 @@ function describePlacement({ placement_epoch: epoch, has_quorum: hasQuorum, curr
   ];
 }
 
+/** @param {AffectedPartitions} affected */
+export function describeAffectedPartitions({ count, partitions }) {
+  if (count === 0) return [createPlaceholder("No partition of this node is affected.")];
+  const rows = [...Map.groupBy(partitions, ({ state }) => state)].map(([state, members]) => [
+    createElement("span", { class: "legend" }, ...createLegendEntry(`state-${state}`, STATE_LABELS[state], "")),
+    createElement(
+      "span",
+      {},
+      ...members.flatMap(({ name }) => [createElement("button", { class: "link", value: name }, name), " "]),
+    ),
+  ]);
+  const heading = `${formatCount(count)} affected ${count === 1 ? "partition" : "partitions"}`;
+  return [
+    createTable(["State", count > partitions.length ? `${heading}, the worst ${partitions.length}` : heading], rows),
+  ];
+}
+
 /** @param {string} name */
 export function showPartition(name) {
   showDetails(`Partition ${name}`, () => fetchDocument("partition", { name }).then(describePlacement));
@@ -179,6 +197,7 @@ export function showPartition(name) {
 
 export function initializePartitions() {
   handleSubmissions("partition-form", ({ name }) => showPartition(name.trim()));
+  handleClicks(getElement("details-body"), showPartition);
   const redrawRings = () => Object.values(viewsByPolicy).forEach((view) => view?.renderStates(view.states));
   addEventListener("resize", redrawRings);
   matchMedia("(prefers-color-scheme: dark)").addEventListener("change", redrawRings);
