@@ -19,6 +19,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An interrupted join used up its token](access/interrupted-join-used-token.md)
 - [Joining hosts, and the life of their certificates](access/join-tokens.md)
 - [SSE-KMS: one cached wrapping key per gateway and named key](access/key-service.md)
+- [The read-only administrator is a role, not a flag](access/observer.md)
 - [Credentials issued without tokens ignored `certificate_lifetime`](access/offline-certificate-lifetime.md)
 - [QuotaExceeded disclosed the owner's usage](access/quota-error-disclosed-usage.md)
 - [A repeated catalog change succeeded before it was in force](access/repeated-change-was-not-in-force.md)
@@ -40,6 +41,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A node exited just after its revocation was canceled](access/stale-revocation-at-follower.md)
 - [Temporary credentials without stored state](access/temporary-credentials.md)
 - [One use of a token admitted several hosts](access/token-reused-by-hosts.md)
+- [Gateways report traffic and key uses to the controllers once a minute](access/traffic-accounting.md)
 - [The client of a trusted proxy is resolved once, before anything reads it](access/trusted-proxies.md)
 - [An unsigned DeleteObjects took gigabytes through any bucket with a policy](access/unauthorized-delete-objects.md)
 - [The packaged gateway could read the node's credentials](access/units-shared-credentials.md)
@@ -389,6 +391,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An expiry removed a null version that no rule matched](removals/expiry-replaced-null-version.md)
 - [A removal took effect after its purge was cancelled](removals/late-removal-after-cancel.md)
 - [A paused node's restore revived keys that clients deleted later](removals/late-restore.md)
+- [A removed device moves its log to other devices](removals/log-of-a-retired-node.md)
 - [A gateway that missed purge cancel answered NoSuchBucket](removals/missed-purge-cancel.md)
 - [Locks and ages do not count skipped time](removals/object-ages.md)
 - [The trash of a key is part of its record](removals/object-trash.md)
