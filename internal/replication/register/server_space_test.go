@@ -56,3 +56,23 @@ func TestReadsResumeAfterRestartWithExhaustedReserve(t *testing.T) {
 		c.requireValue(firstKey, 1)
 	}
 }
+
+func TestReplicasThatRestartWithoutAnySpaceRecoverOnceItIsFreed(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	for id := ring.NodeID(1); id <= 5; id++ {
+		c.Restart(id)
+		c.Node(id).Store.SetOutOfSpace(true)
+	}
+	c.World.RunFor(10 * time.Minute)
+	if count := c.Node(1).Server.Statistics().RecoveringCount; count == 0 {
+		t.Fatalf("recovering_count=%d, expected that the recovery waits for space", count)
+	}
+	for _, node := range c.Nodes {
+		node.Store.SetOutOfSpace(false)
+	}
+	c.World.RunFor(10 * time.Second)
+	c.requireActive()
+	c.requireValue(firstKey, 1)
+	c.writeValue(secondKey, 1)
+}

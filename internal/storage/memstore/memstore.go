@@ -45,10 +45,12 @@ type Store struct {
 	isFull       bool
 	// isReserveExhausted leaves only the share of storage.Batch.RestoresReads.
 	isReserveExhausted bool
-	isOffline          bool
-	isCrashed          bool
-	isClosed           bool
-	commitDelay        time.Duration
+	// isReadShareExhausted leaves no space at all.
+	isReadShareExhausted bool
+	isOffline            bool
+	isCrashed            bool
+	isClosed             bool
+	commitDelay          time.Duration
 }
 
 // New returns an empty Store.
@@ -95,6 +97,13 @@ func (s *Store) ExhaustReserve() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isFull, s.isReserveExhausted = true, true
+}
+
+// SetOutOfSpace selects whether every batch that is not empty is refused with storage.ErrNoSpace.
+func (s *Store) SetOutOfSpace(isOutOfSpace bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isFull, s.isReserveExhausted, s.isReadShareExhausted = isOutOfSpace, isOutOfSpace, isOutOfSpace
 }
 
 // SetFull selects whether batches that do not use the reserve are refused with storage.ErrNoSpace.
@@ -168,7 +177,7 @@ func (s *Store) Commit(batch *storage.Batch, done func(error)) error {
 		return err
 	}
 	s.mutex.Lock()
-	usesReserve := batch.UsesReserve && (batch.RestoresReads || !s.isReserveExhausted)
+	usesReserve := batch.UsesReserve && (batch.RestoresReads && !s.isReadShareExhausted || !s.isReserveExhausted)
 	if err := s.checkWritableLocked(usesReserve || len(batch.Operations) == 0); err != nil {
 		s.mutex.Unlock()
 		return err

@@ -60,9 +60,14 @@ func TestUnsatisfiableReservationDelaysOthersBriefly(t *testing.T) {
 func TestSlowTransfersRefuseAnotherTenantBelowItsFairShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := NewController(Limits{MaxBufferedBytes: 400 * mebibyte})
-		checkEqual(t, "count of the first tenant", len(startRequestsUntilRefused(c, 1)), 300)
+		slowRequests := startRequestsUntilRefused(c, 1)
+		checkEqual(t, "count of the first tenant", len(slowRequests), 300)
 		admittedCount := len(startRequestsUntilRefused(c, 2))
 		checkEqual(t, "has the second tenant 3/16 of the memory", admittedCount >= 75, true)
+		for _, request := range slowRequests {
+			request.Release()
+		}
+		checkEqual(t, "count of the second tenant after the slow transfers", admittedCount+len(startRequestsUntilRefused(c, 2)), 300)
 		testutil.ExpectFailure(t, "slow transfers that advance keep another tenant below its fair share of memory", admittedCount < 150)
 	})
 }
