@@ -43,7 +43,7 @@ which no further overwrite followed because the load had ended.
 
 - The p99 is 3.5 to 5 times that of the no-op probe, against a target of 2. A disk read takes 0.2 ms, but in the first run a task waited for a CPU 40% to 50% of the time,
   with half of the cores idle on average. A request needs several machines, so it meets their stalls more often than the probe does. That share was not isolated.
-- Repair has no feedback from the clients' latency, and `status` counts only the degraded objects that repair has reached.
+- Repair had no feedback from the clients' latency, and `status` counted only the degraded objects that repair had reached. See [its cost](../repair/client-latency.md) and [the estimate](../repair/degraded-estimate.md).
 
 ## Third run: what sets the tail
 
