@@ -431,12 +431,14 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 ## repair
 
+- [What a repair costs the clients](repair/client-latency.md)
 - [An overdue comparison was lost with its node](repair/comparison-lost-with-node.md)
 - [A weekly comparison was skipped if no daemon ran in its slot](repair/comparison-slot-without-daemon.md)
 - [Confirmed receipts aged during the wait for a silent holder](repair/confirmations-aged-behind-silent-holder.md)
 - [A corrupt copy of a dropped bucket kept the health degraded](repair/corrupt-copy-of-dropped-bucket.md)
 - [A corrupt copy waited for the retry delay of an outage](repair/corrupt-copy-waited-for-retry-delay.md)
 - [Taking over from a silent daemon](repair/daemon-takeover.md)
+- [Status understated the degraded objects](repair/degraded-estimate.md)
 - [Corrupt copies were found and then forgotten](repair/durable-quarantine.md)
 - [The wait for silent handoffs stopped the repair of records](repair/handoff-wait-stopped-record-repair.md)
 - [Rebuilds on hard disks](repair/hard-disk-rebuilds.md)
