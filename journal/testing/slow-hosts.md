@@ -1,0 +1,51 @@
+# Tests that needed a fast host
+
+**Found by** CI, and then by a model with fault injection.
+
+**How it showed.** `TestLateDeviceReplacesOneThatCannotStart` failed because one write to a healthy disk took 250 ms. The test shortened
+the timeout of an opening to 150 ms, and the same field was the stall timeout of the open device.
+
+## Method
+
+Besides reading the tests that use the real clock, they ran under three injectors, on 32 cores with a load average of 50 to 160.
+
+| Injector | Covers | Limit |
+|---|---|---|
+| `strace -f --seccomp-bpf -e inject=fsync,fdatasync:delay_exit=400ms`, or 1.5 s for every 25th call | Slow syncs in one process | It misses the AIO writes of the write-ahead log |
+| `TMPDIR` on a loop-mounted ext4, frozen with `fsfreeze` for up to 2 or 3.5 s after every 2 to 6 s | Every write of whole clusters | It needs a private `/dev/shm` |
+| `SIGSTOP` of the test binary for up to 1.5 s after every 0 to 1.5 s, or for up to 0.8 s after every 0 to 12 s | Waits for a processor | The first rate is above what some product timeouts tolerate |
+
+## Fixed
+
+| Tests | Cause | Fix |
+|---|---|---|
+| Five of `internal/service/node` | The shared timeout | `openTimeout` and `stallTimeout` are separate. With 400 ms for each sync, five failed before and none after |
+| `TestLeaderWithModeratelySlowDisk` | One write of 250 ms in each 20 s excludes every successor | The Raft logs are on a tmpfs |
+| `TestWorkDoesNotAgeRequest` | A real pause of 500 ms counted like the injected one | The injected clock stands still |
+| `TestSlowDownloadAboveMinimumRate` | Late reads added up to a rate below the minimum | Reads follow a schedule |
+| That test and `TestStalledResponse` (by reading) | The stall timeout of 200 ms could precede the request | The request is sent before the server starts |
+| Loads in `test/cluster` | A write that the disk delays by 600 ms can be [overtaken](../../docs/http.md#order-of-arrival), and gets `SlowDown` | A probe syncs a file during the load. That refusal is accepted only if three consecutive syncs took 600 ms |
+| `scripts/test-release` (by reading) | The same | One connection |
+
+Rejected: `testing/synctest` for the tests of `node`, whose hung disks are FIFOs that would stop its clock; and accepting every overtaken write,
+which would hide a delay that the product causes after a fault.
+
+## Still dependent on the host
+
+| Tests | Condition |
+|---|---|
+| `TestServiceContinuesWithoutTwoNodes`, `TestRemovalsWithShortRetentionsLoseNothingUnderLoad` | With freezes of up to 2 s after every 1 to 2 s, each failed 2 of 3 runs: up to four writes got `ServiceUnavailable` with an unknown outcome. They passed both runs with freezes after every 2 to 6 s |
+| `TestRestoreAdoptsNewestCatalog`, `TestForkOutlastsTheLeader` | The process is stopped for half of the time, probably because leaders then change. The package passed six runs at the lower rate |
+| `TestLongPollPingsOnlyAfterItsDeadline`, `TestWritePipelinedBehindLongDownload` | The process is stopped for three quarters of the time |
+| `TestBinary`: `dev`, `renewal`, `client_renewal` | They failed only under `strace`, where processes were seen to exit late and certificates of 15 s expired. They passed both runs on the frozen filesystem |
+
+## A wrong guess
+
+`TestAcknowledgedObjectsSurviveCrashOfAllAndLossOfTwo` could not read its objects in 6 of 7 runs on the frozen filesystem. The guess was that slow
+commits kept the leader from marking nodes down, but the logs showed them down after 10 s. The filesystem was private to a mount namespace that shared
+`/dev/shm` with other clusters. Their nodes remove the log positions whose credentials they cannot see, so a crash counted as a power loss.
+With a private `/dev/shm`, 4 of 4 runs read every object.
+
+## Two cores without root
+
+`go test -timeout 40m ./...` passed at dfc1a44e in 47.5 minutes, from an empty build cache and on cores that other jobs shared.
