@@ -567,6 +567,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Faults and checks on real processes](testing/scenario-faults.md)
 - [Three copies of one fragment confirmed a cold blob](testing/simulated-write-without-data-fragment.md)
 - [How protocol code runs in the simulation](testing/simulation-runtime.md)
+- [Tests that needed a fast host](testing/slow-hosts.md)
 - [Storage: crash tests](testing/storage-crash-tests.md)
 - [A test lost its ports while it waited for processors](testing/test-port-reservation.md)
 - [A test restored a hook without waiting for its reader](testing/test-restored-hook-during-probe.md)
