@@ -3,7 +3,7 @@
 // Each archive in testdata is a local cluster with throwaway credentials, and the description of its
 // contents as its own release served them. An archive never changes. A release that changes a format adds one:
 //
-//	go test ./test/formats -run Write -archive testdata/formats-4.zip
+//	go test ./test/formats -run Write -archive testdata/formats-5.zip
 package formats_test
 
 import (
@@ -22,7 +22,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"ringstore/internal/service/admin"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/tools/devcluster"
 	"ringstore/internal/tools/devcluster/devclustertest"
@@ -45,11 +44,19 @@ func TestEarlierFormatsOpenWhole(t *testing.T) {
 			archive, directory := testutil.MustSucceed(zip.OpenReader(path)), t.TempDir()
 			defer archive.Close()
 			testutil.RequireNoError(t, os.CopyFS(directory, archive))
-			testutil.RequireNoError(t, os.Chmod(filepath.Join(directory, "config", admin.AuthorityFileName), 0o600))
+			for _, keyPath := range testutil.MustSucceed(filepath.Glob(filepath.Join(directory, "config", "*"))) {
+				testutil.RequireNoError(t, os.Chmod(keyPath, 0o600))
+			}
+			_, backupErr := os.Stat(filepath.Join(directory, backupName))
+			isVersion4 := backupErr == nil
 			executable := devclustertest.BuildExecutable(t)
-			cluster := devclustertest.Start(t, devcluster.Options{
+			options := devcluster.Options{
 				Directory: directory, Executable: executable, BasePort: testutil.MustSucceed(devcluster.FindFreePorts(t.Context(), nodeCount)),
-			})
+			}
+			if isVersion4 {
+				options.EditConfig = setIndexDirectory
+			}
+			cluster := devclustertest.Start(t, options)
 
 			expected := testutil.MustSucceed(os.ReadFile(filepath.Join(directory, descriptionName)))
 			if actual := describeContents(t, newClient(cluster)); actual != string(expected) {
@@ -64,6 +71,9 @@ func TestEarlierFormatsOpenWhole(t *testing.T) {
 			output := testutil.MustSucceed(exec.Command(executable, "verify", "--json", "--config", cluster.Describe().AdminConfigPath).Output())
 			if err := json.Unmarshal(output, &counts); err != nil || counts["degraded_objects"] != 0.0 || counts["objects"] == 0.0 {
 				t.Errorf("verify printed %s, expected every copy of every object", output)
+			}
+			if isVersion4 {
+				checkBackup(t, cluster, directory, string(expected))
 			}
 			if strings.Contains(string(expected), "bucket "+trashedBucket) {
 				checkRestore(t, cluster)
@@ -113,6 +123,9 @@ func describeContents(t *testing.T, client *s3.Client) string {
 			for _, tag := range testutil.MustSucceed(client.GetObjectTagging(ctx,
 				&s3.GetObjectTaggingInput{Bucket: bucket.Name, Key: version.Key, VersionId: version.VersionId})).TagSet {
 				fmt.Fprint(&text, " ", *tag.Key, "=", *tag.Value)
+			}
+			if object.ServerSideEncryption != "" || object.StorageClass != "" {
+				fmt.Fprintf(&text, " encryption=%s class=%s", object.ServerSideEncryption, object.StorageClass)
 			}
 			fmt.Fprintln(&text)
 		}

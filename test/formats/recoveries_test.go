@@ -41,17 +41,24 @@ func waitForSuccess(t *testing.T, check func() error) {
 	}))
 }
 
+// restartEmptyControllers kills silentNodes while no controller runs, so that the catalog still lists them as up.
+func restartEmptyControllers(t *testing.T, cluster *devcluster.Cluster, silentNodes ...*devcluster.Process) {
+	for _, controller := range cluster.Controllers() {
+		testutil.RequireNoError(t, errors.Join(controller.Kill(), controller.EmptyDataDirectory()))
+	}
+	for _, node := range silentNodes {
+		testutil.RequireNoError(t, node.Kill())
+	}
+	for _, controller := range cluster.Controllers() {
+		testutil.RequireNoError(t, controller.Start())
+	}
+}
+
 // restoreControllers stores skipped epochs, dropped bucket IDs and skipped time. With a silent node, it also stores the floors of IDs.
 func restoreControllers(t *testing.T, cluster *devcluster.Cluster) {
 	backupPath, silentNode := filepath.Join(t.TempDir(), "backup"), cluster.Nodes()[nodeCount-1]
 	runCommand(t, cluster, "controller", "backup", backupPath)
-	for _, controller := range cluster.Controllers() {
-		testutil.RequireNoError(t, errors.Join(controller.Kill(), controller.EmptyDataDirectory()))
-	}
-	testutil.RequireNoError(t, silentNode.Kill())
-	for _, controller := range cluster.Controllers() {
-		testutil.RequireNoError(t, controller.Start())
-	}
+	restartEmptyControllers(t, cluster, silentNode)
 	runCommand(t, cluster, "controller", "restore", backupPath, "--force", "--yes")
 	testutil.RequireNoError(t, errors.Join(silentNode.Start(), cluster.WaitUntilReady(t.Context())))
 	runCommand(t, cluster, "time", "step", "1s", "--yes")

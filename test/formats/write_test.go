@@ -8,12 +8,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"ringstore/internal/cluster/config"
 	"ringstore/internal/service/admin"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/tools/devcluster"
@@ -39,6 +41,8 @@ func TestWriteArchive(t *testing.T) {
 	}
 	options := devcluster.Options{
 		Directory: t.TempDir(), NodeCount: nodeCount, PartitionCount: 16, Settings: []string{"checkpoint-interval=1s", "lifecycle-day=1s"},
+		// Ciphertext does not compress, so encryption begins after the large objects.
+		IsUnencrypted: true, EditConfig: setIndexDirectory,
 	}
 	cluster := devclustertest.Start(t, options)
 	restoreControllers(t, cluster)
@@ -53,6 +57,7 @@ func TestWriteArchive(t *testing.T) {
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(options.Directory, recoveriesName), []byte(describeRecoveries(t, cluster)), 0o600))
 	// A crash leaves these objects only in the tails of the logs.
 	writeObjects(t, newClient(cluster), "logged/")
+	writeVersion4Data(t, cluster, options.Directory)
 	crashNodeAfterWrites(t, cluster)
 	testutil.RequireNoError(t,
 		os.WriteFile(filepath.Join(options.Directory, descriptionName), []byte(describeContents(t, newClient(cluster))), 0o600))
@@ -62,7 +67,7 @@ func TestWriteArchive(t *testing.T) {
 	testutil.RequireNoError(t, cluster.Stop())
 	for _, pattern := range []string{"logs", "locks", "config/*"} {
 		for _, path := range testutil.MustSucceed(filepath.Glob(filepath.Join(options.Directory, pattern))) {
-			if filepath.Base(path) != admin.AuthorityFileName {
+			if !slices.Contains([]string{admin.AuthorityFileName, config.MasterKeyFileName, admin.RecoveryKeyFileName}, filepath.Base(path)) {
 				testutil.RequireNoError(t, os.RemoveAll(path))
 			}
 		}
