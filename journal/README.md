@@ -574,4 +574,5 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A restore of the controllers voids the evidence of a recorded stop](testing/trusted-voters-review.md)
 - [Observations that remain unexplained](testing/unexplained-observations.md)
 - [Why the unguarded stale reconstructor sometimes lost no copy](testing/unguarded-stale-reconstructor.md)
+- [Upgrades to cluster version 4 and a fresh clone, checked as an operator](testing/upgrade-check-fourth-release.md)
 - [The upgrade from 20e8039, and ceph/s3-tests, checked on the release candidate](testing/upgrade-check.md)
