@@ -17,18 +17,20 @@ Clients used the packaged HAProxy configuration, and repeated no request.
 
 ## Results
 
-**Rolling upgrade from `3f63cf64` to `dfc1a44e`.** The controllers and 13 nodes with their daemons were upgraded one at a time. `encryption enable` and a transition rule were
+**Rolling upgrade from `3f63cf64`.** The controllers and 13 nodes with their daemons were upgraded one at a time. `encryption enable` and a transition rule were
 still refused. Three nodes and all controllers then went back and were upgraded again, and the last node activated version 4. The devices moved their blobs to
 containers under the load. The old node and controller exited afterwards, and the new ones started again.
 
-| Operations | Versioned writes | Errors | Wrong answers | p99 | Slowest | Stale listings |
-|---|---|---|---|---|---|---|
-| 56,607 | 3,237 | 0 | 0 | 146 ms | 3.2 s | 9, and none after the load |
+| Build | Operations | Versioned writes | Errors | Wrong answers | p99 | Slowest | Stale listings |
+|---|---|---|---|---|---|---|---|
+| `dfc1a44e` | 56,607 | 3,237 | 0 | 0 | 146 ms | 3.2 s | 9, and none after the load |
+| `9af84737` | 56,887 | 3,413 | 0 | 0 | 81 ms | 3.1 s | 11, and none after the load |
 
 **New capabilities on old data**, on `9af84737` after one restart of all processes. `encryption enable` under load gave the documented 503 to one of 2,411 operations.
 Old uploads were completed before and after it. The next 10,260 operations had no error, during encrypted copies, transitions of 28 old versions with their events, temporary
 credentials of an old key, a rate limit, an import, replication to a second cluster, a controller's replacement and a move to a device class. All checks also passed after
 `node recover-index` of a migrated device, a rotation, SIGKILL of all processes, and a restore of the backup from before the upgrade.
+The second rolling upgrade was followed by the same steps, which passed without any error.
 
 **Killed under load.** `20e8039`, `b0d198e` and `3f63cf64` each got SIGKILL in all 31 processes. `dfc1a44e` and `9af84737` each passed every check above, and
 `ringstore verify`, in three states: after its first start; after a restore of the old release's backup; and on a copy of the crashed data whose controllers were emptied

@@ -25,10 +25,15 @@ const recoveriesName = "recoveries.txt"
 
 func runCommand(t *testing.T, cluster *devcluster.Cluster, arguments ...string) {
 	t.Helper()
+	testutil.RequireNoError(t, executeCommand(cluster, arguments...))
+}
+
+func executeCommand(cluster *devcluster.Cluster, arguments ...string) error {
 	command := exec.Command(cluster.Nodes()[0].Command[0], append(arguments, "--config", cluster.Describe().AdminConfigPath)...)
 	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %v\n%s", command, err, output)
+		return fmt.Errorf("%v: %w\n%s", command, err, output)
 	}
+	return nil
 }
 
 func waitForSuccess(t *testing.T, check func() error) {

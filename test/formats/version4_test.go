@@ -106,7 +106,10 @@ func checkBackup(t *testing.T, cluster *devcluster.Cluster, directory, expectedC
 		t.Errorf("the catalog has:\n%s\nexpected:\n%s", actual, expectedCatalog)
 	}
 	restartEmptyControllers(t, cluster)
-	runCommand(t, cluster, "controller", "restore", filepath.Join(directory, backupName), "--yes")
+	// The controllers refuse the restore until every node has reported its catalog.
+	waitForSuccess(t, func() error {
+		return executeCommand(cluster, "controller", "restore", filepath.Join(directory, backupName), "--yes")
+	})
 	testutil.RequireNoError(t, cluster.WaitUntilReady(t.Context()))
 	runCommand(t, cluster, "removals", "resume")
 	runCommand(t, cluster, "encryption", "rotate", filepath.Join(directory, "config", admin.RecoveryKeyFileName))
