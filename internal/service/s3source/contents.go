@@ -45,15 +45,21 @@ func (s *Source) formatVersionID(version object.SourceVersion) *string {
 	return aws.String(string(version.ID))
 }
 
-// classifyError applies to the requests for one version. Other errors, such as those of expired credentials, count as transient.
-func classifyError(err error) error {
+// classifyError applies to the requests for one version. Only an S3 error code or header proves its absence, because a proxy without a
+// route answers 404 or 405 too. Other errors, such as those of expired credentials, count as transient.
+func (s *Source) classifyError(err error) error {
 	var code string
 	if failure, found := errors.AsType[smithy.APIError](err); found {
 		code = failure.ErrorCode()
 	}
 	switch status := getStatusCode(err); {
-	case code == "NoSuchBucket":
-	case status == http.StatusNotFound || status == http.StatusPreconditionFailed || status == http.StatusMethodNotAllowed:
+	case code == "NoSuchKey", code == "NoSuchVersion", isDeleteMarkerResponse(err):
+		if s.identity != "" {
+			// Another cluster with a bucket of that name lacks the version too.
+			if identityErr := s.checkIdentity(); identityErr != nil {
+				return identityErr
+			}
+		}
 		return fmt.Errorf("%w: %w", importer.ErrVanished, err)
 	case status == http.StatusBadRequest && code == "InvalidRequest", code == "InvalidObjectState":
 		return fmt.Errorf("%w: %w", importer.ErrUnreadable, err)
@@ -61,13 +67,24 @@ func classifyError(err error) error {
 	return err
 }
 
+func isDeleteMarkerResponse(err error) bool {
+	failure, found := errors.AsType[*smithyhttp.ResponseError](err)
+	return found && failure.Response != nil && failure.Response.Header.Get("x-amz-delete-marker") == "true"
+}
+
 // getHeaders fails unless the response describes version. Not every store evaluates If-Match.
 func getHeaders(metadata middleware.Metadata, version object.SourceVersion) (http.Header, error) {
 	headers := awsmiddleware.GetRawResponse(metadata).(*smithyhttp.Response).Header
-	if etag := strings.Trim(headers.Get("etag"), `"`); etag != version.ETag {
-		return nil, fmt.Errorf("%w: it has etag=%.64q, and the listing has %.64q", importer.ErrVanished, etag, version.ETag)
+	etag := strings.Trim(headers.Get("etag"), `"`)
+	if etag == version.ETag {
+		return headers, nil
 	}
-	return headers, nil
+	err := fmt.Errorf("the response has etag=%.64q, and the listing has %.64q", etag, version.ETag)
+	// Only a null version can be replaced. Any other such response, like a proxy's own page, is a failure.
+	if etag != "" && version.ID == object.NullVersion {
+		err = fmt.Errorf("%w: %w", importer.ErrVanished, err)
+	}
+	return nil, err
 }
 
 // headVersion describes the whole version if partNumber is nil.
@@ -76,7 +93,7 @@ func (s *Source) headVersion(name string, version object.SourceVersion, partNumb
 		Bucket: s.bucket, Key: &name, VersionId: s.formatVersionID(version), PartNumber: partNumber, ChecksumMode: types.ChecksumModeEnabled,
 	})
 	if err != nil {
-		return nil, classifyError(err)
+		return nil, s.classifyError(err)
 	}
 	return getHeaders(output.ResultMetadata, version)
 }
@@ -95,7 +112,7 @@ func (s *Source) getRange(name string, version object.SourceVersion, offset, len
 	}
 	output, err := s.client.GetObject(context.Background(), input, options...)
 	if err != nil {
-		return nil, nil, classifyError(err)
+		return nil, nil, s.classifyError(err)
 	}
 	headers, err := getHeaders(output.ResultMetadata, version)
 	if actual := aws.ToString(output.ContentRange); err == nil && expectedRange != "" && actual != expectedRange {
@@ -111,7 +128,7 @@ func (s *Source) getRange(name string, version object.SourceVersion, offset, len
 // ReadMetadata implements importer.Source.
 func (s *Source) ReadMetadata(name string, version object.SourceVersion) (*object.SourceContents, error) {
 	headers, err := s.headVersion(name, version, nil)
-	if getStatusCode(err) == http.StatusBadRequest {
+	if status := getStatusCode(err); status == http.StatusBadRequest || status == http.StatusNotFound || status == http.StatusMethodNotAllowed {
 		// Only the response to a GET has an error code.
 		var body io.ReadCloser
 		if body, headers, err = s.getRange(name, version, 0, version.Size); err == nil {
@@ -194,7 +211,9 @@ func (s *Source) queryPartSizes(name string, version object.SourceVersion, partC
 		}
 		return err
 	})
-	if status := getStatusCode(err); status == http.StatusRequestedRangeNotSatisfiable || err != nil && ignoreAbsence(err) == nil {
+	// After any other status, the next attempt learns whether the version or the route is gone.
+	unsupported := []int{http.StatusBadRequest, http.StatusRequestedRangeNotSatisfiable, http.StatusNotImplemented}
+	if slices.Contains(unsupported, getStatusCode(err)) {
 		return nil, nil
 	}
 	var sum int64
@@ -272,7 +291,7 @@ func (s *Source) readTags(name string, version object.SourceVersion) (tags []obj
 		return nil, nil
 	}
 	if err != nil {
-		return nil, classifyError(err)
+		return nil, s.classifyError(err)
 	}
 	for _, tag := range output.TagSet {
 		tags = append(tags, object.Tag{Key: aws.ToString(tag.Key), Value: aws.ToString(tag.Value)})

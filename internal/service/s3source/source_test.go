@@ -99,3 +99,43 @@ func TestInspectionNeedsPermissionForLocks(t *testing.T) {
 		t.Fatalf("error=%v, expected status=403", err)
 	}
 }
+
+func TestOnlyAnS3ErrorProvesThatVersionHasVanished(t *testing.T) {
+	for _, testCase := range []struct {
+		status                       int
+		code, deleteMarker, identity string
+		hasVanished                  bool
+	}{
+		{404, "NoSuchVersion", "", "", true}, {404, "NoSuchKey", "", "linked", true}, {405, "MethodNotAllowed", "true", "", true},
+		{404, "", "", "", false}, {405, "", "", "", false}, {412, "", "", "", false}, {200, "", "", "", false},
+		{404, "NoSuchBucket", "", "", false}, {404, "NoSuchVersion", "", "other-cluster", false},
+	} {
+		source := startSource(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPost {
+				fmt.Fprint(writer, "linked")
+				return
+			}
+			writer.Header().Set("x-amz-delete-marker", testCase.deleteMarker)
+			writer.WriteHeader(testCase.status)
+			if testCase.code != "" {
+				fmt.Fprintf(writer, "<Error><Code>%s</Code></Error>", testCase.code)
+			}
+		})
+		source.identity = testCase.identity
+		version := object.SourceVersion{ID: "id", ETag: exampleMD5}
+		_, _, openErr := source.OpenVersion("key", version)
+		_, metadataErr := source.ReadMetadata("key", version)
+		for _, err := range []error{openErr, metadataErr} {
+			if err == nil || errors.Is(err, importer.ErrVanished) != testCase.hasVanished {
+				t.Errorf("case=%+v error=%v", testCase, err)
+			}
+		}
+	}
+}
+
+func TestMissingRouteDiscardsNoPartSizes(t *testing.T) {
+	source := startSource(t, http.NotFound)
+	if sizes, err := source.queryPartSizes("key", object.SourceVersion{ID: "id", Size: 8}, 2); err == nil {
+		t.Fatalf("part_sizes=%v, expected an error", sizes)
+	}
+}
