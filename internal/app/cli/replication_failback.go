@@ -110,13 +110,16 @@ func (f *failback) planSteps(staysReplica bool) (steps []func() error, _ error) 
 		}
 		steps = append(steps, f.setMode(local, fenced), f.setMode(peer, adopting), func() error { return local.WaitForDelivery(f.ctx) },
 			f.waitForRun(peer, &f.Adopted), f.setMode(peer, primary), f.setMode(local, replica))
+	} else if peer.Role() != admin.RoleFenced || local.Bucket.Import.IsDryRun {
+		// The latest run may be old, or a comparison. A fenced peer means that an interrupted failback has already run its backfill.
+		steps = append(steps, f.setMode(local, replica))
 	}
-	steps = append(steps, f.waitForRun(local, &f.Backfill), f.checkBackfill)
+	steps = append(steps, f.waitForBackfill)
 	if staysReplica {
 		return steps, nil
 	}
 	// peer must not fetch from local before local has its edits.
-	return append(steps, f.setMode(peer, fenced), func() error { return peer.WaitForDelivery(f.ctx) }, f.waitForRun(local, new(*admin.Link)),
+	return append(steps, f.setMode(peer, fenced), func() error { return peer.WaitForDelivery(f.ctx) }, f.waitForBackfill,
 		f.setMode(local, primary), f.setMode(peer, replica)), nil
 }
 
@@ -130,7 +133,14 @@ func (f *failback) countUndelivered() error {
 	return err
 }
 
-func (f *failback) checkBackfill() error {
+// waitForBackfill fails unless the latest run of local has fetched every version.
+func (f *failback) waitForBackfill() error {
+	if err := f.waitForRun(f.local, &f.Backfill)(); err != nil {
+		return err
+	}
+	if f.Backfill.IsVerification {
+		return errors.New("a comparison has replaced the backfill: repeat the command")
+	}
 	if count := f.Backfill.Report.Counts.Failed; count > 0 {
 		return fmt.Errorf("version_count=%d have not arrived here: run `ringstore replication backfill`", count)
 	}

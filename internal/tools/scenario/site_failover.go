@@ -45,7 +45,8 @@ var SiteFailover = &Scenario{
 		}
 		defer s.a.proxy.Close()
 		defer s.b.proxy.Close()
-		return r.runSteps(s.linkSites, s.replicateChanges, s.resumeReplicator, s.losePrimary, s.failOver, s.returnPrimary, s.failBack)
+		return r.runSteps(s.linkSites, s.replicateChanges, s.resumeReplicator, s.losePrimary, s.failOver, s.returnPrimary, s.failBack,
+			s.switchSites)
 	},
 }
 
@@ -217,4 +218,18 @@ func (s *siteFailover) failBack() error {
 		func() error { return errors.Join(s.waitForVersions(s.a), s.waitForVersions(s.b), s.checkReadOnly(s.b)) },
 		func() error { return s.runCommand(s.b, nil, "compare", replicatedBucket) },
 	)
+}
+
+// switchSites is a planned switch to a replica whose latest run is a comparison, which fetches nothing.
+func (s *siteFailover) switchSites() error {
+	var result struct {
+		Plan struct{ Backfill admin.Link }
+	}
+	if err := s.runCommand(s.b, &result, "failback", replicatedBucket, "--peer-config", s.a.AdminConfigPath, "--yes"); err != nil {
+		return err
+	}
+	if run := result.Plan.Backfill; run.IsVerification || !run.IsDone {
+		s.addViolation("unlisted-version", fmt.Sprintf("the switch has relied on run=%+v, expected a finished backfill", run.Import))
+	}
+	return errors.Join(s.waitForVersions(s.b), s.checkReadOnly(s.a))
 }
