@@ -82,3 +82,13 @@ func TestRevokedAccessKeyIsNotCreatedAgain(t *testing.T) {
 	d.Administer(controlapi.AdminChange{RevokeAccessKey: "existing"}, 0)
 	d.Administer(creation, rpc.CodeConflict)
 }
+
+func TestRevocationOutlastsRestoreOfOlderBackup(t *testing.T) {
+	d := statetest.NewDriver(t, 5, 4)
+	creation := controlapi.AdminChange{CreateAccessKey: &catalog.AccessKey{ID: "existing", Secret: "existing-secret", Tenant: 1}}
+	d.Administer(creation, 0)
+	backup := testutil.MustSucceed(state.Decode(d.Snapshot().Encode()))
+	d.Administer(controlapi.AdminChange{RevokeAccessKey: "existing"}, 0)
+	d.State = testutil.MustSucceed(state.Decode(testutil.MustSucceed(state.PrepareRestore(backup, d.Map()))))
+	d.Administer(creation, rpc.CodeConflict)
+}

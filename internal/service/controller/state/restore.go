@@ -41,6 +41,12 @@ func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map
 	if err != nil {
 		return nil, err
 	}
+	// The backup lacks the revocations that only newest reflects.
+	for key := range backup.current.AllAccessKeys() {
+		if restored.FindAccessKey(key.ID) == nil && !restored.IsTenantKeyID(key.ID) {
+			persistent.RevokedKeys[key.ID] = true
+		}
+	}
 	backup.current = restored
 
 	for _, tenant := range snapshot.Tenants {
