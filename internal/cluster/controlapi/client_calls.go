@@ -44,7 +44,7 @@ func (c *Client) Administer(change AdminChange) (*ChangeReply, error) {
 // ChangeTenantKey commits change and waits until the nodes have applied it.
 func (c *Client) ChangeTenantKey(change TenantKeyChange) (*ChangeReply, error) {
 	change.ID = c.makeRequestID()
-	return checkInForce(callLeader(c, ChangeTenantKeyMethod, &change, changeAttemptTimeout))
+	return commitGatewayChange(c, ChangeTenantKeyMethod, &change)
 }
 
 // PreviewMembership checks change and reports what it would move, without applying it.
@@ -80,8 +80,13 @@ func (c *Client) ChangeBucket(change BucketChange) (*ChangeReply, error) {
 			len(change.Configure.Document), MaxConfigurationSize)
 	}
 	change.ID = c.makeRequestID()
+	return commitGatewayChange(c, ChangeBucketMethod, &change)
+}
+
+// commitGatewayChange sends a change whose error an S3 client receives.
+func commitGatewayChange[Change rpc.Message](c *Client, method *rpc.Method[Change, *ChangeReply], change Change) (*ChangeReply, error) {
 	failures := controllerFailures{}
-	reply, err := retryAtLeader(c, ChangeBucketMethod, &change, changeAttemptTimeout, failures)
+	reply, err := retryAtLeader(c, method, change, changeAttemptTimeout, failures)
 	// rpc.CodeOverloaded promises that the change has no effect.
 	if rpc.GetCode(err) == rpc.CodeOverloaded && len(failures) > 0 {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "an earlier attempt may take effect: %v", err)
