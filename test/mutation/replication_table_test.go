@@ -7,7 +7,7 @@ var replicationGroups = []mutationGroup{
 		{"failed-batch-checks-for-refusal", "domain/importer", "startBatch", "len(b.Keys) > 0", "false"},
 		{"replica-takes-no-legal-hold", "domain/object/machine", "checkSiteRole", "c.Edit.Attributes.Lock.LegalHold == LegalHoldOn", "false"},
 		{"fenced-site-is-read-only", "domain/object/machine", "checkSiteRole", "u.bucket.Import.IsPaused", "false"},
-		{"absent-version-delete-is-marked", "domain/object/machine", "noteAbsentDeletion", "u.noteRemovedSource(version)", ""},
+		{"absent-version-delete-is-marked", "domain/object/machine", "noteAbsentDeletion", "!s.IsNull && ", "false && "},
 		{"absent-version-delete-is-mirrored", "domain/object/machine", "makeChange", "u.absentVersions, nil", "nil, nil"},
 		{"future-version-delete-is-not-marked", "domain/object/machine", "noteAbsentDeletion", "now.Add(MaxClockOffset)", "now.AddDate(9, 0, 0)"},
 		{"mirrored-delete-marks-absent-version", "domain/object/machine", "mirrorDeletion", "mark.addRemoved(mirror.Removed)", ""},

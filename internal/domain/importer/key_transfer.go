@@ -109,7 +109,8 @@ func (t *keyTransfer) openKey() (err error) {
 	if t.key == nil {
 		// The default encryption may change during a run.
 		bucket := t.environment.Maps.Current().FindBucket(t.bucket.ID)
-		t.key, err = t.Objects.OpenImport(object.Target{Bucket: bucket.ID, Name: t.name, Encryption: t.SelectEncryption(bucket)}, t.bucket.Import.Run)
+		target := object.Target{Bucket: bucket.ID, Name: t.name, Encryption: t.SelectEncryption(bucket)}
+		t.key, err = t.Objects.OpenImport(target, t.bucket.Import.Run, t.SelectEncryption)
 	}
 	if err != nil {
 		t.key = nil

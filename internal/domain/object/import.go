@@ -49,19 +49,26 @@ type KeyImport struct {
 type runAuthorizer struct {
 	bucket catalog.BucketID
 	run    catalog.Revision
+	// encryption is the result of selectEncryption with which the writes are prepared.
+	encryption       Encryption
+	selectEncryption func(*catalog.Bucket) Encryption
 }
 
-func (a runAuthorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
+func (a *runAuthorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
 	bucket := m.FindBucket(a.bucket)
 	if bucket == nil || !bucket.Import.PermitsRun(a.run) {
 		return catalog.Access{}, machine.NewError(CodeImportFenced, "run=%d of bucket_id=%d has ended", a.run, a.bucket)
+	}
+	if a.selectEncryption(bucket) != a.encryption {
+		return catalog.Access{}, machine.NewError(CodeImportStale, "the default encryption of bucket_id=%d has changed", a.bucket)
 	}
 	return catalog.Access{Tenant: bucket.Tenant, Revision: m.Revision}, nil
 }
 
 // OpenImport reads all versions of target for the catalog.Import.Run run. It ignores target.Authorizer. Only a node may write.
-func (s *Service) OpenImport(target Target, run catalog.Revision) (*KeyImport, error) {
-	target.Authorizer = runAuthorizer{target.Bucket, run}
+// A write fails with CodeImportStale unless selectEncryption still returns target.Encryption for the bucket.
+func (s *Service) OpenImport(target Target, run catalog.Revision, selectEncryption func(*catalog.Bucket) Encryption) (*KeyImport, error) {
+	target.Authorizer = &runAuthorizer{target.Bucket, run, target.Encryption, selectEncryption}
 	h, err := s.openTarget(target)
 	if err != nil {
 		return nil, err
@@ -80,6 +87,16 @@ func (s *Service) OpenImport(target Target, run catalog.Revision) (*KeyImport, e
 		}
 	}
 	return k, err
+}
+
+// checkSourceIsRemoved refuses the DELETE of id, an ID of another store that the key lacks, unless it repeats an earlier one.
+// No command can add such an ID to the mark, so a later run would import the version.
+func (h *objectRequest) checkSourceIsRemoved(id VersionID) error {
+	value, err := h.readValue()
+	if err == nil && !value.HasRemovedSource(id) {
+		return machine.NewError(CodeInvalidBucketState, "version_id=%.140q is absent, and may still arrive by an import or from another site", id)
+	}
+	return err
 }
 
 func (k *KeyImport) findDescriptor(version SourceVersion) *machine.Descriptor {

@@ -63,9 +63,14 @@ func makeHistory(count int) (history []SourceVersion) {
 	return history
 }
 
+// selectEncryption stands for a default that the document "encryption" changes.
+func (f *fixture) selectEncryption(bucket *catalog.Bucket) Encryption {
+	return Encryption{KeyName: string(bucket.Configurations["encryption"]), IsRequired: f.target.Encryption.IsRequired}
+}
+
 func (f *fixture) openImport() *KeyImport {
 	f.t.Helper()
-	k, err := f.node.OpenImport(f.target, importRun)
+	k, err := f.node.OpenImport(f.target, importRun, f.selectEncryption)
 	checkCode(f.t, err, "")
 	return k
 }
@@ -138,7 +143,8 @@ func TestImportRevivesNoDeletedVersion(t *testing.T) {
 				deletions := f.makeDeletions(f.listVersions())
 				f.gateway.DeleteMany(deletions)
 				f.checkHistory()
-				f.deleteVersion(history[0].ID)
+				listedIndex := slices.IndexFunc(history, func(version SourceVersion) bool { return new(f.readValue()).HasRemovedSource(version.ID) })
+				f.deleteVersion(history[listedIndex].ID)
 				if len(f.executeRemovals()) > 0 || !f.readRecord().IsLive() {
 					t.Fatal("the record of the deleted key can be reclaimed during the import")
 				}
@@ -224,7 +230,7 @@ func TestPausedImportIsFenced(t *testing.T) {
 			checkCode(t, putSourceVersion(paused, history, 1), CodeImportFenced)
 		}
 		f.setImport(catalog.Import{Run: importRun})
-		k, err := f.gateway.OpenImport(f.target, importRun)
+		k, err := f.gateway.OpenImport(f.target, importRun, f.selectEncryption)
 		checkCode(t, err, "")
 		if putSourceVersion(k, history, 1) == nil {
 			t.Fatal("a gateway has imported a version")
@@ -304,5 +310,30 @@ func TestImportVerifiesAndResumesParts(t *testing.T) {
 		if value := f.readValue(); len(value.Uploads) > 0 || len(value.Versions[0].Attributes.Envelope) == 0 {
 			t.Fatalf("value=%+v has an open upload or is not encrypted", value)
 		}
+	})
+}
+
+func TestDeleteBeforeImportIsRefusedOrRemembered(t *testing.T) {
+	runWithImport(t, VersioningEnabled, func(f *fixture) {
+		foreign, native := makeSourceVersion("foreign", sourceDate), makeSourceVersion(machine.FormatVersionID((sourceDate+9)*1000, 5), sourceDate+9)
+		_, err := f.gateway.Delete(DeleteInput{Target: f.target, VersionID: foreign.ID})
+		checkCode(t, err, CodeInvalidBucketState)
+		f.deleteVersion(native.ID)
+		f.importHistory("", foreign)
+		f.importHistory(CodeImportDeleted, foreign, native)
+		f.checkHistory(foreign)
+		f.setImport(catalog.Import{State: catalog.ImportFinished})
+		f.deleteVersion("unknown")
+	})
+}
+
+func TestImportUsesNoOutdatedDefaultEncryption(t *testing.T) {
+	runWithImport(t, VersioningEnabled, func(f *fixture) {
+		paused := f.openImport()
+		f.updateBucket(func(bucket *catalog.Bucket) {
+			bucket.Configurations = map[string][]byte{LockDocument: EncodeInitialLock(), "encryption": []byte("new-key")}
+		})
+		checkCode(t, putSourceVersion(paused, makeHistory(1), 0), CodeImportStale)
+		f.checkHistory()
 	})
 }

@@ -26,6 +26,11 @@ func (s *Service) modifyVersion(target Target, id VersionID, c machine.Command, 
 	if *selected, err = h.parseVersionID(id); err != nil {
 		return machine.Result{}, err
 	}
+	if c.Delete != nil && *selected == absentSelector && h.bucket.Import.IsOpen() {
+		if err := h.checkSourceIsRemoved(id); err != nil {
+			return machine.Result{}, err
+		}
+	}
 	return h.commitWithPaging(&mutation{key: h.key, command: c})
 }
 

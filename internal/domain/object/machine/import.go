@@ -250,6 +250,11 @@ func (u *update) noteRemovedSource(version *Descriptor) {
 	}
 }
 
+// HasRemovedSource reports whether the mark of v lists the version id, which is not NullVersion.
+func (v *Value) HasRemovedSource(id VersionID) bool {
+	return v.ImportMark != nil && v.ImportMark.hasRemoved(new(SourceVersion{ID: id}.MakeDescriptor()).ComputeSourceDigest())
+}
+
 func (mark *ImportMark) hasRemoved(digest uint64) bool {
 	return slices.ContainsFunc(mark.Removed, func(removed removedSource) bool { return removed.Digest == digest })
 }

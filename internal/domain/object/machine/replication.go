@@ -32,18 +32,19 @@ func (u *update) checkSiteRole() error {
 	return nil
 }
 
-// noteAbsentDeletion lets request, whose version the key lacks, cover a version that only the other site has so far.
+// noteAbsentDeletion lets request, whose version the key lacks, cover a version that only the other site, or the source of an
+// import, has so far.
 func (u *update) noteAbsentDeletion(request *DeleteCommand) {
 	s, now := request.Selector, u.input.ReferenceTime
 	version := &Descriptor{Timestamp: s.Timestamp, Nonce: s.Nonce, IsNull: s.IsNull}
 	// A future date could become ImportMark.RemovedThrough, which would refuse later versions.
 	isPossible := s.IsNull || version.ModifiedAt().UnixMilli() > 0 && !version.ModifiedAt().After(now.Add(MaxClockOffset))
-	if u.configuration.Link == nil || !isPossible || !request.Conditions.isEmpty() {
+	if !u.bucket.Import.IsOpen() || !isPossible || !request.Conditions.isEmpty() {
 		return
 	}
 	u.absentVersions = append(u.absentVersions, event.Version{ID: string(version.FormatID())})
 	if !s.IsNull && !u.openImportMark().hasRemoved(version.ComputeSourceDigest()) {
-		u.noteRemovedSource(version)
+		u.value.ImportMark.addRemoved(removedSource{version.ComputeSourceDigest(), version.ModifiedAt().UnixMilli(), now.UnixMilli()})
 	}
 }
 
