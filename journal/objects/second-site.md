@@ -54,6 +54,31 @@ Step 4 first took a queue that was empty for 3 s as drained. An edit whose event
 The check of the bucket's identity first made `backfill` wait forever, because the driver repeats every failed listing. The progress now has a flag that ends the waiting command.
 The driver still repeats the listing, since a misdirected load balancer can be corrected.
 
+| Later find | Fix |
+|---|---|
+| A load balancer's plain 404 counted as a deleted version, which was then `COMPLETED` and never fetched. | Only an S3 error code from the linked bucket proves absence. A HEAD has none, so a GET follows it. |
+| A comparison hid the failed versions of the backfill before it, and a failback made that replica the primary. | Each failback runs its own backfill. |
+| A backfill that got 403 or 404 retried without ending the waiting command. | It sets the same flag, also after a failed batch, and `status` reports it. |
+
+## Mirrored deletes and the breakers
+
+They first obeyed a tripped breaker but counted against none, so a mass delete reached the replica's trash whole. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Report the count afterwards | A crash loses it, and a window of 4,096 passes before the trip. |
+| Queue them for a daemon | A second durable queue, and a version that is acknowledged as deleted but readable. |
+| A permit with the hourly limit for all | A 30-day rule removes 3.3% at midnight, and would trip the cluster's 2% each night. |
+| **A permit for each batch, with the daily limit for expiry** | The existing refunds and allowances apply. The bucket's revision replaces the lease. |
+
+The cost: a trip, or an outage of the replica's controllers, now stops all later changes of the bucket. A commit starts within its permit, but the coordinator does not check that deadline.
+So a paused node can apply one batch late, if the run is still current and no breaker is tripped.
+
+## Deletes at a replica
+
+A delete by version ID was accepted there, to remove a version whose lock had stopped a mirrored delete. After a failback, a client of the former primary thus got 204 for a version that the new primary kept, with the status `COMPLETED`.
+Sending such deletes back would make both sites writable. They are now refused, and a repeated DELETE at the primary covers the locked version. That does not work for an ID of another store, which no command can name while it is absent.
+
 ## Lag
 
 The target was a p99 under 10 s at half of the peak PUT rate. **It was missed.** Two clusters of 5 nodes on tmpfs shared 32 cores with other work, at load averages of 50-150. A TCP proxy added 80 ms.
@@ -67,3 +92,12 @@ The target was a p99 under 10 s at half of the peak PUT rate. **It was missed.**
 The runs vary with the other work by more than the variants differ. The second was chosen for its bound: a window of 4,096 events takes two messages in sequence, each with 2 round trips instead of up to 5.
 With one window at a time that allows about 10,000 keys/s at 80 ms. The machine gave about 4,000, because each object also costs a read and a commit at the primary, and a signed GET, a read and a commit at the replica.
 The next steps would be small bodies inside the message, several windows in flight, and batched acknowledgments. None was tried.
+
+A later profile at 8,000 PUT/s was flat: the replica's nodes used 14 CPU seconds in 10 s, and a window took about 2 s. That suggests the wait for each window's slowest key, not a hot function.
+Windows of 16,384, and of 32,768 with 32 messages at a time, were timed alternately. At load averages of 100-350 the source itself reached only 1,800-8,000 PUT/s, so the runs prove nothing, and neither was kept.
+
+| Window | PUT/s reached, and seconds until the queue was empty |
+|---|---|
+| 4,096 | 7,972: 31.6; 6,601: 59.6; 2,393: 18.9 |
+| 16,384 | 4,214: 17.1; 1,942: 19.6; 3,378: 13.9 |
+| 32,768 | 3,908: 13.8; 1,847: 8.7; 1,861: 15.1 |
