@@ -32,6 +32,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Empty controllers served a revoked administrator](access/revoked-administrator-rejoined.md)
 - [A gateway without controllers answered a revoked key](access/revoked-key-at-stale-gateway.md)
 - [A revoked gateway or node was ready](access/revoked-process-was-ready.md)
+- [Revoked keys of tenants take no space](access/revoked-tenant-keys.md)
 - [Authorization that depends on the object](access/s3-authorization.md)
 - [Controllers with slow disks issued no token](access/slow-controllers-issued-no-credentials.md)
 - [A gateway without controllers answered from its stale catalog](access/stale-catalog-answers.md)
