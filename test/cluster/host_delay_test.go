@@ -24,74 +24,87 @@ const (
 	overtakenMessage = "a later request has since changed its key"
 )
 
-// measureHostDelay syncs the file at path until ctx ends. It returns the longest time that syncsPerWrite consecutive syncs have
-// waited for the disk and for a processor.
-func measureHostDelay(ctx context.Context, path string) (maxDelay time.Duration, err error) {
+type timeInterval struct{ start, end time.Time }
+
+// measureHostStalls syncs the file at path until ctx ends. It returns the intervals in which syncsPerWrite consecutive syncs have
+// waited for the disk and for a processor for at least register.MaxReordering.
+func measureHostStalls(ctx context.Context, path string) (stalls []timeInterval, err error) {
 	file, err := os.Create(path)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer file.Close()
-	var delays [syncsPerWrite]time.Duration
-	for index, isRunning := 0, true; isRunning && err == nil; index++ {
+	var syncs []timeInterval
+	for isRunning := true; isRunning && err == nil; {
 		dueAt := time.Now().Add(hostSampleInterval)
 		isRunning = sched.SleepContext(ctx, hostSampleInterval)
-		_, err = file.WriteAt([]byte{byte(index)}, 0)
+		_, err = file.WriteAt([]byte{1}, 0)
 		err = errors.Join(err, file.Sync())
-		delays[index%syncsPerWrite] = max(time.Since(dueAt), 0)
-		var total time.Duration
-		for _, delay := range delays {
-			total += delay
+		syncs = append(syncs[max(0, len(syncs)+1-syncsPerWrite):], timeInterval{dueAt, time.Now()})
+		var delay time.Duration
+		for _, interval := range syncs {
+			delay += max(interval.end.Sub(interval.start), 0)
 		}
-		maxDelay = max(maxDelay, total)
+		if delay >= register.MaxReordering {
+			stalls = append(stalls, timeInterval{syncs[0].start, time.Now()})
+		}
 	}
-	return maxDelay, err
+	return stalls, err
 }
 
-// countUnexpectedErrors omits the refusals of overtaken writes if hostDelay alone suffices to cause them.
-func countUnexpectedErrors(report *bench.Report, hostDelay time.Duration) int64 {
-	refusals := report.LiveErrors[slowDownKind]
-	hasOtherCause := slices.ContainsFunc(refusals.Examples, func(example string) bool { return !strings.Contains(example, overtakenMessage) })
-	if hostDelay < register.MaxReordering || hasOtherCause {
-		return report.Total.LiveErrorCount
-	}
-	return report.Total.LiveErrorCount - refusals.Count
+// isOvertakenDuringStall reports whether err is the refusal of an overtaken write, and the host has stalled during that request.
+func isOvertakenDuringStall(request timeInterval, err error, stalls []timeInterval) bool {
+	return strings.Contains(err.Error(), slowDownKind) && strings.Contains(err.Error(), overtakenMessage) &&
+		slices.ContainsFunc(stalls, func(stall timeInterval) bool {
+			return stall.start.Before(request.end) && request.start.Before(stall.end)
+		})
 }
 
-// runGenerator also returns the number of errors through live gateways that no delay by the host explains.
+// runGenerator also returns the number of errors through live gateways that no stall of the host explains.
 func (h *harness) runGenerator(ctx context.Context) (report *bench.Report, unexpectedCount int64, err error) {
 	probeContext, stopProbe := context.WithCancel(h.t.Context())
 	path, probeErrors := filepath.Join(h.t.TempDir(), "probe"), make(chan error)
-	var hostDelay time.Duration
+	var stalls []timeInterval
 	go func() {
 		var err error
-		hostDelay, err = measureHostDelay(probeContext, path)
+		stalls, err = measureHostStalls(probeContext, path)
 		probeErrors <- err
 	}()
+	var requests []timeInterval
+	var requestErrors []error
+	h.generator.ObserveLiveError = func(start, end time.Time, err error) {
+		requests, requestErrors = append(requests, timeInterval{start, end}), append(requestErrors, err)
+	}
 	report, err = h.generator.Run(ctx)
 	stopProbe()
 	err = errors.Join(err, <-probeErrors)
-	if report.Total.LiveErrorCount > 0 {
-		h.t.Logf("live_error_count=%d host_delay=%v", report.Total.LiveErrorCount, hostDelay)
+	unexpectedCount = report.Total.LiveErrorCount
+	for index, request := range requests {
+		if isOvertakenDuringStall(request, requestErrors[index], stalls) {
+			h.t.Logf("accepted during a stall of the host: %v", requestErrors[index])
+			unexpectedCount--
+		}
 	}
-	return report, countUnexpectedErrors(report, hostDelay), err
+	return report, unexpectedCount, err
 }
 
-func TestHostDelayExplainsOnlyOvertakenWrites(t *testing.T) {
+func TestHostStallExplainsOnlyOvertakenWritesDuringIt(t *testing.T) {
+	stalls := []timeInterval{{time.Unix(10, 0), time.Unix(12, 0)}}
 	for _, testCase := range []struct {
-		kind, example string
-		hostDelay     time.Duration
-		expectedCount int64
+		kind, message          string
+		startSecond, endSecond int64
+		expected               bool
 	}{
-		{slowDownKind, overtakenMessage, register.MaxReordering, 0},
-		{slowDownKind, overtakenMessage, register.MaxReordering - 1, 1},
-		{slowDownKind, "the queue is full", time.Hour, 1},
-		{"503 ServiceUnavailable", overtakenMessage, time.Hour, 1},
+		{slowDownKind, overtakenMessage, 9, 20, true},
+		{slowDownKind, overtakenMessage, 11, 20, true},
+		{slowDownKind, overtakenMessage, 1, 9, false},
+		{slowDownKind, overtakenMessage, 13, 20, false},
+		{slowDownKind, "the queue is full", 9, 20, false},
+		{"503 ServiceUnavailable", overtakenMessage, 9, 20, false},
 	} {
-		report := &bench.Report{LiveErrors: bench.Failures{testCase.kind: {Count: 1, Examples: []string{testCase.example}}}}
-		report.Total.LiveErrorCount = 1
-		if count := countUnexpectedErrors(report, testCase.hostDelay); count != testCase.expectedCount {
-			t.Errorf("unexpected_count=%d, expected %+v", count, testCase)
+		request := timeInterval{time.Unix(testCase.startSecond, 0), time.Unix(testCase.endSecond, 0)}
+		if isAccepted := isOvertakenDuringStall(request, errors.New(testCase.kind+": "+testCase.message), stalls); isAccepted != testCase.expected {
+			t.Errorf("is_accepted=%t, expected %+v", isAccepted, testCase)
 		}
 	}
 }

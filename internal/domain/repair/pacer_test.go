@@ -45,7 +45,7 @@ func TestStepsYieldToClients(t *testing.T) {
 	}{
 		{"idle", 0, nil, 10 * time.Second},
 		{"light load", halvingRate, nil, 10 * time.Second},
-		{"heavy load", (2*StepConcurrency - 1) * halvingRate / scanPace.rateFactor, nil, 20 * time.Second},
+		{"heavy load", (2*StepConcurrency - 1) * halvingRate / 3, nil, 20 * time.Second},
 		{"overload", 1e9, nil, 40 * time.Second},
 		{"silent node", 1e9, errors.New("no reply"), 10 * time.Second},
 	} {

@@ -48,7 +48,7 @@ func TestPartitionsFinishInOrder(t *testing.T) {
 		expectedLast  int
 	}{
 		"slow steps":    {busyRate, runSlowStep, 1, 7},
-		"fewer clients": {7.5 * halvingRate / scanPace.rateFactor, runSlowStep, 2, 7},
+		"fewer clients": {2.5 * halvingRate, runSlowStep, 2, 7},
 		"idle":          {0, runSlowStep, 8, -1},
 		"large transfers": {busyRate, func(pacer *Pacer, _ int) {
 			pacer.RunTransfer(4<<20, func() { pacer.runtime.Sleep(time.Minute) })
