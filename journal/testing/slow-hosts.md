@@ -24,8 +24,8 @@ Besides reading the tests that use the real clock, they ran under three injector
 | `TestWorkDoesNotAgeRequest` | A real pause of 500 ms counted like the injected one | The injected clock stands still |
 | `TestSlowDownloadAboveMinimumRate` | Late reads added up to a rate below the minimum | Reads follow a schedule |
 | That test and `TestStalledResponse` (by reading) | The stall timeout of 200 ms could precede the request | The request is sent before the server starts |
-| Loads in `test/cluster` | A write that the disk delays by 600 ms can be [overtaken](../../docs/http.md#order-of-arrival), and gets `SlowDown` | A probe syncs a file during the load. That refusal is accepted only if three consecutive syncs took 600 ms |
-| `scripts/test-release` (by reading) | The same | One connection |
+| Loads in `test/cluster` | A write that the disk delays by 600 ms can be [overtaken](../../docs/http.md#order-of-arrival), and gets `SlowDown` | A probe syncs a file during the load. That refusal is accepted only if three consecutive syncs took 600 ms, since the [review](review-of-changed-tests-and-workers.md) during that request |
+| `scripts/test-release` (by reading) | The same | No concurrent writes of one key |
 
 Rejected: `testing/synctest` for the tests of `node`, whose hung disks are FIFOs that would stop its clock; and accepting every overtaken write,
 which would hide a delay that the product causes after a fault.
