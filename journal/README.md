@@ -563,6 +563,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Promise check of encryption, imports, the second site and credentials](testing/promise-check-new-capabilities.md)
 - [Promise check of the second release](testing/promise-check-second-release.md)
 - [Independent check of the promises](testing/promise-check.md)
+- [One stall of the host excused a whole load, and a log can feed itself through a replica](testing/review-of-changed-tests-and-workers.md)
 - [The limit on obsolete ranges must count the stored ones](testing/review-of-the-testers-fixes.md)
 - [Second reading of the tests that cluster version 4 and the witnesses changed](testing/review-of-version-and-witness-tests.md)
 - [Faults and checks on real processes](testing/scenario-faults.md)
