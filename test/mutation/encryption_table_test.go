@@ -23,6 +23,6 @@ var encryptionGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/s3"}, []mutation{
 		{"customer-key-needs-tls", "service/s3", "parseCustomerKey", "!r.exchange.IsSecure", "false"},
-		{"bucket-default-requires-encryption", "service/s3", "selectEncryption", " || document != nil", ""},
+		{"bucket-default-requires-encryption", "service/s3", "SelectDefaultEncryption", "IsRequired: document != nil", "IsRequired: false"},
 	}},
 }

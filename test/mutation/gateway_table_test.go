@@ -26,6 +26,8 @@ var gatewayGroups = []mutationGroup{
 		{"comparison-is-reauthorized", "service/s3", "authorizeComparison", "a.comparisonReader = reader", ""},
 		{"compared-access-is-unchanged", "service/s3", "authorizeComparison", "case isAbsent:", "case true:\nreturn nil, nil\ncase isAbsent:"},
 		{"dropped-bucket-is-deleted", "service/s3", "findEntry", "return &dropped", "return nil"},
+		{"invalid-request-is-confirmed", "service/s3", "confirmRefusal", "t.requester.confirmEntry(t.bucket)", "nil"},
+		{"absent-import-is-confirmed", "domain/object", "parseVersionID", "h.maps.Current().FindBucket(h.bucket.ID)", "h.bucket"},
 		{"refusal-is-confirmed", "service/s3", "confirmDenial", ", \"AccessControlListNotSupported\", \"AccessForbidden\"", ""},
 		{"exceeded-quota-is-confirmed", "service/s3", "confirmEntry", "quotas != nil &&", "false &&"},
 		{"comparison-is-repeated", "service/s3", "repeatComparison", "a.comparedETag == \"\"", "true"},

@@ -12,13 +12,17 @@ var absentSelector = machine.Selector{Timestamp: 1}
 // parseVersionID is machine.ParseVersionID that also accepts the IDs of imported versions, for which it reads the key.
 // Such an ID never passes to another version, so the result stays valid.
 func (h *objectRequest) parseVersionID(id VersionID) (machine.Selector, error) {
-	s, err := machine.ParseVersionID(id)
-	if err == nil || h.bucket.Import == nil || len(id) > machine.MaxVersionIDLength {
-		return s, err
+	s, parseErr := machine.ParseVersionID(id)
+	if parseErr == nil || len(id) > machine.MaxVersionIDLength {
+		return s, parseErr
 	}
 	value, err := h.readValue()
 	if err != nil {
 		return s, err
+	}
+	// The read has advanced a catalog that lacked the import.
+	if bucket := h.maps.Current().FindBucket(h.bucket.ID); bucket == nil || bucket.Import == nil {
+		return s, parseErr
 	}
 	// A DELETE must find a trashed version too, so that a restore leaves it deleted.
 	versions, pages := slices.Concat(value.Versions, value.Trash), slices.Concat(value.Pages, value.TrashPages)

@@ -134,7 +134,7 @@ func (c *call) run() error {
 	}
 	err := c.target.authorizer.repeatComparison(c.handleOperation())
 	c.permit.ReleaseSlots(object.GetCode(err) == object.CodeNoSuchKey)
-	return c.requester.explainImplicitCondition(c.requester.confirmDenial(err))
+	return c.requester.explainImplicitCondition(c.target.confirmRefusal(err))
 }
 
 // reserveMemory admits a request that buffers size bytes.

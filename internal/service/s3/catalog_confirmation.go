@@ -83,6 +83,20 @@ func (r *requester) confirmDenial(err error) error {
 	}
 }
 
+// confirmRefusal is confirmDenial for the result of an operation, which can also be invalid only under t.bucket: by its default
+// encryption, its Object Lock or its replication. The code does not show that, so every such code is confirmed.
+func (t *target) confirmRefusal(err error) error {
+	if err = t.requester.confirmDenial(err); err == nil {
+		return nil
+	}
+	code := convertError(err).Code
+	// After RequestTimeout, the client has left.
+	if getStatus(code) == 400 && code != "RequestTimeout" || code == codeNotImplemented || code == object.CodeInvalidBucketState {
+		return cmp.Or(t.requester.confirmEntry(t.bucket), err)
+	}
+	return err
+}
+
 // confirmDenyingBucket is confirmEntry for r.denyingBucket.
 func (r *requester) confirmDenyingBucket() error { return r.confirmEntry(r.denyingBucket.Load()) }
 

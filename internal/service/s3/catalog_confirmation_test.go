@@ -1,7 +1,10 @@
 package s3
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -19,6 +22,8 @@ type staleCatalog struct {
 	object.Records
 	cached atomic.Pointer[catalog.Map]
 	latest Catalog
+	// replacement, if set, is the catalog of the nodes in place of latest.
+	replacement atomic.Pointer[catalog.Map]
 }
 
 func (c *staleCatalog) Current() *catalog.Map { return c.cached.Load() }
@@ -28,7 +33,7 @@ func (c *staleCatalog) HoldsCatalogLease() bool { return false }
 func (c *staleCatalog) Sync() error { return errors.New("no controller is reachable") }
 
 func (c *staleCatalog) Read(key catalog.Key, options register.ReadOptions) (result register.ReadResult, _ error) {
-	latest := c.latest.Current()
+	latest := cmp.Or(c.replacement.Load(), c.latest.Current())
 	access, accessErr := options.Authorizer.Authorize(c.Current())
 	placement, placementErr := latest.Locate(key)
 	if rpc.GetCode(latest.CheckKey(catalog.Route{Partition: placement.Partition}, key, access)) == rpc.CodeStaleMap {
@@ -200,4 +205,40 @@ func testRefusalsAtStaleGateway(f *fixture) {
 		f.administer(controlapi.AdminChange{SetQuota: &removal})
 		client.send("PUT", "/key", "content").expect("503 ServiceUnavailable")
 	}
+}
+
+func testEncryptionAtStaleGateway(f *fixture) {
+	f.send("PUT", "?encryption", fmt.Sprintf(encryptionDocumentFormat, aesAlgorithm)).expect("200")
+	// These gateways have no keys, so the default refuses their writes.
+	clients := map[string]*fixture{"PUT /key": f.withStaleGateway(), "POST /key?uploads": f.withStaleGateway()}
+	checkOutcomes := func(expected string) {
+		for request, client := range clients {
+			method, target, _ := strings.Cut(request, " ")
+			client.send(method, target, "").expect(expected)
+		}
+	}
+	checkOutcomes("501 NotImplemented")
+	f.send("DELETE", "?encryption", "").expect("204")
+	checkOutcomes("503 ServiceUnavailable")
+}
+
+func testImportAtStaleGateway(f *fixture) {
+	const importedID = "3HL4kqtJvjVBH40Nrjfkd"
+	source := f.withBucket(f.bucket + "-source")
+	source.send("PUT", "", "").expect("200")
+	checkRequest := func(send func(client *fixture) *reply) {
+		client := f.withStaleGateway()
+		checkEqual(f, "code without an import", send(client).joinElements("Code"), "InvalidArgument")
+		stale := client.dependencies.Catalog.(*staleCatalog)
+		stale.replacement.Store(catalogtest.UpdateBucket(stale.Current(), source.findBucketID(), func(bucket *catalog.Bucket) {
+			bucket.Import = &catalog.Import{}
+		}))
+		checkEqual(f, "code after an import", send(client).joinElements("Code"), "NoSuchVersion")
+	}
+	checkRequest(func(client *fixture) *reply {
+		return client.withBucket(source.bucket).send("GET", "/key?versionId="+importedID, "")
+	})
+	checkRequest(func(client *fixture) *reply {
+		return client.send("PUT", "/copy", "", copySourceHeader+": "+source.bucket+"/key?versionId="+importedID)
+	})
 }

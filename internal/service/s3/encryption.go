@@ -120,7 +120,6 @@ func (t *target) selectEncryption() object.Encryption {
 	case selected.IsRequired && t.request.header(encryptionHeader) == kmsAlgorithm:
 		selected.KeyName = strings.Clone(cmp.Or(t.request.header(kmsKeyHeader), readKeyName(document), defaultKeyName))
 	}
-	selected.IsRequired = selected.IsRequired || document != nil
 	return selected
 }
 

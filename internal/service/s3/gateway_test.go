@@ -90,6 +90,7 @@ func TestGateway(t *testing.T) {
 		"unsigned-accounts":   testUnsignedRequestsOfTwoOwners, "copy-conditions": testInvalidCopyConditions,
 		"policy-variable": testEscapedPolicyVariable, "older-upload-policy": testPolicyOnUploadOfClusterVersion2,
 		"stale-buckets": testBucketListAtStaleGateway, "stale-quota": testTenantQuotaAtStaleGateway, "stale-answers": testConfigurationAtStaleGateway,
+		"stale-encryption": testEncryptionAtStaleGateway, "stale-import": testImportAtStaleGateway,
 		"stale-refusals": testRefusalsAtStaleGateway, "replaced-comparison": testComparisonWithReplacedVersion,
 		"commit-compared": testComparisonIsAuthorizedAtCommit, "stale-denial": testDenialAtStaleGateway, "query-limit": testQueryParameterLimit,
 		"resumed-deletion": testRequestsAfterAbandonedDeletion, "transfer-limit": testListingAtTransferLimit,
