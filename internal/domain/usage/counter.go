@@ -83,12 +83,13 @@ func (c *objectCounter) IsDue(m *catalog.Map) bool {
 
 func (c *objectCounter) isResponsible(m *catalog.Map, bucket catalog.BucketID) bool {
 	placement, _ := m.Locate(catalog.MakeIndexKey(bucket, 0, ""))
-	index := slices.IndexFunc(placement.Primaries(), func(device ring.DeviceID) bool { return !m.IsDeviceDown(device) })
+	primaries := placement.Primaries()
+	index := slices.IndexFunc(primaries, func(device ring.DeviceID) bool { return !m.IsDeviceDown(device) })
 	// Before rpc.ClusterVersion3 the controllers would add the count to that of the node that is down.
 	if index < 0 || m.ClusterVersion < rpc.ClusterVersion3 {
 		index = 0
 	}
-	return m.FindDevice(placement.Current[index]).Node == c.node
+	return m.FindDevice(primaries[index]).Node == c.node
 }
 
 func countDownDevices(m *catalog.Map) (count int) {
