@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -82,6 +83,18 @@ func (f *deliveryFixture) storeObject(object *Object) (bool, error) {
 	return false, nil
 }
 
+func (f *deliveryFixture) listStored() []*Object {
+	f.storeMutex.Lock()
+	defer f.storeMutex.Unlock()
+	return slices.Clone(f.stored)
+}
+
+func (f *deliveryFixture) getPendingBytes() int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.pendingBytes
+}
+
 // recordLines queues lines of over 1 KiB.
 func (f *deliveryFixture) recordLines(tenant catalog.TenantID, target Target, lineCount int) {
 	destination := &Destination{Target: target, Region: "region", Tenant: tenant, SourceID: catalog.BucketID(tenant), SourceName: "source"}
@@ -97,7 +110,7 @@ func (f *deliveryFixture) checkCounts(delay time.Duration, expectedDelivered, ex
 	time.Sleep(delay)
 	synctest.Wait()
 	var storedCount int64
-	for _, object := range f.stored {
+	for _, object := range f.listStored() {
 		storedCount += int64(bytes.Count(object.Content, []byte{'\n'}))
 	}
 	delivered, lost := readCounter(deliveredLineCounter)-f.initialDelivered, readCounter(lostLineCounter)-f.initialLosses
@@ -121,7 +134,7 @@ func TestDeliveryKeys(t *testing.T) {
 			}
 			f.checkCounts(deliveryDelay, 2, 0)
 			var keys string
-			for _, object := range f.stored {
+			for _, object := range f.listStored() {
 				keys += regexp.MustCompile(`[A-Z2-7]{16}$`).ReplaceAllString(object.Key, "U")
 			}
 			if keys != expectedKeys {
@@ -135,8 +148,8 @@ func TestRetryKeepsKey(t *testing.T) {
 	runDeliveryTest(t, func(f *deliveryFixture) {
 		f.recordLines(1, Target{Bucket: "down"}, 3)
 		f.checkCounts(2*time.Minute, 3, 0)
-		if len(f.attempts) < 2 || f.attempts[0].Key != f.stored[0].Key {
-			f.Errorf("attempt_count=%d first_key=%q, expected retries of %q", len(f.attempts), f.attempts[0].Key, f.stored[0].Key)
+		if len(f.attempts) < 2 || f.attempts[0].Key != f.listStored()[0].Key {
+			f.Errorf("attempt_count=%d first_key=%q, expected retries of %q", len(f.attempts), f.attempts[0].Key, f.listStored()[0].Key)
 		}
 	})
 }
@@ -150,7 +163,7 @@ func TestLossIsReportedOnce(t *testing.T) {
 		for index, tenant := range []catalog.TenantID{2, 1, 1} {
 			f.recordLines(tenant, Target{}, 1)
 			f.checkCounts(deliveryDelay, int64(index+1), 6)
-			if actual, expected := f.stored[index].LostLineCount, []int64{0, 6, 0}[index]; actual != expected {
+			if actual, expected := f.listStored()[index].LostLineCount, []int64{0, 6, 0}[index]; actual != expected {
 				f.Errorf("object_index=%d has LostLineCount=%d, expected %d", index, actual, expected)
 			}
 		}
@@ -165,16 +178,16 @@ func TestBacklogIsBounded(t *testing.T) {
 		const lineCount = maxTenantBytes >> 10
 		f.recordLines(1, Target{Bucket: "down"}, lineCount)
 		lostCount := readCounter(lostLineCounter) - f.initialLosses
-		if lostCount == 0 || f.pendingBytes > maxTenantBytes {
-			f.Fatalf("lost=%d pending_bytes=%d, expected at most %d bytes", lostCount, f.pendingBytes, maxTenantBytes)
+		if lostCount == 0 || f.getPendingBytes() > maxTenantBytes {
+			f.Fatalf("lost=%d pending_bytes=%d, expected at most %d bytes", lostCount, f.getPendingBytes(), maxTenantBytes)
 		}
 		f.recordLines(2, Target{}, 1)
 		f.checkCounts(deliveryDelay, 1, lostCount)
 		for tenant := range catalog.TenantID(4) {
 			f.recordLines(tenant+3, Target{Bucket: "down"}, lineCount)
 		}
-		if f.pendingBytes > maxTotalBytes {
-			f.Errorf("pending_bytes=%d, expected at most %d", f.pendingBytes, maxTotalBytes)
+		if f.getPendingBytes() > maxTotalBytes {
+			f.Errorf("pending_bytes=%d, expected at most %d", f.getPendingBytes(), maxTotalBytes)
 		}
 		lostCount = readCounter(lostLineCounter) - f.initialLosses
 		f.checkCounts(2*time.Minute, 5*lineCount+1-lostCount, lostCount)
@@ -185,8 +198,8 @@ func TestFullObjectHasNoDelay(t *testing.T) {
 	runDeliveryTest(t, func(f *deliveryFixture) {
 		f.recordLines(1, Target{}, fullObjectBytes>>10)
 		synctest.Wait()
-		if len(f.stored) != 1 {
-			f.Errorf("object_count=%d, expected 1", len(f.stored))
+		if len(f.listStored()) != 1 {
+			f.Errorf("object_count=%d, expected 1", len(f.listStored()))
 		}
 		f.checkCounts(deliveryDelay, fullObjectBytes>>10, 0)
 	})
