@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -27,4 +28,31 @@ func TestLookupsOfOneHungIndexBlockAreBounded(t *testing.T) {
 	f.requireErrors(results, 1, ErrOverloaded)
 	f.filesystem.resumeCalls()
 	f.requireErrors(results, readCount, nil)
+}
+
+func TestReadsWaitForLookupsOfCommitOnlyDuringBacklog(t *testing.T) {
+	for _, hasBacklog := range []bool{false, true} {
+		f := newHangFixture(t, time.Hour)
+		testutil.RequireNoError(t, errors.Join(f.log.writeBehind(), f.flusher.flushBuffer()))
+		f.EvictBlob([]byte("stored"))
+		if hasBacklog {
+			f.watchdog.classes[readCall].backlogEnd.Store(new(time.Now().Add(time.Hour)))
+		}
+		f.filesystem.hungCall.Store("read")
+		results := make(chan error, 2)
+		var batch Batch
+		batch.DeleteBlob([]byte("stored"))
+		testutil.RequireNoError(t, f.Commit(&batch, func(err error) { results <- err }))
+		f.waitUntil("the lookup of the commit waits", func() bool { return f.filesystem.hungCount.Load() > 0 })
+		go func() { results <- f.watchdog.admitRead() }()
+		remainingCount := cap(results)
+		if hasBacklog {
+			f.waitUntil("the read waits", func() bool { return f.watchdog.classes[readCall].waitingCount.Load() == 1 })
+		} else {
+			f.requireErrors(results, 1, nil)
+			remainingCount--
+		}
+		f.filesystem.resumeCalls()
+		f.requireErrors(results, remainingCount, nil)
+	}
 }

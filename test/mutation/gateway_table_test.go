@@ -28,7 +28,7 @@ var gatewayGroups = []mutationGroup{
 		{"dropped-bucket-is-deleted", "service/s3", "findEntry", "return &dropped", "return nil"},
 		{"invalid-request-is-confirmed", "service/s3", "confirmRefusal", "t.requester.confirmEntry(t.bucket)", "nil"},
 		{"absent-import-is-confirmed", "domain/object", "parseVersionID", "h.maps.Current().FindBucket(h.bucket.ID)", "h.bucket"},
-		{"refusal-is-confirmed", "service/s3", "confirmDenial", ", \"AccessControlListNotSupported\", \"AccessForbidden\"", ""},
+		{"refusal-is-confirmed", "service/s3", "isDenial", ", \"AccessControlListNotSupported\", \"AccessForbidden\"", ""},
 		{"exceeded-quota-is-confirmed", "service/s3", "confirmEntry", "quotas != nil &&", "false &&"},
 		{"comparison-is-repeated", "service/s3", "repeatComparison", "a.comparedETag == \"\"", "true"},
 		{"bucket-list-is-confirmed", "cluster/catalog", "CheckKey",

@@ -10,6 +10,7 @@ var hangGroups = []mutationGroup{
 		{"hang-keeps-directory-locked", "storage", "finish", "for w.runningCount > 0 {", "for false {"},
 		{"hang-bounds-reads", "storage", "admitRead", "if w.isDelayed(readCall) &&", "if false &&"},
 		{"long-wait-starts-backlog", "storage", "waitForIndex", "time.Since(queuedAt) > maxQueueTime", "time.Since(queuedAt) < 0"},
+		{"backlog-yields-to-commit", "storage", "lookUpPrevious", "a.watchdog.pauseReadsDuringBacklog()", ""},
 		{"hang-bounds-commits", "storage", "enqueueLocked", "len(c.batches) >= maxDelayedRequestCount", "false"},
 		{"hang-bounds-large-blobs", "storage", "writeLargeBlobs", "writingBytes > maxDelayedBytes", "false"},
 		{"hang-is-no-corruption", "storage", "wrapBlobReadError", "errors.Is(err, ErrOffline)", "false"},
@@ -17,6 +18,9 @@ var hangGroups = []mutationGroup{
 		{"hang-of-statfs-is-bypassed", "storage", "refreshSampleLocked", "s.totalBytes > 0", "false"},
 		{"hang-spares-other-locks", "storage", "systemFS", "descriptionLockFS{vfs.Default}", "vfs.Default"},
 		{"interrupted-call-is-repeated", "storage", "runCall", "for errors.Is(err, syscall.EINTR) {", "if errors.Is(err, syscall.EINTR) {"},
+	}},
+	{[]string{"internal/replication/blob"}, []mutation{
+		{"backlog-bounds-pages", "replication/blob", "countPageRequest", "d.Store.Status().HasReadBacklog", "false"},
 	}},
 	{[]string{"internal/replication/register"}, []mutation{
 		{"hang-of-reads-ends-coordination", "replication/register", "checkCandidate", "case status.HasDelayedReads:", "case false:"},

@@ -44,6 +44,8 @@ type Device struct {
 	announced  announcedBytes
 	// copyReadCounts holds the read requests of repair in progress, by priority.
 	copyReadCounts [storage.PriorityRepair + 1]atomic.Int32
+	// pageRequestCount holds the inventories and puts of repair in progress.
+	pageRequestCount atomic.Int32
 
 	// stateMutex guards the fields below. It is taken after orderMutex, and by commit callbacks.
 	stateMutex           sync.Mutex

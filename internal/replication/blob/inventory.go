@@ -65,6 +65,10 @@ func (s *Server) handleInventory(caller rpc.Peer, request *inventoryRequest) (*I
 	if err != nil {
 		return nil, err
 	}
+	defer device.pageRequestCount.Add(-1)
+	if err := device.countPageRequest(); err != nil {
+		return nil, err
+	}
 	names := request.Query.Blobs
 	if len(names) > MaxQueryLength || !slices.IsSortedFunc(names, CompareNames) {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "query with blob_count=%d is unordered or exceeds the limit of %d", len(names), MaxQueryLength)

@@ -15,6 +15,8 @@ const (
 	maxReadCopiesDuration = time.Second
 	// maxReadCopiesCount bounds the requests of one priority that wait for the scheduler of a device.
 	maxReadCopiesCount = 8
+	// maxBacklogPageCount bounds the inventories and puts of repair at a slow device. Each holds a page, and every daemon sends them.
+	maxBacklogPageCount = 64
 )
 
 // selectPriority bypasses the scheduler of an idle node, which would take the commits of the moves for those of clients.
@@ -29,6 +31,14 @@ func (s *Server) selectPriority(isUrgent bool) storage.Priority {
 func (d *Device) countCopyRead(priority storage.Priority, maxCount int32) error {
 	if d.copyReadCounts[priority].Add(1) > maxCount {
 		return rpc.Errorf(rpc.CodeOverloaded, "device=%d already serves request_count=%d reads of repair", d.ID, maxCount)
+	}
+	return nil
+}
+
+// countPageRequest increments pageRequestCount, also if it fails.
+func (d *Device) countPageRequest() error {
+	if d.pageRequestCount.Add(1) > maxBacklogPageCount && d.Store.Status().HasReadBacklog {
+		return rpc.Errorf(rpc.CodeOverloaded, "device=%d is slow, and already serves request_count=%d pages of copies", d.ID, maxBacklogPageCount)
 	}
 	return nil
 }
@@ -96,6 +106,10 @@ func (s *Server) handlePutCopies(caller rpc.Peer, request *putCopiesRequest) (*p
 	m, partition := s.environment.LearnFromRoute(caller, request.Route), request.Route.Partition
 	device, err := s.findDevice(m, request.Route, false)
 	if err != nil {
+		return nil, err
+	}
+	defer device.pageRequestCount.Add(-1)
+	if err := device.countPageRequest(); err != nil {
 		return nil, err
 	}
 	cpuload.RecordRepairItems(len(request.Copies))

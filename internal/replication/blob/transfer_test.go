@@ -151,3 +151,39 @@ func TestServerRefusesAllCopiesOfInvalidPut(t *testing.T) {
 		}
 	}
 }
+
+type backlogStore struct{ storage.Store }
+
+func (s backlogStore) Status() storage.Status {
+	status := s.Store.Status()
+	status.HasReadBacklog = true
+	return status
+}
+
+func TestPagesAreBoundedOnlyDuringBacklog(t *testing.T) {
+	for _, testCase := range []struct {
+		hasBacklog   bool
+		runningCount int32
+		expectedCode rpc.Code
+	}{{false, maxBacklogPageCount, 0}, {true, maxBacklogPageCount - 1, 0}, {true, maxBacklogPageCount, rpc.CodeOverloaded}} {
+		c := newTestCluster(t, 1, ring.Hot, 5)
+		device := c.devices[c.placement.Current[0]]
+		if testCase.hasBacklog {
+			device.Store = backlogStore{device.Store}
+		}
+		device.pageRequestCount.Store(testCase.runningCount)
+		inventoryErr := c.runTask(func() error {
+			_, err := c.client.ListCopies(c.placement, device.ID, Query{}, nil, c.gateway.Now().Add(time.Second))
+			return err
+		})
+		putErr := c.runTask(func() error {
+			request, peer := &putCopiesRequest{Route: c.publisher.Latest().MakeRoute(c.placement, device.ID)}, rpc.NodePeer(ring.NodeID(device.ID))
+			_, err := putCopiesMethod.Call(c.gateway, c.client.environment.Transport, peer, request, c.gateway.Now().Add(time.Second))
+			return err
+		})
+		if rpc.GetCode(inventoryErr) != testCase.expectedCode || rpc.GetCode(putErr) != testCase.expectedCode ||
+			device.pageRequestCount.Load() != testCase.runningCount {
+			t.Errorf("%+v: inventory_error=%v put_error=%v request_count=%d", testCase, inventoryErr, putErr, device.pageRequestCount.Load())
+		}
+	}
+}

@@ -117,6 +117,15 @@ func TestCoordinatorYieldsIfOnlyReadsHang(t *testing.T) {
 	c.requireCoordinator(2)
 }
 
+func TestCoordinatorYieldsIfReadsHaveBacklog(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.requireCoordinator(1)
+	c.Node(1).Server.ReportReadBacklog(1)
+	c.World.RunFor(time.Minute)
+	c.writeValue(firstKey, 1)
+	testutil.ExpectFailure(t, "a slow node keeps its share of the writes", c.beginWrite(firstKey).Origin.UploadStartVersion.Ballot.Device == 1)
+}
+
 func TestAcceptsBehindHungReadAreBounded(t *testing.T) {
 	c := newScriptedCluster(t, swapMachine{})
 	c.requireCoordinator(1)

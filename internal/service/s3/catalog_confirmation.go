@@ -73,21 +73,29 @@ func (h *Handler) confirmBucket(tenant catalog.TenantID, bucket catalog.BucketID
 	return nil
 }
 
-// confirmDenial returns err, unless that is a refusal by a configuration or quota that may have been replaced.
-func (r *requester) confirmDenial(err error) error {
+// isDenial reports whether err is a refusal by a configuration or quota.
+func isDenial(err error) bool {
 	switch object.GetCode(err) {
 	case object.CodeAccessDenied, "AccessControlListNotSupported", "AccessForbidden", "QuotaExceeded":
-		return cmp.Or(r.confirmDenyingBucket(), err)
+		return true
 	default:
-		return err
+		return false
 	}
+}
+
+// confirmDenial returns err, unless that is a denial by something that may have been replaced.
+func (r *requester) confirmDenial(err error) error {
+	if isDenial(err) {
+		return cmp.Or(r.confirmDenyingBucket(), err)
+	}
+	return err
 }
 
 // confirmRefusal is confirmDenial for the result of an operation, which can also be invalid only under t.bucket: by its default
 // encryption, its Object Lock or its replication. The code does not show that, so every such code is confirmed.
 func (t *target) confirmRefusal(err error) error {
-	if err = t.requester.confirmDenial(err); err == nil {
-		return nil
+	if err == nil || isDenial(err) {
+		return t.requester.confirmDenial(err)
 	}
 	code := convertError(err).Code
 	// After RequestTimeout, the client has left.

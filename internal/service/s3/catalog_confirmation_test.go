@@ -44,7 +44,7 @@ func (c *staleCatalog) Read(key catalog.Key, options register.ReadOptions) (resu
 
 // withStaleGateway returns a client of a gateway that misses all later changes.
 func (f *fixture) withStaleGateway() *fixture {
-	client, stale := *f, &staleCatalog{latest: f.dependencies.Catalog}
+	client, stale := *f, &staleCatalog{Source: f.dependencies.Catalog.(catalog.Source), latest: f.dependencies.Catalog}
 	stale.cached.Store(f.dependencies.Catalog.Current())
 	client.dependencies.Catalog, client.dependencies.Objects = stale, object.NewService(catalog.Environment{Maps: stale}, stale, nil)
 	client.startServer(ServerOptions{})
