@@ -108,3 +108,51 @@ had 2.3 commits per operation and one LIST of 214 ms.
 **A mistake.** The first series would meet the target, with -21%. But the generator needed about 20 s for its state file in each run, so the drops of the page cache did not directly precede the runs.
 The second series used `--start-at`, and is the published one. In the first 0.3 s of the first series, the generator found no endpoint that answered its probes, and counted 3,000 errors of
 dead endpoints. No node had stopped, and the cause is unknown.
+
+## Method and summary of the run on 240 nodes
+
+240 nodes of 4 cores in 12 zones have 65,536 partitions, 300 tenants and 1 million keys of 4 KiB. The three controllers share one machine.
+Each of 15 generators of 8 cores runs:
+
+```sh
+ringstore bench --endpoint ALL_NODES --tenants-file tenants.json --state archive.state --cold-share 0.3 --size 4KiB \
+  --keys 66666 --rate 7666 -c 1200 --probe-timeout 2s --warmup 10s -d 300s
+```
+
+| Time | Event | Result |
+|---|---|---|
+| 29 s | Half of the daemons are paused until the end | Others take over their work |
+| 70 s | Two machines are destroyed, and removed 7 s later. 9.5% of the partitions move | Health is `ok` 23 s after the removal |
+| 191 s | Two live nodes are drained. Another 9.5% move | Health is `ok` after 72 s |
+
+The cluster served 34.5 million operations at the full rate. 150 requests were lost with the two destroyed endpoints, and no other failed.
+Every key was then read back. With so few objects, the times above are the cost per partition and not that of copying data.
+
+| | p50 | p99 | p99.9 | p99 of a healthy run of 30 s |
+|---|---|---|---|---|
+| All operations | 16 | **84** | 165 | 81 |
+| Hot GET; cold GET | 14; 15 | 75; 71 | 152; 143 | 71; 74 |
+| Hot PUT; cold PUT | 22; 34 | 98; 115 | 198; 215 | 89; 113 |
+| Cold LIST, the slowest operation | 29 | 123 | 261 | 114 |
+| No-op probe | 4.4 | 32 | | 34 |
+
+The p99 of a single generator ranged from 66 to 121, and that of a 10 s interval from 60 to 127. The longest request took 1.8 s.
+
+**The p99 misses its target with or without the faults.** Its lower bound here is the no-op probe, which takes 32 of the 84 ms for one round trip.
+A GET needs at least two round trips, a hot PUT three and a cold PUT four. A machine used 1.8 of its 4 cores: 0.52 for the node, which is 1,074 µs per operation,
+and 1.3 for the tunnel and kernel. System calls are 38% of the node's profile. The slow gateways are those whose hosts take CPU time
+from them (correlation 0.74). At half of the rate the p99 was 52, and with twice as many generators 82. The node's own share of the tail was not isolated.
+
+### The ceiling
+
+The same mix runs in a closed loop for 15 s through the 238 remaining nodes. The 30 generators use 2 million keys. No request failed.
+
+| Generators | Connections per node | ops/s | p50; p99 | No-op p50 | CPU µs per operation: node; whole machine |
+|---|---|---|---|---|---|
+| 15 | 100 | 298,600 | 74; 222 | 33 | 702; 1,976 |
+| 15 | 200 | 320,500 | 143; 369 | 84 | 690; 1,869 |
+| 30 | 100 | 323,800 | 73; 268 | 17 | 713; 1,829 |
+| 30 | 200 | **380,400** | 109; 391 | 26 | 643; 1,622 |
+
+With 15 generators, the no-op probe is over half of the latency at 200 connections, so the generators' machines limit the rate. With 30, a node's machine used 2.6 of its 4 cores, 1.0 of them for
+the node. At that cost all cores would serve 590,000 ops/s. The rate still rose with the connections, and more were not tried. The goal of 460,000 was not reached.
