@@ -8,9 +8,9 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/storage"
 	"ringstore/internal/storage/memstore"
 	"ringstore/internal/testing/sim"
-	"ringstore/internal/storage"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
