@@ -136,7 +136,7 @@ func TestBacklogFollowsLongWaitForCall(t *testing.T) {
 			if actual := w.hasBacklog(readCall); actual != expected || w.hasBacklog(writeCall) {
 				t.Errorf("wait_time=%v: has_backlog=%t, expected %t, and none of writes", waitTime, actual, expected)
 			}
-			time.Sleep(1)
+			time.Sleep(time.Nanosecond)
 			if w.hasBacklog(readCall) {
 				t.Errorf("wait_time=%v: the backlog has lasted beyond %v", waitTime, backlogTime)
 			}
