@@ -296,6 +296,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 ## performance
 
 - [Background work waits until it can share its calls](performance/background-calls.md)
+- [The backlog of a slow node](performance/backlog-of-a-slow-node.md)
 - [A repair stops the batching only in an open loop](performance/batching-during-repair.md)
 - [A node with uncached keys does not batch](performance/batching-of-uncached-reads.md)
 - [The cost of a catch-up](performance/catch-up-cost.md)
