@@ -77,3 +77,32 @@ func TestIdleDeviceIsSampledOnlyByItsProbes(t *testing.T) {
 		}
 	})
 }
+
+// identityCountingFS counts the openings of the identity file.
+type identityCountingFS struct {
+	vfs.FS
+	openCount atomic.Int64
+}
+
+func (f *identityCountingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if f.PathBase(name) == identityName {
+		f.openCount.Add(1)
+	}
+	return f.FS.Open(name, options...)
+}
+
+func TestEachProbeReadsTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stallTimeout, probeCount = 15 * time.Second, 4
+		fs := &identityCountingFS{FS: newFaultFS()}
+		options := buildFaultOptions(newFaultFS())
+		options.FS, options.IndexDirectory, options.StallTimeout, options.tuning = fs, "", stallTimeout, defaultTuning
+		defer openDevice(t, options).Close()
+		time.Sleep(time.Second)
+		fs.openCount.Store(0)
+		time.Sleep(probeCount * stallTimeout)
+		if actual := fs.openCount.Load(); actual != probeCount {
+			t.Errorf("open_count=%d, expected %d", actual, probeCount)
+		}
+	})
+}

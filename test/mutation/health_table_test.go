@@ -2,6 +2,9 @@ package mutation_test
 
 var healthGroups = []mutationGroup{
 	{[]string{"internal/service/controller/state"}, []mutation{
+		{"comparison-time-needs-version-3", "service/controller/state", "ApplyReports", "m.ClusterVersion >= rpc.ClusterVersion3", "true"},
+	}},
+	{[]string{"internal/service/controller/state"}, []mutation{
 		{"survey-names-losses", "cluster/controlapi", "IsCurrent", " && s.LossSum == ComputeLossSum(m, placement)", ""},
 		{"survey-names-epoch", "cluster/controlapi", "IsCurrent", "s.Epoch == placement.Epoch && ", "s.Epoch != 0 && "},
 		{"survey-by-primary", "service/controller/state", "ApplyReports", "if isPrimary && ", "if (isPrimary || true) && "},
@@ -15,7 +18,6 @@ var healthGroups = []mutationGroup{
 		{"overdue-comparison-is-stored", "service/daemon", "saveLocked",
 			".Writer = b.writer", ".Writer, signed[index].IsComparisonDue = b.writer, false"},
 		{"survey-keeps-comparison-time", "service/controller/state", "ApplyReports", "survey.GetComparedAt()", "clusterTime"},
-		{"comparison-time-needs-version-3", "service/controller/state", "ApplyReports", "m.ClusterVersion >= rpc.ClusterVersion3", "true"},
 		{"due-comparison-is-not-reported", "service/daemon", "hasUnreportedComparison", " && !progress.IsComparisonDue", ""},
 		{"dropped-key-leaves-backlog", "domain/repair", "InspectKeys", "len(dropped) > 0", "false"},
 		{"survey-waits-for-scan", "service/daemon", "makeReport", ` && progress.Cursor == ""`, ""},

@@ -17,8 +17,20 @@ import (
 
 // Nodes that miss a change and hold a quorum could confirm a catalog without it.
 func TestRepeatedChangesThatQuorumMisses(t *testing.T) {
+	for name, options := range map[string]devcluster.Options{
+		"too few witnesses": {NodeCount: 5, PartitionCount: 16, AreDaemonsStopped: true},
+		"enough witnesses":  {NodeCount: 7, PartitionCount: 128, AreDaemonsStopped: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testRepeatedChangesThatQuorumMisses(t, options)
+		})
+	}
+}
+
+func testRepeatedChangesThatQuorumMisses(t *testing.T, options devcluster.Options) {
 	const unavailable, notInForce, publicACL = "503 ServiceUnavailable", "not yet in force", "x-amz-acl: public-read"
-	cluster := devclustertest.Start(t, devcluster.Options{NodeCount: 5, PartitionCount: 16, AreDaemonsStopped: true})
+	cluster := devclustertest.Start(t, options)
 	f := &fixture{T: t, cluster: cluster, dependencies: connectGateway(t, cluster), bucket: "confirmed"}
 	f.startServer(ServerOptions{})
 	f = f.withNewTenant("owner")

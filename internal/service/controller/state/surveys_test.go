@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -133,5 +134,18 @@ func BenchmarkSumSurveys(b *testing.B) {
 	}
 	for b.Loop() {
 		table.AddToStatus(m, &controlapi.Status{})
+	}
+}
+
+func TestComparisonTimeIsStoredFromClusterVersion3(t *testing.T) {
+	const clusterTime = 1000
+	for version, expected := range map[rpc.ClusterVersion]int64{rpc.ClusterVersion3 - 1: 0, rpc.ClusterVersion3: clusterTime} {
+		f := surveyFixture{m: catalogtest.NewMap(catalogtest.Options{PartitionCount: 1})}
+		f.m.ClusterVersion = version
+		reports := []controlapi.SurveyReport{f.makeReport(controlapi.SurveyRecordsCompared)}
+		f.table.ApplyReports(f.m, ring.NodeID(f.getPlacement().Current[0]), reports, clusterTime)
+		if actual := f.table.getSurvey(surveyedPartition).ComparedAt; actual != expected {
+			t.Errorf("cluster_version=%d: compared_at=%d, expected %d", version, actual, expected)
+		}
 	}
 }
