@@ -218,6 +218,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The first end-to-end commit](measurements/first-end-to-end.md)
 - [Figures of the first release](measurements/first-release-figures.md)
 - [Scaling figures of the first release](measurements/first-release-scaling.md)
+- [Against the third release: 0.87x the CPU time at the archive's rate, and no gain per core during a repair](measurements/fourth-release-figures.md)
 - [Rehearsal with full nodes on separate machines](measurements/full-nodes-rehearsal.md)
 - [Latency, repair and slow disks on separate machines](measurements/measurements-on-machines.md)
 - [Seeding 1.2 billion objects offline](measurements/offline-seeding.md)
