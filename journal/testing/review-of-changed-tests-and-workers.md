@@ -22,7 +22,10 @@ A model that wrote none of the changes read the tests that had changed before th
 | `TestSilentQuorumOfTheNextListMayHideAMove`, `TestHandoverReachesFormerPrimaryUnderSecondBallotAtBaseClusterVersion` | No loss: their code for cluster version 2 is gone. |
 | `TestHandoverMissesFormerPrimaryAfterRollingRestart` | Stricter: the expected failure became the assertion `checkIndexAfterRollingRestart`. |
 | `TestHandoverSurvivesBallotWithoutSessionAfterMove` | No loss: `TestHandoverReachesFormerPrimaryUnderSecondBallot` has its steps. |
+| `TestFetchesAreBoundedOnlyBehindHungOrSlowReads`, `deliverer_test.go`, `staleCatalog` | The first keeps both cases and adds one. The others add locks and an optional catalog, and keep every assertion. |
 | The [load with a paused node](promise-check-new-capabilities.md#errors-of-the-checker) | Weaker than its first form, but right: both omitted kinds of 503 are permitted, and the unexplained kind still counts. |
+
+Three tests of `test/cluster` passed twice under the new rule, with their filesystem frozen 28 times for 1.5 s. No write was refused, so only a unit test has used the exception.
 
 ## The find
 
@@ -45,3 +48,10 @@ Each ran once, on local processes.
 | Mirrored deletes pass a breaker | 1,100 deletes against a limit of 300, with three kills each of the replica's leader and a node | 115 passed. After the resets, exactly the 400 other versions remained. |
 | The scan of a staged page differs from lookups (`f5692c4a`) | A build that compares both: the tests of `register`, and 593 keys with common prefixes across an old disk and a drain | No difference in 6,383 comparisons, 21 of them with a queued record |
 | A resumed gateway fails transfers (`f2cf005f`), or a deferred write becomes current (`561e021c`) | A pause of 17 s; an overwrite, a delete or nothing 6 s after it | 12 cold transfers succeeded. Six deferred PUTs succeeded and three got `SlowDown`. None became current. |
+
+## The pause of reads
+
+Reading found no deadlock in `readPause`: the applier's lookups do not pass `admitRead`, and `applyFrame` resumes the reads after an error too.
+A lookup that lacks file descriptors keeps them paused while it retries. With the pause forced at every lookup, 165 tests of `storage` passed, and only the test
+of its absence failed. The run ended at its limit of 90 s with no goroutine in `admitRead`, so the remaining tests did not run.
+The bounds on probes and pages during a backlog, `confirmRefusal` and the fix of the usage counter were only read.
