@@ -12,7 +12,6 @@ var replicationGroups = []mutationGroup{
 		{"future-version-delete-is-not-marked", "domain/object/machine", "noteAbsentDeletion", "now.Add(MaxClockOffset)", "now.AddDate(9, 0, 0)"},
 		{"mirrored-delete-marks-absent-version", "domain/object/machine", "mirrorDeletion", "mark.addRemoved(mirror.Removed)", ""},
 		{"mirrored-delete-applies-once", "domain/object/machine", "HasAppliedDeletion", "r.DeletedAt >= mirror.Removed.DeletedAt", "false"},
-		{"mirrored-delete-waits-for-pause", "domain/object/machine", "mirrorDeletion", "m.AreRemovalsPaused || ", ""},
 		{"mirrored-delete-needs-permit", "domain/importer", "applyDeletions", "needsPermit = class != 0 &&", "needsPermit = false &&"},
 		{"locked-mirrored-delete-is-refunded", "domain/importer", "applyDeletions", "budget.releaseVersion(size)", ""},
 		{"mirrored-delete-uses-trash", "domain/object/machine", "removeVersion", " && !u.command.isMirrored()", ""},
@@ -27,6 +26,9 @@ var replicationGroups = []mutationGroup{
 		{"feed-barrier-waits-for-events", "replication/register", "handleFlushFeed", "c.waitUntilFed()", "nil"},
 		{"feed-barrier-confirms-ballot", "replication/register", "handleFlushFeed", "c.confirmBallot()", "error(nil)"},
 		{"gap-starts-backfill", "service/controller/state", "startBackfill", "bucket == nil", "true"},
+	}},
+	{[]string{"internal/domain/object"}, []mutation{
+		{"mirrored-delete-waits-for-pause", "domain/object/machine", "mirrorDeletion", "m.AreRemovalsPaused || ", ""},
 	}},
 	{[]string{"internal/domain/importer"}, []mutation{
 		{"mirrored-delete-needs-live-permit", "domain/importer", "reserveVersion", " || !now.Before(b.deadline)", ""},

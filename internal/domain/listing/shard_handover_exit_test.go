@@ -69,3 +69,45 @@ func TestHandoverWaitsUnlessEveryVoterIsRefused(t *testing.T) {
 		c.checkIndex()
 	}
 }
+
+// resettingTransport resets the connections to one running peer while isActive is true.
+type resettingTransport struct {
+	rpc.Transport
+	reset    rpc.Peer
+	isActive *bool
+}
+
+func (t resettingTransport) IsSuspected(peer rpc.Peer) bool {
+	return *t.isActive && peer == t.reset || t.Transport.IsSuspected(peer)
+}
+
+func (t resettingTransport) Send(
+	peer rpc.Peer, method *rpc.Descriptor, request rpc.Message, deadline time.Time, done func(rpc.Message, error),
+) {
+	if *t.isActive && peer == t.reset {
+		done(nil, rpc.Errorf(rpc.CodeUnreachable, "injected reset"))
+		return
+	}
+	t.Transport.Send(peer, method, request, deadline, done)
+}
+
+// Unlike a cut link, a reset fails the direct request at once, so the relays answer before the fault ends.
+func TestHandoverWaitsIfOnlyTheRelaysAreRefused(t *testing.T) {
+	for resetIndex := range 2 {
+		c := newObjectCluster(t, 1)
+		c.putUncommitted()
+		placement, isResetting := c.getRootPlacement(), true
+		former := c.Map().DevicePeer(placement.Current[0])
+		for index, device := range placement.Voters()[1:] {
+			server := c.servers[c.Node(ring.NodeID(device))]
+			if index == resetIndex {
+				server.Transport = resettingTransport{server.Transport, former, &isResetting}
+			} else {
+				server.Transport = firewalledTransport{server.Transport, former}
+			}
+		}
+		c.resignDevice(placement.Current[0])
+		c.World.Schedule(time.Second, func() { isResetting = false })
+		c.checkIndex()
+	}
+}

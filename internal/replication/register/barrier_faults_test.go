@@ -34,6 +34,32 @@ func TestBarrierPassesWithTwoPausedNodesAfterWritesToManyPartitions(t *testing.T
 	c.completeRestriction()
 }
 
+// Node 3 takes over during the request, so it trusts its own suspicion of node 2 only if the leader confirms it.
+func TestSettlementDoesNotPollAVoterThatIsSilentForTheLeader(t *testing.T) {
+	for _, silentDevices := range [][]ring.DeviceID{{1}, {1, 2}} {
+		c := newClusterWithoutChanges(t)
+		c.startUnsentWrite(3)
+		c.Node(1).Process.Pause()
+		c.Node(2).Process.Pause()
+		isPolled := false
+		c.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+			isPolled = isPolled || method.Name == "register.fetch" && to == rpc.NodePeer(2)
+			return 0, false
+		}
+		c.publishRestriction()
+		m, leader := c.Map(), c.NewClient(rpc.RoleController)
+		request := &register.BarrierRequest{Revision: m.Revision, MapRevision: m.Revision, Epoch: m.Epoch, SilentDevices: silentDevices}
+		c.requireNoError(c.runTask(leader, func() error {
+			deadline := leader.Process.Now().Add(changeTimeout)
+			_, err := register.BarrierMethod.Call(leader.Process, leader.Environment.Transport, rpc.NodePeer(3), request, deadline)
+			return err
+		}))
+		if expected := !slices.Contains(silentDevices, 2); isPolled != expected {
+			t.Errorf("silent_devices=%v: node 2 has is_polled=%t, expected %t", silentDevices, isPolled, expected)
+		}
+	}
+}
+
 // newClusterWithoutChanges has value 1 for firstKey. Without the checkpoint, a settlement would propose that value again, which
 // supersedes a later proposal without any obsolete range.
 func newClusterWithoutChanges(t *testing.T) *scriptedCluster {

@@ -113,6 +113,26 @@ func TestMergeResolvesMoreUncertainKeysThanItKeeps(t *testing.T) {
 	c.requireCoordinatorValue(firstKey, 7)
 }
 
+// Only nodes 1 and 2 accept the writes, so a value that node 2 returns survives its crash only if the merge has resolved the key.
+func TestMergeOfManyUnchosenProposalsReturnsOnlyChosenValues(t *testing.T) {
+	const keyCount = 1100
+	c := newClusterWithoutChanges(t)
+	c.dropRequests("register.accept", 3, 4, 5)
+	writer, keys := c.NewClient(rpc.RoleGateway), make([]catalog.Key, keyCount)
+	for index := range keys {
+		keys[index] = catalog.MakeObjectKey(catalogtest.HotBucket, fmt.Sprint(index))
+		writer.Process.Go(func() { _, _ = executeOperation(writer, keys[index], operation{isWrite: true, value: 1}) })
+	}
+	c.World.RunFor(200 * time.Millisecond)
+	writer.Process.Kill()
+	c.omitNodes(1)
+	c.dropRequests("")
+	c.settleChanges()
+	c.requireCoordinatorValue(keys[0], 1)
+	c.omitNodes(2)
+	c.requireKeys(keyCount)
+}
+
 func TestRecoveryCopiesNothingThatAnyQuorumHolds(t *testing.T) {
 	c := newScriptedCluster(t, swapMachine{})
 	c.Kill(3)
