@@ -16,7 +16,7 @@ Each was reproduced at `dfc1a44e`, and passed without its trigger. Three rest on
 | 5 | The load balancer of the source answers a plain 404 for 1 to 3 s | A version is `COMPLETED` and never reaches the replica. `import --wait` exits with 0 after 44 of 200 keys. | Any 404 meant that the source had deleted the version |
 | 6 | A backup from before a revocation is restored | The key stays revoked, but `key create --access-key` accepts its ID | The nodes' catalogs do not list revoked IDs |
 
-`9fb33aa1` fixed the first: all 48 writes then got 503. The others remained at `08ec1e2c`.
+`9fb33aa1` fixed the first: all 48 writes then got 503. All six are fixed at `45806966`, where a repetition of every case and load, also on hard disks, found no violation.
 
 Reading also suggested two that were not reproduced. `ChangeTenantKey` can answer `SlowDown` after an attempt that took effect, if the leader has 4,096 such calls in progress.
 An import selects the encryption once for each key, and does not check it at the commit.

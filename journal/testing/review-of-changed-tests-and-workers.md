@@ -6,7 +6,7 @@ A model that wrote none of the changes read the tests that had changed before th
 
 | Change | Verdict |
 |---|---|
-| Loads of `test/cluster` (`f829c54f`) | **Weaker.** One stall at any time excused every `SlowDown` of the load, and only three were checked for their cause. Now each must be an overtaken write, with a stall during that request. That exception remains: the former rule failed a correct cluster on a slow disk. |
+| Loads of `test/cluster` (`f829c54f`) | **Weaker.** One stall at any time excused every `SlowDown` of the load, and only three were checked for their cause. Now each must be an overtaken write, with a stall during that request. That was still weaker, so the exception was [then removed](slow-hosts.md). |
 | `scripts/test-release` | **Weaker:** nothing ran concurrently. It now also writes 500 distinct keys on 64 connections. |
 | The pacer's tests (`c1acc3bc`) | **Weaker:** they divided by the product's factor, so they passed with the former factor too. With literal rates, the factors 1 and 30 both fail. |
 | Openings of devices (`b55960c1`) | As strict, and one checks `Close` now. `TestSlowDiskDoesNotBlockOtherDevices` fails without the limit on the delay. |

@@ -24,17 +24,18 @@ Besides reading the tests that use the real clock, they ran under three injector
 | `TestWorkDoesNotAgeRequest` | A real pause of 500 ms counted like the injected one | The injected clock stands still |
 | `TestSlowDownloadAboveMinimumRate` | Late reads added up to a rate below the minimum | Reads follow a schedule |
 | That test and `TestStalledResponse` (by reading) | The stall timeout of 200 ms could precede the request | The request is sent before the server starts |
-| Loads in `test/cluster` | A write that the disk delays by 600 ms can be [overtaken](../../docs/http.md#order-of-arrival), and gets `SlowDown` | A probe syncs a file during the load. That refusal is accepted only if three consecutive syncs took 600 ms, since the [review](review-of-changed-tests-and-workers.md) during that request |
-| `scripts/test-release` (by reading) | The same | No concurrent writes of one key |
+| `scripts/test-release` (by reading) | A write that the disk delays by 600 ms can be [overtaken](../../docs/http.md#order-of-arrival), and gets `SlowDown` | No concurrent writes of one key |
 
 Rejected: `testing/synctest` for the tests of `node`, whose hung disks are FIFOs that would stop its clock; and accepting every overtaken write,
-which would hide a delay that the product causes after a fault.
+which would hide a delay that the product causes after a fault. For a while, the loads of `test/cluster` accepted that refusal during a measured stall of the host (`f829c54f`, `f45d8ac8`).
+That made fault tests more lenient, and 28 freezes of the filesystem never needed it, so any error fails them again.
 
 ## Still dependent on the host
 
 | Tests | Condition |
 |---|---|
 | `TestServiceContinuesWithoutTwoNodes`, `TestRemovalsWithShortRetentionsLoseNothingUnderLoad` | With freezes of up to 2 s after every 1 to 2 s, each failed 2 of 3 runs: up to four writes got `ServiceUnavailable` with an unknown outcome. They passed both runs with freezes after every 2 to 6 s |
+| Loads in `test/cluster` | A disk that stalls for 600 ms can cause an overtaken write |
 | `TestRestoreAdoptsNewestCatalog`, `TestForkOutlastsTheLeader` | The process is stopped for half of the time, probably because leaders then change. The package passed six runs at the lower rate |
 | `TestLongPollPingsOnlyAfterItsDeadline`, `TestWritePipelinedBehindLongDownload` | The process is stopped for three quarters of the time |
 | `TestBinary`: `dev`, `renewal`, `client_renewal` | They failed only under `strace`, where processes were seen to exit late and certificates of 15 s expired. They passed both runs on the frozen filesystem |

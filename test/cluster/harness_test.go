@@ -45,7 +45,7 @@ func (h *harness) requireNoError(err error) {
 	testutil.RequireNoError(h.t, err)
 }
 
-// runLoad fails on a wrong answer, and on any unexpected error through a gateway that is alive. injectFault,
+// runLoad fails on a wrong answer, and on any error through a gateway that is alive. injectFault,
 // if set, runs while requests are in progress.
 func (h *harness) runLoad(injectFault func() error) {
 	h.t.Helper()
@@ -55,9 +55,9 @@ func (h *harness) runLoad(injectFault func() error) {
 	} else {
 		time.AfterFunc(20*time.Millisecond, func() { injected <- injectFault() })
 	}
-	report, unexpectedCount, err := h.runGenerator(h.t.Context())
+	report, err := h.generator.Run(h.t.Context())
 	h.requireNoError(<-injected)
-	if err != nil || unexpectedCount > 0 || report.Total.SuccessCount == 0 {
+	if err != nil || report.Total.LiveErrorCount > 0 || report.Total.SuccessCount == 0 {
 		h.t.Fatalf("load failed: %v\n%v", err, report)
 	}
 }

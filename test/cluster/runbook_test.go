@@ -58,7 +58,7 @@ func startRunbookHarness(t *testing.T, editOptions func(*bench.Options)) *harnes
 	})
 }
 
-// runUnderLoad fails on any unexpected error that a client sees during procedure.
+// runUnderLoad fails on any error that a client sees during procedure.
 func (h *harness) runUnderLoad(procedure func()) {
 	h.t.Helper()
 	ctx, cancel := context.WithCancel(h.t.Context())
@@ -68,8 +68,8 @@ func (h *harness) runUnderLoad(procedure func()) {
 		tasks.Go(func() { h.watchForStalls(ctx, node) })
 	}
 	tasks.Go(func() {
-		report, unexpectedCount, err := h.runGenerator(ctx)
-		if err != nil || unexpectedCount+report.Total.DeadEndpointErrorCount > 0 || report.Total.SuccessCount == 0 {
+		if report, err := h.generator.Run(ctx); err != nil || report.Total.LiveErrorCount+report.Total.DeadEndpointErrorCount > 0 ||
+			report.Total.SuccessCount == 0 {
 			h.t.Errorf("load failed: %v\n%v", err, report)
 		}
 	})

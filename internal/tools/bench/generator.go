@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -18,9 +17,6 @@ import (
 
 // Generator sends load and retains what each key may contain. Its methods must not be called concurrently.
 type Generator struct {
-	// ObserveLiveError, unless it is nil, receives each error that LiveErrorCount counts. Its calls do not overlap.
-	ObserveLiveError func(start, end time.Time, err error)
-
 	options   Options
 	workload  weightedChoice[operation]
 	sizes     weightedChoice[sizeRange]

@@ -117,12 +117,7 @@ func TestUnknownOutcomesOnOneKeyAreNotWrongAnswers(t *testing.T) {
 	options.OperationCount, options.ConnectionCount, options.Sizes = 3000, 32, "0-6000"
 	store.setFaults(newUnreliableWrites())
 	g := preloadGenerator(t, options)
-	var observedCount int64
-	g.ObserveLiveError = func(_, _ time.Time, _ error) { observedCount++ }
 	report := runAndVerify(t, g)
-	if expectedCount := report.Total.LiveErrorCount + report.Verification.Total.LiveErrorCount; observedCount != expectedCount {
-		t.Errorf("observed_count=%d, expected %d", observedCount, expectedCount)
-	}
 	for _, kind := range []string{"503 SlowDown", "409 OperationAborted", "500", "connection"} {
 		if report.LiveErrors[kind].Count == 0 || len(report.DeadEndpointErrors) > 0 {
 			t.Errorf("expected live errors of kind=%q and no dead endpoint:\n%v", kind, report)

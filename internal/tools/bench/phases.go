@@ -128,7 +128,6 @@ func (g *Generator) runWorkers(
 ) (*Report, error) {
 	g.phaseCount++
 	results := newRecorder(name, time.Now().Add(warmup))
-	results.observeLiveError = g.ObserveLiveError
 	// The monitors outlive ctx, because they abort the last requests to a paused endpoint.
 	monitorContext, stopMonitors := context.WithCancel(context.WithoutCancel(ctx))
 	var monitors sync.WaitGroup

@@ -30,7 +30,6 @@ type recorder struct {
 	operations, smallOperations operationTable
 	hasLargeObject              bool
 	lastEnd                     time.Time
-	observeLiveError            func(start, end time.Time, err error)
 }
 
 // newRecorder returns a recorder that ignores operations that end before start, unless they are wrong.
@@ -59,11 +58,7 @@ func (r *recorder) addSamples(samples []sample) {
 		if end.After(r.lastEnd) {
 			r.lastEnd = end
 		}
-		liveErrorCount := r.report.Total.LiveErrorCount
 		r.report.Total.addSample(s)
-		if r.observeLiveError != nil && r.report.Total.LiveErrorCount > liveErrorCount {
-			r.observeLiveError(s.start, end, s.err)
-		}
 		r.report.ensureSecond(end.Unix()).addSample(s)
 		r.report.StartDelay.addDuration(s.startDelay)
 		if s.isStaleListing {
