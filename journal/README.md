@@ -554,6 +554,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [`dev` could not resume on other ports](testing/dev-on-other-ports.md)
 - [`dev` could not resume after `node revoke`](testing/dev-with-revoked-node.md)
 - [An independent test of encryption found two paths to plaintext, and no wrong bytes](testing/encryption-review.md)
+- [The suites on the fourth release](testing/fourth-release-check.md)
 - [Two storage tests failed now and then](testing/intermittent-storage-tests.md)
 - [Running a local cluster as separate processes](testing/local-cluster-processes.md)
 - [Second reading of the reused memory, the storage and the swap of disks](testing/memory-reuse-review.md)
