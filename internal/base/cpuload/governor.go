@@ -71,6 +71,10 @@ func RunGovernor(ctx context.Context) {
 			s.suspendedShare = current.takeSuspendedTime().Seconds() / seconds
 		}
 		chosen := p.chooseState(s)
+		loadSwitches()
+		if NoBatching.Load() {
+			chosen = "switched_off"
+		}
 		stateCounter.WithLabelValues(string(chosen)).Add(seconds)
 		setTiming(s.chooseTiming(chosen))
 		previousAt, previousCPUTime = now, cpuTime

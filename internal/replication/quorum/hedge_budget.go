@@ -3,6 +3,8 @@ package quorum
 import (
 	"sync/atomic"
 	"time"
+
+	"ringstore/internal/base/cpuload"
 )
 
 const (
@@ -32,6 +34,9 @@ func (b *hedgeBudget) addCredit(startedAt time.Time) {
 	b.meanInterval.Add((interval - b.meanInterval.Load()) / sampleWindow)
 	if b.debt.Load() > 0 {
 		b.debt.Add(-hedgeCredit)
+		if cpuload.LargeBudget.Load() {
+			b.debt.Add(-3 * hedgeCredit)
+		}
 	}
 }
 

@@ -98,7 +98,7 @@ func (f *Fanout[Request, Reply]) admitHedge(device ring.DeviceID, age time.Durat
 		return false
 	}
 	if age < f.hedgeDelay {
-		return !f.readsBlob(device) && f.chargeBudget(f.computeHedgeCost(device), maxEarlyDebt)
+		return (!f.readsBlob(device) || cpuload.EarlyBlobHedges.Load()) && f.chargeBudget(f.computeHedgeCost(device), maxEarlyDebt)
 	}
 	return age >= max(overdueFactor*f.hedgeDelay, minOverdueTime) || f.Hedge.isSilent(device) ||
 		!f.Environment.IsReachable(f.Environment.Maps.Current(), device) || f.chargeBudget(f.computeHedgeCost(device), maxDebt)
