@@ -288,6 +288,7 @@ func (d *Device) Status() Status {
 		HasLostData:         lossFlags != 0,
 		HasLostOnlyBlobs:    lossFlags == lostBlobsFlag,
 		HasDelayedReads:     d.watchdog.isDelayed(readCall),
+		HasReadBacklog:      d.watchdog.hasBacklog(readCall),
 	}
 }
 

@@ -90,4 +90,6 @@ type Status struct {
 	HasLostOnlyBlobs bool
 	// HasDelayedReads means that reads wait for the disk and have made no progress for a thirtieth of Options.StallTimeout.
 	HasDelayedReads bool
+	// HasReadBacklog means that a read has recently waited long behind others, because the disk or the processors are too slow.
+	HasReadBacklog bool
 }

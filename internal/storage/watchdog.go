@@ -33,6 +33,10 @@ const (
 	// A delayed callClass admits no request beyond maxDelayedRequestCount or maxDelayedBytes.
 	maxDelayedRequestCount = 512
 	maxDelayedBytes        = 64 << 20
+
+	// A callClass has a backlog for backlogTime after a call has waited over maxQueueTime for a free index.
+	maxQueueTime = 50 * time.Millisecond
+	backlogTime  = time.Second
 )
 
 // callClass separates reads from writes, because either can hang alone.
@@ -82,6 +86,8 @@ type callTable struct {
 	progressCheck int
 	waitingCount  atomic.Int32
 	isDelayed     atomic.Bool
+	// backlogEnd is nil until the first backlog.
+	backlogEnd atomic.Pointer[time.Time]
 }
 
 // runningCall is zero at a free index.
@@ -131,6 +137,12 @@ func (w *watchdog) isStalled() bool {
 
 func (w *watchdog) isDelayed(class callClass) bool { return w.classes[class].isDelayed.Load() }
 
+// hasBacklog reports whether calls arrive faster than they finish. Unlike isDelayed, it holds for a disk that makes progress.
+func (w *watchdog) hasBacklog(class callClass) bool {
+	end := w.classes[class].backlogEnd.Load()
+	return end != nil && time.Until(*end) > 0
+}
+
 // admitRead keeps the requests that wait for a hung disk from using up the request limits of the process. It also
 // counts the uses of the index, because the readers of one block wait inside Pebble for a single system call.
 func (w *watchdog) admitRead() error {
@@ -141,15 +153,30 @@ func (w *watchdog) admitRead() error {
 	return nil
 }
 
+// waitForIndex returns 0 if the disk stalls first.
+func (w *watchdog) waitForIndex(table *callTable, drive int) (index int) {
+	select {
+	case index = <-table.freeIndexes[drive]:
+		return index
+	default:
+	}
+	table.waitingCount.Add(1)
+	defer table.waitingCount.Add(-1)
+	queuedAt := time.Now()
+	select {
+	case index = <-table.freeIndexes[drive]:
+	case <-w.stalled:
+	}
+	if time.Since(queuedAt) > maxQueueTime {
+		table.backlogEnd.Store(new(time.Now().Add(backlogTime)))
+	}
+	return index
+}
+
 // beginCall waits for a free index. Unless it returns ErrOffline, the caller calls endCall.
 func (w *watchdog) beginCall(class callClass, path string) (index int, _ error) {
 	table := &w.classes[class]
-	table.waitingCount.Add(1)
-	select {
-	case index = <-table.freeIndexes[w.findDrive(path)]:
-	case <-w.stalled:
-	}
-	table.waitingCount.Add(-1)
+	index = w.waitForIndex(table, w.findDrive(path))
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.isStalled() {

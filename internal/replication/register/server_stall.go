@@ -65,7 +65,10 @@ const maxDelayedAcceptCount = 64
 
 // checkAcceptCount keeps the accepts of one device from using up the request limits of the node.
 func (d *device) checkAcceptCount(acceptCount int32) error {
-	if acceptCount > maxDelayedAcceptCount && d.Store.Status().HasDelayedReads {
+	if acceptCount <= maxDelayedAcceptCount {
+		return nil
+	}
+	if status := d.Store.Status(); status.HasDelayedReads || status.HasReadBacklog {
 		return rpc.Errorf(rpc.CodeOverloaded, "accept_count=%d wait for reads from device=%d", acceptCount, d.ID)
 	}
 	return nil
@@ -74,9 +77,16 @@ func (d *device) checkAcceptCount(acceptCount int32) error {
 // maxDelayedFetchCount is the same bound for probes and fetches. It exceeds the number of reads that a delayed Store admits.
 const maxDelayedFetchCount = 1024
 
+// maxBacklogFetchCount applies to a Store that reads, but too slowly. Other voters answer the refused probes, and the lookups of
+// accepts, which hold replica.mutex, wait behind few of them (journal/performance/backlog-of-a-slow-node.md).
+const maxBacklogFetchCount = 64
+
 // checkFetchCount is checkAcceptCount for probes and fetches. The Store does not count those that wait for replica.mutex.
 func (d *device) checkFetchCount(fetchCount int32) error {
-	if fetchCount > maxDelayedFetchCount && d.Store.Status().HasDelayedReads {
+	if fetchCount <= maxBacklogFetchCount {
+		return nil
+	}
+	if status := d.Store.Status(); status.HasReadBacklog || fetchCount > maxDelayedFetchCount && status.HasDelayedReads {
 		return rpc.Errorf(rpc.CodeOverloaded, "fetch_count=%d wait for reads from device=%d", fetchCount, d.ID)
 	}
 	return nil
