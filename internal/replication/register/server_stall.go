@@ -65,10 +65,7 @@ const maxDelayedAcceptCount = 64
 
 // checkAcceptCount keeps the accepts of one device from using up the request limits of the node.
 func (d *device) checkAcceptCount(acceptCount int32) error {
-	if acceptCount <= maxDelayedAcceptCount {
-		return nil
-	}
-	if status := d.Store.Status(); status.HasDelayedReads || status.HasReadBacklog {
+	if acceptCount > maxDelayedAcceptCount && d.Store.Status().HasDelayedReads {
 		return rpc.Errorf(rpc.CodeOverloaded, "accept_count=%d wait for reads from device=%d", acceptCount, d.ID)
 	}
 	return nil
