@@ -123,6 +123,27 @@ func readStoredBlob(device *Device, data []byte) error {
 	return err
 }
 
+func TestBacklogFollowsLongWaitForCall(t *testing.T) {
+	for waitTime, expected := range map[time.Duration]bool{maxQueueTime: false, maxQueueTime + 1: true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newEnvironment(Options{StallTimeout: time.Hour}).watchdog
+			for range maxCallCount {
+				testutil.MustSucceed(w.beginCall(readCall, "path"))
+			}
+			time.AfterFunc(waitTime, func() { w.endCall(readCall, 0) })
+			testutil.MustSucceed(w.beginCall(readCall, "path"))
+			time.Sleep(backlogTime - 1)
+			if actual := w.hasBacklog(readCall); actual != expected || w.hasBacklog(writeCall) {
+				t.Errorf("wait_time=%v: has_backlog=%t, expected %t, and none of writes", waitTime, actual, expected)
+			}
+			time.Sleep(1)
+			if w.hasBacklog(readCall) {
+				t.Errorf("wait_time=%v: the backlog has lasted beyond %v", waitTime, backlogTime)
+			}
+		})
+	}
+}
+
 func TestHungReadsAreBoundedAndAnswered(t *testing.T) {
 	f := newHangFixture(t, time.Hour)
 	f.filesystem.hungCall.Store("read")

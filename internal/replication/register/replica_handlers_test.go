@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/storage/memstore"
 	"ringstore/internal/testing/sim"
+	"ringstore/internal/storage"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
@@ -82,13 +83,27 @@ func TestInvalidRequestsAreRefusedBeforeStorage(t *testing.T) {
 	RequireCode(t, c.checkUpdate(rpc.NodePeer(1), &updateRequest{Route: route, Key: testKey, Observed: makeVersion(1, 0)}), rpc.CodeNotLeader)
 }
 
-func TestFetchesAreBoundedOnlyBehindHungRead(t *testing.T) {
+type backlogStore struct{ storage.Store }
+
+func (s backlogStore) Status() storage.Status {
+	status := s.Store.Status()
+	status.HasReadBacklog = true
+	return status
+}
+
+func TestFetchesAreBoundedOnlyBehindHungOrSlowReads(t *testing.T) {
 	const excessCount = 10
-	for isDelayed, refusalCount := range map[bool]int{false: 0, true: excessCount} {
+	for _, testCase := range []struct {
+		wrapStore    func(storage.Store) storage.Store
+		refusalCount int
+	}{
+		{func(store storage.Store) storage.Store { return store }, 0},
+		{func(store storage.Store) storage.Store { return delayedStore{store} }, excessCount},
+		{func(store storage.Store) storage.Store { return backlogStore{store} }, maxDelayedFetchCount + excessCount - maxBacklogFetchCount},
+	} {
 		r, m := newTestReplica(t), catalogtest.NewMap(catalogtest.Options{PartitionCount: 1})
-		if isDelayed {
-			r.device.Store = delayedStore{r.device.Store}
-		}
+		refusalCount := testCase.refusalCount
+		r.device.Store = testCase.wrapStore(r.device.Store)
 		server := &Server{environment: catalog.Environment{Maps: fixedSource{m: m}}}
 		server.devices.SetValue(1, r.device)
 		request := &readRequest{Header: makeBallotHeader(1), Keys: []catalog.Key{testKey}}
