@@ -53,6 +53,7 @@ func (a *applier) applyFrame(header *frameHeader, frame []byte) error {
 	a.views = bufferViews{{buffer: buffers.active, end: allEntries}, buffers.flushing.getView()}
 	data, operations := splitFrame(frame, header)
 	err := decodeOperations(operations, func(operation loggedOperation) error { return a.applyOperation(operation, data) })
+	a.watchdog.resumeReads()
 	a.views = bufferViews{}
 	if err := errors.Join(err, a.closeIterator()); err != nil {
 		return err
@@ -136,6 +137,7 @@ func (a *applier) lookUpPrevious(key []byte, kind OperationKind) (value []byte, 
 	if value, isFound := a.index.findInMemory(&a.views, key, hashKey(key)); isFound {
 		return value, nil
 	}
+	a.watchdog.pauseReadsDuringBacklog()
 	if kind == operationRelocateBlob {
 		return a.index.readTables(key)
 	}

@@ -67,6 +67,8 @@ type watchdog struct {
 	stalled, finished chan struct{}
 	// checkSignal starts the checks, which pause while no call runs.
 	checkSignal chan struct{}
+	// readPause is nil unless new reads wait for its closing. Only the holder of index.applyMutex changes it.
+	readPause atomic.Pointer[chan struct{}]
 
 	mutex        sync.Mutex
 	checkCount   int
@@ -143,12 +145,32 @@ func (w *watchdog) hasBacklog(class callClass) bool {
 	return end != nil && time.Until(*end) > 0
 }
 
+// pauseReadsDuringBacklog makes new reads wait for resumeReads. The lookups of a frame run in turn, and each would wait for the
+// whole backlog, during which no commit finishes (journal/performance/backlog-of-a-slow-node.md).
+func (w *watchdog) pauseReadsDuringBacklog() {
+	if w.readPause.Load() == nil && w.hasBacklog(readCall) {
+		w.readPause.Store(new(make(chan struct{})))
+	}
+}
+
+func (w *watchdog) resumeReads() {
+	if pause := w.readPause.Load(); pause != nil {
+		w.readPause.Store(nil)
+		close(*pause)
+	}
+}
+
 // admitRead keeps the requests that wait for a hung disk from using up the request limits of the process. It also
 // counts the uses of the index, because the readers of one block wait inside Pebble for a single system call.
 func (w *watchdog) admitRead() error {
 	if w.isDelayed(readCall) && (w.classes[readCall].waitingCount.Load() >= maxDelayedRequestCount ||
 		w.life.useCount.Load()&^stoppedBit >= maxCallCount+maxDelayedRequestCount) {
 		return fmt.Errorf("%w: read_count=%d wait for the disk", ErrOverloaded, maxDelayedRequestCount)
+	}
+	if pause := w.readPause.Load(); pause != nil {
+		w.classes[readCall].waitingCount.Add(1)
+		<-*pause
+		w.classes[readCall].waitingCount.Add(-1)
 	}
 	return nil
 }
