@@ -15,7 +15,7 @@ The [upgrades](upgrade-check-fourth-release.md) and the [promise check](promise-
 ## The failed seed
 
 Seed 541044 made a node panic. With all old primaries of a moving partition down, the counter of objects applied the index of a new primary to the old list.
-`3f63cf64` has the same line. The first 10,000 seeds of the day had passed.
+`08ec1e2c` had added that line an hour earlier, and its 300 seeds had passed. No release has it.
 
 ## The two reproductions
 
