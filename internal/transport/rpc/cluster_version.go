@@ -10,10 +10,12 @@ const (
 	BaseClusterVersion ClusterVersion = 2
 	// ClusterVersion3 adds the messages, records and state transitions that CHANGELOG.md lists for it.
 	ClusterVersion3 ClusterVersion = 3
-	// ClusterVersion4 opens the gates below.
+	// ClusterVersion4 opens the gates of the first block below.
 	ClusterVersion4 ClusterVersion = 4
+	// ClusterVersion5 opens the gates of the second block below.
+	ClusterVersion5 ClusterVersion = 5
 	// SupportedClusterVersion is the highest version that this build implements.
-	SupportedClusterVersion = ClusterVersion4
+	SupportedClusterVersion = ClusterVersion5
 )
 
 // Gate is a change of the messages, formats or protocol rules. Its value is the first ClusterVersion that permits it.
@@ -98,6 +100,11 @@ const (
 
 	// GateDeviceFormat5 upgrades each device to format 5 of package storage.
 	GateDeviceFormat5 = Gate(ClusterVersion4)
+)
+
+const (
+	// GateWitnessSpread limits the witnesses in one rack, so that its outage leaves their majority.
+	GateWitnessSpread = Gate(ClusterVersion5)
 )
 
 // Permits reports whether a cluster whose active version is v may use gate.
