@@ -105,6 +105,9 @@ const (
 const (
 	// GateWitnessSpread limits the witnesses in one rack, so that its outage leaves their majority.
 	GateWitnessSpread = Gate(ClusterVersion5)
+
+	// GateConditionalChange makes the change of a quota or a target fail if another command has replaced the value that it edits.
+	GateConditionalChange = Gate(ClusterVersion5)
 )
 
 // Permits reports whether a cluster whose active version is v may use gate.
