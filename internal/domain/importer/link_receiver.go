@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,7 +45,8 @@ func decodeChanges(bucket *catalog.Bucket, message []byte) (changes Changes, _ e
 // ApplyChanges has a node execute the message of the other site's Sender. A reply means that it is durable.
 func ApplyChanges(environment catalog.Environment, bucket *catalog.Bucket, message []byte) ([]byte, error) {
 	changes, err := decodeChanges(bucket, message)
-	if err != nil {
+	protocol := SelectProtocol(environment.Maps.Current())
+	if err = cmp.Or(err, checkReceiverProtocol(changes.Protocol, protocol)); err != nil {
 		return nil, err
 	}
 	runtime, run := environment.Runtime, bucket.Import.Run
@@ -58,6 +60,7 @@ func ApplyChanges(environment catalog.Environment, bucket *catalog.Bucket, messa
 		case err != nil:
 			cause, failureCount = fmt.Errorf("node=%s: %w", node.Name, err), failureCount+1
 		case reply.IsDone:
+			reply.Protocol = protocol
 			return reply.MarshalMsg(nil)
 		default:
 			cause = fmt.Errorf("node=%s is still transferring, at byte_count=%d", node.Name, reply.Report.Counts.ByteCount)

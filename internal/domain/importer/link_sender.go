@@ -3,6 +3,7 @@ package importer
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
@@ -31,10 +32,12 @@ type Sender struct {
 	Runtime sched.Runtime
 	Objects *object.Service
 	Bucket  catalog.BucketID
+	// peerProtocol is the Protocol that the other site has stated.
+	peerProtocol atomic.Uint32
 }
 
 func (s *Sender) sendMessage(m *catalog.Map, changes Changes) (reply batchReply, _ error) {
-	changes.Link = m.FindBucket(s.Bucket).Import.Link.ID
+	changes.Link, changes.Protocol = m.FindBucket(s.Bucket).Import.Link.ID, SelectProtocol(m)
 	// The generated encoder of a struct of plain fields cannot fail.
 	message, _ := changes.MarshalMsg(nil)
 	encoded, err := s.SendChanges(message)
@@ -44,7 +47,7 @@ func (s *Sender) sendMessage(m *catalog.Map, changes Changes) (reply batchReply,
 	if _, err := reply.UnmarshalMsg(encoded); err != nil || !reply.IsDone {
 		return reply, fmt.Errorf("the endpoint has answered with %.64q, expected the reply of a ringstore gateway", encoded)
 	}
-	return reply, nil
+	return reply, checkReceiverProtocol(changes.Protocol, reply.Protocol)
 }
 
 // DeliverGap implements stream.Consumer.
@@ -80,6 +83,9 @@ func groupEvents(events []event.Event) (keys []KeyChanges) {
 
 // DeliverEvents implements stream.Consumer.
 func (s *Sender) DeliverEvents(m *catalog.Map, events []event.Event) error {
+	if err := s.negotiateProtocol(m); err != nil {
+		return err
+	}
 	bucket, keys := m.FindBucket(s.Bucket), groupEvents(events)
 	histories := make([]object.History, len(keys))
 	err := sched.TryEach(s.Runtime, len(keys), maxChangedKeyConcurrency, func(index int) (err error) {

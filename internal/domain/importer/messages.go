@@ -9,6 +9,7 @@ import (
 //msgp:vartuple keyHistory batch batchRequest batchReply progressRequest Progress Report Counts Finding
 //msgp:vartuple Changes KeyChanges Deletion changesRequest
 //msgp:replace machine.VersionID with:string
+//msgp:replace Protocol with:uint8
 //msgp:limit arrays:65536 maps:16
 
 // keyHistory holds the versions of a key, oldest first.
@@ -39,6 +40,8 @@ type batchReply struct {
 	IsDone bool
 	// IncompleteKeys holds the indexes in Changes.Keys of the keys with a version that the site has refused for good.
 	IncompleteKeys []int
+	// Protocol is that of the site that answers a message of a Sender.
+	Protocol Protocol
 }
 
 // Changes is a message from one site of a catalog.Link to the other. It may arrive at any later time, and repeatedly.
@@ -47,6 +50,8 @@ type Changes struct {
 	Keys []KeyChanges
 	// NeedsBackfill means that events are lost.
 	NeedsBackfill bool
+	// Protocol is that of the Sender.
+	Protocol Protocol
 }
 
 // KeyChanges is the state of a key after some of its events.

@@ -17,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Changes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Link)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
 	for za0001 := range z.Keys {
@@ -29,6 +29,7 @@ func (z *Changes) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.NeedsBackfill)
+	o = msgp.AppendUint8(o, uint8(z.Protocol))
 	return
 }
 
@@ -82,6 +83,18 @@ func (z *Changes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Protocol")
+				return
+			}
+			z.Protocol = Protocol(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -100,7 +113,7 @@ func (z *Changes) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += z.Keys[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
@@ -1081,8 +1094,8 @@ func (z *batch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *batchReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Report.Counts.MarshalMsg(o)
@@ -1103,6 +1116,7 @@ func (z *batchReply) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.IncompleteKeys {
 		o = msgp.AppendInt(o, z.IncompleteKeys[za0002])
 	}
+	o = msgp.AppendUint8(o, uint8(z.Protocol))
 	return
 }
 
@@ -1199,6 +1213,18 @@ func (z *batchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 uint8
+			zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Protocol")
+				return
+			}
+			z.Protocol = Protocol(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1217,7 +1243,7 @@ func (z *batchReply) Msgsize() (s int) {
 	for za0001 := range z.Report.Findings {
 		s += z.Report.Findings[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.IncompleteKeys) * (msgp.IntSize))
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.IncompleteKeys) * (msgp.IntSize)) + msgp.Uint8Size
 	return
 }
 

@@ -108,6 +108,12 @@ const (
 
 	// GateConditionalChange makes the change of a quota or a target fail if another command has replaced the value that it edits.
 	GateConditionalChange = Gate(ClusterVersion5)
+
+	// GateSiteProtocol1 adds importer.Protocol1, and the deferred events of a queue.
+	GateSiteProtocol1 = Gate(ClusterVersion5)
+
+	// GateLockMerge merges the tags, the retention and the legal hold of an imported version separately, and gives it a second retention.
+	GateLockMerge = Gate(ClusterVersion5)
 )
 
 // Permits reports whether a cluster whose active version is v may use gate.
