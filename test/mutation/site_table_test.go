@@ -16,8 +16,11 @@ var siteGroups = []mutationGroup{
 	{[]string{"internal/service/controller/state"}, []mutation{
 		{"no-site-is-a-witness-majority", "service/controller/state", "selectWitnesses", "len(zones) < 3", "true"},
 		{"no-rack-is-a-witness-majority", "service/controller/state", "selectWitnesses", "len(zones) < 3", "false"},
+		{"witnesses-of-a-site-span-its-racks", "service/controller/state", "selectWitnesses", "m.ClusterVersion.Permits(rpc.GateWitnessSpread)", "false"},
+		{"replay-refuses-sites-before-their-gate", "service/controller/state", "checkMembershipGates", "CheckGates(version)", "CheckGates(version + 9)"},
 	}},
 	{[]string{"internal/service/controller"}, []mutation{
-		{"sites-need-their-gate", "service/controller", "checkMembershipGates", "!version.Permits(rpc.GateSites)", "false"},
+		{"sites-need-their-gate", "cluster/controlapi", "checkGatedUses", "!version.Permits(use.gate)", "false"},
+		{"gates-precede-the-append", "service/controller", "appendCommand", "l.checkGates(&command); err != nil", "l.checkGates(&command); false"},
 	}},
 }

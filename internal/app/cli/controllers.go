@@ -78,10 +78,13 @@ func removeController(in *invocation) error {
 	if in.client.Directory().Current().FindID(in.arguments[0]) == 0 {
 		return fmt.Errorf("no controller has address=%q; see `ringstore controller list`", in.arguments[0])
 	}
-	err = in.requireConfirmation("remove", func(writer io.Writer) {
+	writePlan := func(writer io.Writer) {
 		fmt.Fprintf(writer, "The controller %s loses its vote and exits. %d controllers remain.\n", in.arguments[0], len(status.Controllers)-1)
-	})
-	if err != nil {
+	}
+	if in.isFlagTrue("dry-run") {
+		return in.printOutcome(changeResult{}, map[string]string{"removed_address": in.arguments[0]}, writePlan, "")
+	}
+	if err := in.requireConfirmation("remove", writePlan); err != nil {
 		return err
 	}
 	set, err := in.client.ChangeControllers(controlapi.ControllerChange{OldAddress: in.arguments[0]})

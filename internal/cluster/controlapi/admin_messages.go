@@ -10,7 +10,7 @@ import (
 //go:generate go tool msgp -file admin_messages.go -io=false -tests=false
 //msgp:limit arrays:65536 maps:64
 
-// AdminChange holds exactly one administrative operation.
+// AdminChange holds exactly one administrative operation. A new field needs a row in CheckGates.
 type AdminChange struct {
 	ID RequestID
 	// AuthorityProof is set by Client, and needed only by controllers without a catalog.
@@ -58,6 +58,11 @@ type AdminChange struct {
 	// PutTarget adds a target whose ID is 0, or replaces one. RemoveTarget holds a name. Both need rpc.GateEvents.
 	PutTarget    *catalog.Target `msg:",omitempty"`
 	RemoveTarget string          `msg:",omitempty"`
+
+	// ReplacedQuota and ReplacedTarget hold the values from which the caller has derived SetQuota or PutTarget. If those are no longer
+	// current, the change fails with rpc.CodeStaleMap. Both need rpc.GateConditionalChange.
+	ReplacedQuota  *catalog.Quota  `msg:",omitempty"`
+	ReplacedTarget *catalog.Target `msg:",omitempty"`
 
 	ChangeImport *ImportChange `msg:",omitempty"`
 }

@@ -19,8 +19,8 @@ const (
 func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(26)
-	var zb0001Mask uint32 /* 26 bits */
+	zb0001Len := uint32(28)
+	var zb0001Mask uint32 /* 28 bits */
 	_ = zb0001Mask
 	if z.AuthorityProof == nil {
 		zb0001Len--
@@ -110,9 +110,17 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.ChangeImport == nil {
+	if z.ReplacedQuota == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
+	}
+	if z.ReplacedTarget == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
+	}
+	if z.ChangeImport == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -432,6 +440,32 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.RemoveTarget)
 		}
 		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "ReplacedQuota"
+			o = append(o, 0xad, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64, 0x51, 0x75, 0x6f, 0x74, 0x61)
+			if z.ReplacedQuota == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.ReplacedQuota.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ReplacedQuota")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "ReplacedTarget"
+			o = append(o, 0xae, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
+			if z.ReplacedTarget == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.ReplacedTarget.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ReplacedTarget")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "ChangeImport"
 			o = append(o, 0xac, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74)
 			if z.ChangeImport == nil {
@@ -1118,6 +1152,40 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RemoveTarget")
 				return
 			}
+		case "ReplacedQuota":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ReplacedQuota = nil
+			} else {
+				if z.ReplacedQuota == nil {
+					z.ReplacedQuota = new(catalog.Quota)
+				}
+				bts, err = z.ReplacedQuota.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ReplacedQuota")
+					return
+				}
+			}
+		case "ReplacedTarget":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ReplacedTarget = nil
+			} else {
+				if z.ReplacedTarget == nil {
+					z.ReplacedTarget = new(catalog.Target)
+				}
+				bts, err = z.ReplacedTarget.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ReplacedTarget")
+					return
+				}
+			}
 		case "ChangeImport":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1236,7 +1304,19 @@ func (z *AdminChange) Msgsize() (s int) {
 	} else {
 		s += z.PutTarget.Msgsize()
 	}
-	s += 13 + msgp.StringPrefixSize + len(z.RemoveTarget) + 13
+	s += 13 + msgp.StringPrefixSize + len(z.RemoveTarget) + 14
+	if z.ReplacedQuota == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ReplacedQuota.Msgsize()
+	}
+	s += 15
+	if z.ReplacedTarget == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ReplacedTarget.Msgsize()
+	}
+	s += 13
 	if z.ChangeImport == nil {
 		s += msgp.NilSize
 	} else {

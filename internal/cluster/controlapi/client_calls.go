@@ -37,8 +37,17 @@ func (c *Client) Administer(change AdminChange) (*ChangeReply, error) {
 	change.ID = c.makeRequestID()
 	if change.Initialize != nil {
 		change.AuthorityProof = c.authorityProof
+	} else if err := c.checkActiveVersion(change.CheckGates); err != nil {
+		return nil, err
 	}
-	return checkInForce(callLeader(c, AdministerMethod, &change, changeAttemptTimeout))
+	reply, err := checkInForce(callLeader(c, AdministerMethod, &change, changeAttemptTimeout))
+	// The first version is known only afterwards.
+	if err == nil && change.Initialize != nil {
+		if err := c.checkActiveVersion(change.CheckGates); err != nil {
+			return reply, fmt.Errorf("the cluster is initialized, but may lack its device classes: %w", err)
+		}
+	}
+	return reply, err
 }
 
 // ChangeTenantKey commits change and waits until the nodes have applied it.
@@ -49,6 +58,9 @@ func (c *Client) ChangeTenantKey(change TenantKeyChange) (*ChangeReply, error) {
 
 // PreviewMembership checks change and reports what it would move, without applying it.
 func (c *Client) PreviewMembership(change MembershipChange) (*Preview, error) {
+	if err := c.checkActiveVersion(change.CheckGates); err != nil {
+		return nil, err
+	}
 	return callLeader(c, PreviewMethod, &change, c.timeout)
 }
 

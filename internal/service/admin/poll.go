@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"ringstore/internal/transport/rpc"
 )
 
 // PollUntil calls check every interval until it reports isDone, and returns its error. The error of an
@@ -23,4 +25,14 @@ func PollUntil(ctx context.Context, interval time.Duration, check func() (isDone
 			return fmt.Errorf("%w: %w", context.Cause(ctx), err)
 		}
 	}
+}
+
+// retryConditionalChange repeats change, which reads the catalog and edits an entry, while other commands replace that entry first.
+func (c *Client) retryConditionalChange(ctx context.Context, change func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	return PollUntil(ctx, 10*time.Millisecond, func() (bool, error) {
+		err := change()
+		return rpc.GetCode(err) != rpc.CodeStaleMap, err
+	})
 }

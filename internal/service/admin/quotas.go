@@ -5,6 +5,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/transport/rpc"
 )
 
 // Quota describes the limits of a tenant, or of one of its buckets. 0 is no limit.
@@ -43,6 +44,10 @@ func (c *Client) ListQuotas(ctx context.Context) ([]Quota, error) {
 
 // EditQuota applies edit to the quota of exactly one of bucketName and tenantName.
 func (c *Client) EditQuota(ctx context.Context, bucketName, tenantName string, edit func(*catalog.Quota)) error {
+	return c.retryConditionalChange(ctx, func() error { return c.tryEditQuota(ctx, bucketName, tenantName, edit) })
+}
+
+func (c *Client) tryEditQuota(ctx context.Context, bucketName, tenantName string, edit func(*catalog.Quota)) error {
 	m, selector, err := c.resolveSelector(ctx, bucketName, tenantName)
 	if err != nil {
 		return err
@@ -53,7 +58,11 @@ func (c *Client) EditQuota(ctx context.Context, bucketName, tenantName string, e
 	} else {
 		change.Quota = m.FindTenant(selector.Tenant).Quota
 	}
+	request := controlapi.AdminChange{SetQuota: &change}
+	if m.ClusterVersion.Permits(rpc.GateConditionalChange) {
+		request.ReplacedQuota = new(change.Quota)
+	}
 	edit(&change.Quota)
-	_, err = c.Administer(controlapi.AdminChange{SetQuota: &change})
+	_, err = c.Administer(request)
 	return err
 }

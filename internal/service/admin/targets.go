@@ -55,7 +55,15 @@ func describeTarget(m *catalog.Map, target *catalog.Target) Target {
 }
 
 // PutTarget registers target for tenantNames. If isUpdate is set, it changes the target with its name, and zero values change nothing.
-func (c *Client) PutTarget(ctx context.Context, target catalog.Target, tenantNames []string, isUpdate bool) (Target, error) {
+func (c *Client) PutTarget(ctx context.Context, target catalog.Target, tenantNames []string, isUpdate bool) (described Target, _ error) {
+	err := c.retryConditionalChange(ctx, func() (err error) {
+		described, err = c.tryPutTarget(ctx, target, tenantNames, isUpdate)
+		return err
+	})
+	return described, err
+}
+
+func (c *Client) tryPutTarget(ctx context.Context, target catalog.Target, tenantNames []string, isUpdate bool) (Target, error) {
 	m, err := c.FetchMap(ctx)
 	if err != nil {
 		return Target{}, err
@@ -67,6 +75,7 @@ func (c *Client) PutTarget(ctx context.Context, target catalog.Target, tenantNam
 		}
 		target.Tenants = append(target.Tenants, tenant.ID)
 	}
+	request := controlapi.AdminChange{PutTarget: &target}
 	if isUpdate {
 		existing := m.FindTargetByName(target.Name)
 		if existing == nil {
@@ -77,8 +86,11 @@ func (c *Client) PutTarget(ctx context.Context, target catalog.Target, tenantNam
 		if len(target.Tenants) == 0 {
 			target.Tenants = existing.Tenants
 		}
+		if m.ClusterVersion.Permits(rpc.GateConditionalChange) {
+			request.ReplacedTarget = existing.WithCredential(nil)
+		}
 	}
-	_, err = c.Administer(controlapi.AdminChange{PutTarget: &target})
+	_, err = c.Administer(request)
 	return describeTarget(m, &target), err
 }
 

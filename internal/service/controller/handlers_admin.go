@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
@@ -49,9 +48,7 @@ func (l *leader) administer(caller rpc.Peer, change *controlapi.AdminChange) (*c
 			ID: change.ID, Initialize: &state.Initialization{Spec: *change.Initialize, ClusterID: l.options.Credentials.ClusterID()},
 			ActivateVersion: uint8(max(l.getMinClusterVersion(), l.findCommonVersion(l.machine.getMap()))),
 		}
-		members := &controlapi.MembershipChange{AddNodes: slices.Concat(accessState(l, (*state.State).ListPendingNodes), change.Initialize.Nodes)}
 		if err := cmp.Or(l.restoration.checkNoOffers(), l.checkMayBootstrap(caller, change.AuthorityProof),
-			checkMembershipGates(members, rpc.ClusterVersion(command.ActivateVersion)),
 			binary.Read(rand.Reader, binary.LittleEndian, &command.Initialize.HashSecret)); err != nil {
 			return nil, err
 		}

@@ -157,6 +157,9 @@ func (l *leader) appendEntry(data []byte) (*outcome, error) {
 }
 
 func (l *leader) appendCommand(command state.Command) (*outcome, error) {
+	if err := l.checkGates(&command); err != nil {
+		return nil, err
+	}
 	command.Term, command.ReferenceTime = l.term, l.getReferenceTime()
 	if (command.ChangeBucket != nil || command.Administer != nil) && l.machine.getMap().ClusterVersion >= rpc.ClusterVersion3 {
 		command.SkippedIDCount = uint32(sched.System{}.Uint64()) % state.MaxIDStep

@@ -6,7 +6,6 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
-	"ringstore/internal/cluster/ring"
 	"ringstore/internal/service/controller/monitor"
 	"ringstore/internal/service/controller/scheduler"
 	"ringstore/internal/service/controller/state"
@@ -36,9 +35,6 @@ func (l *leader) proposeMembership(command state.Command) (state.Result, error) 
 	l.membershipMutex.Lock()
 	defer l.membershipMutex.Unlock()
 	change, membership := *command.Administer, *command.Administer.ChangeMembership
-	if err := checkMembershipGates(&membership, l.getMembershipVersion()); err != nil {
-		return state.Result{}, err
-	}
 	membership.AddNodes = l.markForApproval(&membership)
 	change.ChangeMembership, command.Administer = &membership, &change
 	command.MemberNonce = l.drawMemberNonce()
@@ -59,9 +55,6 @@ func (l *leader) commitAdmission(admission controlapi.NodeAdmission) (state.Resu
 	defer l.membershipMutex.Unlock()
 	admission.Node.ID, admission.Node.Nonce, admission.Node.AwaitsApproval = 0, 0, false
 	change := &controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{admission.Node}}
-	if err := checkMembershipGates(change, l.getMembershipVersion()); err != nil {
-		return state.Result{}, err
-	}
 	admission.Node = l.markForApproval(change)[0]
 	return l.propose(state.Command{AdmitNode: &admission, MemberNonce: l.drawMemberNonce()})
 }
@@ -81,25 +74,4 @@ func (l *leader) drawMemberNonce() uint64 {
 		return 0
 	}
 	return max(1, sched.System{}.Uint64())
-}
-
-// checkMembershipGates precedes the proposal of change, because a controller of the previous release would apply it without its classes,
-// and would refuse its sites.
-func checkMembershipGates(change *controlapi.MembershipChange, version rpc.ClusterVersion) error {
-	hasClasses := len(change.Reclassify)+len(change.LimitPolicies) > 0 ||
-		slices.ContainsFunc(change.AddDevices, func(device controlapi.DeviceWeight) bool { return device.Class != "" })
-	hasSites := slices.ContainsFunc(change.Rezone, func(node controlapi.NodeZone) bool { return ring.GetSite(node.Zone) != node.Zone })
-	for _, node := range change.AddNodes {
-		hasSites = hasSites || ring.GetSite(node.Zone) != node.Zone
-		hasClasses = hasClasses || slices.ContainsFunc(node.Devices, func(device controlapi.DeviceSpec) bool { return device.Class != "" })
-	}
-	if hasClasses && !version.Permits(rpc.GateDeviceClasses) {
-		return rpc.Errorf(rpc.CodeConflict, "device classes need cluster_version=%d, not %d: upgrade every process",
-			rpc.GateDeviceClasses, version)
-	}
-	if hasSites && !version.Permits(rpc.GateSites) {
-		return rpc.Errorf(rpc.CodeConflict, "a zone of the form SITE/RACK needs cluster_version=%d, not %d: upgrade every process",
-			rpc.GateSites, version)
-	}
-	return nil
 }

@@ -12,7 +12,7 @@ func TestSitesNeedTheirClusterVersion(t *testing.T) {
 		for _, change := range []*controlapi.MembershipChange{
 			{AddNodes: []controlapi.NodeSpec{{Zone: zone}}}, {Rezone: []controlapi.NodeZone{{Zone: zone}}},
 		} {
-			earlierErr, err := checkMembershipGates(change, rpc.ClusterVersion3), checkMembershipGates(change, rpc.ClusterVersion4)
+			earlierErr, err := change.CheckGates(rpc.ClusterVersion3), change.CheckGates(rpc.ClusterVersion4)
 			if (earlierErr != nil) != isGated || err != nil {
 				t.Errorf("change=%+v: error=%v at version 3 and %v at version 4", change, earlierErr, err)
 			}

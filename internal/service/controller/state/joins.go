@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"ringstore/internal/cluster/catalog"
@@ -61,7 +62,8 @@ func (s *State) checkSameNode(node *catalog.Node, spec controlapi.NodeSpec) erro
 
 // addPendingNode reserves an ID for a node that the initialization will add.
 func (t *transaction) addPendingNode(spec controlapi.NodeSpec) error {
-	if err := t.newMembershipEditor().addNode(spec); err != nil {
+	change := &controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{spec}}
+	if err := cmp.Or(t.newMembershipEditor().addNode(spec), t.checkMembershipGates(change)); err != nil {
 		return err
 	}
 	pending := t.persistent.PendingNodes

@@ -62,9 +62,18 @@ func applyEach[T any](values []T, apply func(T) error) error {
 	return nil
 }
 
+// checkMembershipGates keeps the refusals of the third release, whose leader has appended zones with a slash before refusing them.
+func (t *transaction) checkMembershipGates(change *controlapi.MembershipChange) error {
+	version := max(t.current.ClusterVersion, rpc.ClusterVersion(t.command.ActivateVersion))
+	if !t.IsInitialized() && t.command.AdmitNode != nil && t.command.MemberNonce != 0 {
+		version = rpc.ClusterVersion(rpc.GateMemberIdentity)
+	}
+	return change.CheckGates(version)
+}
+
 func (t *transaction) changeMembership(change *controlapi.MembershipChange) error {
 	edited, err := t.PreviewMembership(change)
-	if err != nil {
+	if err := cmp.Or(err, t.checkMembershipGates(change)); err != nil {
 		return err
 	}
 	delta := t.editCatalog()
@@ -261,7 +270,7 @@ func (e *membershipEditor) rezoneNode(change controlapi.NodeZone) error {
 	return checkZone(change.Zone)
 }
 
-// checkZone accepts NAME and SITE/RACK. The leader proposes the latter only under rpc.GateSites.
+// checkZone accepts NAME and SITE/RACK.
 func checkZone(zone string) error {
 	site, rack, hasSite := strings.Cut(zone, ring.SiteSeparator)
 	if !hasSite {

@@ -26,6 +26,7 @@ func TestWitnessesTolerateTheLossOfAnySiteOrRack(t *testing.T) {
 	for layout, getDomain := range map[string]func(zone string) string{
 		"a1a1a2a2a3a3a4a4b1b2c1c2": ring.GetSite,
 		"a1a1a1a1a1a1a1a1a2a2b1b1": func(zone string) string { return zone },
+		"a1a1a1a2a2a2a3a3a3b1c1":   func(zone string) string { return zone },
 	} {
 		d, change := initializeZones(t, rpc.SupportedClusterVersion, len(layout)/2), new(controlapi.MembershipChange)
 		for node := range d.Map().AllNodes() {

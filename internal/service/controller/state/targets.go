@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"slices"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/keyring"
@@ -52,7 +53,10 @@ func (t *transaction) putTarget(target *catalog.Target) error {
 	if err := t.checkTarget(target); err != nil {
 		return err
 	}
-	switch {
+	switch replaced := t.command.Administer.ReplacedTarget; {
+	case replaced != nil && existing != nil && (!slices.Equal(replaced.Tenants, existing.Tenants) ||
+		replaced.MaxBacklog != existing.MaxBacklog || replaced.BatchSize != existing.BatchSize):
+		return rpc.Errorf(rpc.CodeStaleMap, "another command has changed target=%q", target.Name)
 	case target.LinkedBucket != 0 || existing != nil && existing.LinkedBucket != 0:
 		return newLinkTargetError(target.Name)
 	case existing != nil && existing.ID != target.ID:

@@ -148,6 +148,13 @@ func (t *transaction) validateQuota(quota catalog.Quota) error {
 	return nil
 }
 
+func (t *transaction) checkReplacedQuota(current catalog.Quota) error {
+	if replaced := t.command.Administer.ReplacedQuota; replaced != nil && *replaced != current {
+		return rpc.Errorf(rpc.CodeStaleMap, "another command has changed the quota to %+v", current)
+	}
+	return nil
+}
+
 func (t *transaction) setQuota(change *controlapi.QuotaChange) error {
 	if err := checkSelector(change.Bucket, change.Tenant); err != nil {
 		return err
@@ -158,12 +165,18 @@ func (t *transaction) setQuota(change *controlapi.QuotaChange) error {
 	if change.Tenant != 0 {
 		tenant, err := t.copyTenant(change.Tenant)
 		if err == nil {
+			err = t.checkReplacedQuota(tenant.Quota)
+		}
+		if err == nil {
 			tenant.Quota = change.Quota
 			t.restrictTenant(tenant)
 		}
 		return err
 	}
 	bucket, err := t.getBucket(change.Bucket)
+	if err == nil {
+		err = t.checkReplacedQuota(bucket.Quota)
+	}
 	if err == nil {
 		updated := *bucket
 		updated.Quota = change.Quota

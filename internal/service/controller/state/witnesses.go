@@ -156,6 +156,9 @@ func selectWitnesses(m *catalog.Map, absent []ring.NodeID) WitnessSet {
 	var selected WitnessSet
 	for _, zone := range slices.Sorted(maps.Keys(zones)) {
 		nodes := zones[zone]
+		if m.ClusterVersion.Permits(rpc.GateWitnessSpread) {
+			nodes = interleaveRacks(m, nodes)
+		}
 		// The other zones keep a majority if this one loses power.
 		if otherCount := len(active) - len(nodes); len(zones) > 2 {
 			nodes = nodes[:min(len(nodes), max(otherCount-1, paddedWitnessCount-otherCount))]
@@ -165,6 +168,16 @@ func selectWitnesses(m *catalog.Map, absent []ring.NodeID) WitnessSet {
 	selected = append(selected, expected[:min(len(expected), max(0, paddedWitnessCount-len(selected)))]...)
 	slices.Sort(selected)
 	return selected
+}
+
+// interleaveRacks orders nodes so that each prefix is spread evenly over their racks.
+func interleaveRacks(m *catalog.Map, nodes WitnessSet) WitnessSet {
+	rackSizes, indexesInRack := map[string]int{}, map[ring.NodeID]int{}
+	for _, node := range nodes {
+		indexesInRack[node] = rackSizes[m.Nodes[node].Zone]
+		rackSizes[m.Nodes[node].Zone]++
+	}
+	return slices.SortedStableFunc(slices.Values(nodes), func(a, b ring.NodeID) int { return indexesInRack[a] - indexesInRack[b] })
 }
 
 func groupWitnesses(nodes WitnessSet, getDomain func(ring.NodeID) string) map[string]WitnessSet {
