@@ -65,7 +65,7 @@ var removalGroups = []mutationGroup{
 		{"version-removal-due-time", "domain/object/machine", "checkDue", "u.command.Remove.DueAt > check.DueAt.UnixMilli()", "false"},
 		{"stamp-not-before-cluster-time", "domain/object/machine", "issueTimestamp", "u.projectedTime.UnixMicro(), ", ""},
 		{"age-excludes-time-gaps", "domain/object/machine", "getTimeSince", "-c.Map.TimeGaps.SumSince(start)", "0"},
-		{"lock-excludes-gaps-below-stamp", "domain/object/machine", "getLockTime", "version.ClusterTimeLag", "0"},
+		{"lock-excludes-gaps-below-stamp", "domain/object/machine", "findLockStart", "d.ClusterTimeLag", "0"},
 		{"format-1-trash-shows-deletion", "domain/object/machine", "rulesOutDeletion", "unstampedCount == len(v.Trash)", "unstampedCount > 0"},
 		{"restore-of-unchanged-key", "domain/object/machine", "restoreVersions", "request.Digest != value.ComputeRestoreDigest()", "false"},
 		{"restore-respects-client-delete", "domain/object/machine", "planBelow", "isDeleted && !p.Undeletes", "isDeleted && false"},

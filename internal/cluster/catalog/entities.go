@@ -222,6 +222,19 @@ type Bucket struct {
 	Quota      Quota
 	// Import is nil unless the bucket has ever had one. It needs rpc.GateImport.
 	Import *Import `msg:",omitempty"`
+	// Unconfirmed is set from the restore of a catalog that may be outdated until an administrator confirms the bucket. It
+	// needs rpc.GateRestoreConfirmation.
+	Unconfirmed *UnconfirmedOrders `msg:",omitempty"`
+}
+
+// UnconfirmedOrders names the orders of a bucket that a restore has suspended, because the lost controllers may have withdrawn them.
+type UnconfirmedOrders struct {
+	// HasLifecycle suspends the LifecycleDocument.
+	HasLifecycle bool
+	// HasPurge means that the restore has canceled a purge order.
+	HasPurge bool
+	// HasImport keeps the open Import paused, and its link from sending. ResumesImport means that it was not paused before.
+	HasImport, ResumesImport bool
 }
 
 // IsFinished reports whether the bucket is deleted or purged. Neither state ever changes.

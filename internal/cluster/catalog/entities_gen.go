@@ -360,12 +360,16 @@ func (z *AccessKey) Msgsize() (s int) {
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Import == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.Unconfirmed == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -426,6 +430,19 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Import.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Import")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Unconfirmed"
+			o = append(o, 0xab, 0x55, 0x6e, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
+			if z.Unconfirmed == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Unconfirmed.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Unconfirmed")
 					return
 				}
 			}
@@ -573,6 +590,23 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Unconfirmed":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Unconfirmed = nil
+			} else {
+				if z.Unconfirmed == nil {
+					z.Unconfirmed = new(UnconfirmedOrders)
+				}
+				bts, err = z.Unconfirmed.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unconfirmed")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -599,6 +633,12 @@ func (z *Bucket) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Import.Msgsize()
+	}
+	s += 12
+	if z.Unconfirmed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Unconfirmed.Msgsize()
 	}
 	return
 }
@@ -1724,6 +1764,85 @@ func (z *TenantID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z TenantID) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *UnconfirmedOrders) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "HasLifecycle"
+	o = append(o, 0x84, 0xac, 0x48, 0x61, 0x73, 0x4c, 0x69, 0x66, 0x65, 0x63, 0x79, 0x63, 0x6c, 0x65)
+	o = msgp.AppendBool(o, z.HasLifecycle)
+	// string "HasPurge"
+	o = append(o, 0xa8, 0x48, 0x61, 0x73, 0x50, 0x75, 0x72, 0x67, 0x65)
+	o = msgp.AppendBool(o, z.HasPurge)
+	// string "HasImport"
+	o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74)
+	o = msgp.AppendBool(o, z.HasImport)
+	// string "ResumesImport"
+	o = append(o, 0xad, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x73, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74)
+	o = msgp.AppendBool(o, z.ResumesImport)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UnconfirmedOrders) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "HasLifecycle":
+			z.HasLifecycle, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasLifecycle")
+				return
+			}
+		case "HasPurge":
+			z.HasPurge, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasPurge")
+				return
+			}
+		case "HasImport":
+			z.HasImport, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasImport")
+				return
+			}
+		case "ResumesImport":
+			z.ResumesImport, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ResumesImport")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *UnconfirmedOrders) Msgsize() (s int) {
+	s = 1 + 13 + msgp.BoolSize + 9 + msgp.BoolSize + 10 + msgp.BoolSize + 14 + msgp.BoolSize
 	return
 }
 

@@ -113,7 +113,7 @@ func (m *Map) MakeBreakerToggle(tenant TenantID, clusterTime int64) TrashFreeze 
 // have outlived its retention. The retention does not run while a breaker of the bucket is tripped.
 // clusterTime must have been read before m.
 func (m *Map) GetTrashCutoff(bucket *Bucket, clusterTime time.Time) time.Time {
-	if m.IsTrashFrozen(bucket) {
+	if m.IsTrashFrozen(bucket) || bucket.IsTrashRetained() {
 		return time.Time{}
 	}
 	return m.listTrashGaps(bucket).Subtract(clusterTime, m.Settings.TrashRetention)

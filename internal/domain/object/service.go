@@ -335,9 +335,12 @@ func decodeResult(encoded []byte, commitErr error) (machine.Result, error) {
 	return decoded, nil
 }
 
+// ClusterTime returns the latest one that the process has received.
+func (s *Service) ClusterTime() time.Time { return s.maps.ClusterTime() }
+
 func (s *Service) readClock() machine.Clock {
 	clusterTime := s.maps.ClusterTime()
-	return machine.Clock{ClusterTime: clusterTime, Map: s.maps.Current()}
+	return machine.Clock{ClusterTime: clusterTime, ReferenceTime: s.maps.ReferenceTime(), Map: s.maps.Current()}
 }
 
 // findLatestConfiguration returns the configuration for the answer to a read or a commit. A node that has

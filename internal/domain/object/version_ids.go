@@ -20,10 +20,6 @@ func (h *objectRequest) parseVersionID(id VersionID) (machine.Selector, error) {
 	if err != nil {
 		return s, err
 	}
-	// The read has advanced a catalog that lacked the import.
-	if bucket := h.maps.Current().FindBucket(h.bucket.ID); bucket == nil || bucket.Import == nil {
-		return s, parseErr
-	}
 	// A DELETE must find a trashed version too, so that a restore leaves it deleted.
 	versions, pages := slices.Concat(value.Versions, value.Trash), slices.Concat(value.Pages, value.TrashPages)
 	for ; err == nil; pages = pages[1:] {
@@ -36,6 +32,10 @@ func (h *objectRequest) parseVersionID(id VersionID) (machine.Selector, error) {
 			break
 		}
 		versions, err = h.readPage(pages[0])
+	}
+	// The read has advanced a catalog that lacked the import. A restored one may lack it for good, so the search comes first.
+	if bucket := h.maps.Current().FindBucket(h.bucket.ID); err == nil && (bucket == nil || bucket.Import == nil) {
+		return s, parseErr
 	}
 	return absentSelector, err
 }

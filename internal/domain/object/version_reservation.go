@@ -32,11 +32,11 @@ func (s *Service) ReserveVersionID(input *CopyInput) (id VersionID, isReserved b
 		return "", false
 	}
 	selector, isBusy := &machine.Selector{IsNull: true}, false
-	if h.configuration.Versioning == VersioningEnabled {
-		value, err := h.readValue()
-		if err != nil {
-			return "", false
-		}
+	value, err := h.readValue()
+	if err != nil {
+		return "", false
+	}
+	if value.InferVersioning(h.configuration.Versioning) == VersioningEnabled {
 		startedAt := input.Reservation.startedAt.Load()
 		isBusy = startedAt != 0 && value.LastTimestamp > startedAt
 		selector = &machine.Selector{Timestamp: max(s.estimateTimestamp(), value.LastTimestamp+1), Nonce: uint32(s.runtime.Uint64())}

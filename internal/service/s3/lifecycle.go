@@ -106,6 +106,7 @@ func (h configurationHandler) putBucketLifecycle() error {
 		return newArgumentError(transitionSizeHeader, transitionSize, defaultTransitionSize+" or "+variedTransitionSize)
 	}
 	configuration.HasVariedTransitionSize = transitionSize == variedTransitionSize
+	configuration.StoredAt = h.objects.ClusterTime().UnixMilli()
 	if err := h.objects.CheckTransitionGate(configuration); err != nil {
 		return err
 	}

@@ -106,6 +106,9 @@ const (
 	// GateWitnessSpread limits the witnesses in one rack, so that its outage leaves their majority.
 	GateWitnessSpread = Gate(ClusterVersion5)
 
+	// GateRestoreConfirmation suspends the orders of a restored catalog that the nodes have not confirmed, and adds `controller confirm`.
+	GateRestoreConfirmation = Gate(ClusterVersion5)
+
 	// GateConditionalChange makes the change of a quota or a target fail if another command has replaced the value that it edits.
 	GateConditionalChange = Gate(ClusterVersion5)
 

@@ -30,6 +30,8 @@ type Expiration struct {
 	DueAt  time.Time
 	// NewerNoncurrentVersions is that of the rule.
 	NewerNoncurrentVersions int
+	// IsRuleDate means that DueAt is the ExpirationDate of the rule.
+	IsRuleDate bool
 }
 
 // FindExpiration returns the earliest expiration of version, if a rule applies to it. day is the
@@ -63,7 +65,8 @@ func (c *Configuration) findEarliest(findDueTime func(rule *Rule) (time.Time, bo
 			continue
 		}
 		if dueAt, applies := findDueTime(rule); applies && (!found || dueAt.Before(earliest.DueAt)) {
-			earliest, found = Expiration{rule.ID, dueAt, int(rule.NewerNoncurrentVersions)}, true
+			isRuleDate := rule.ExpirationDate != 0 && rule.ExpirationDate == dueAt.UnixMilli()
+			earliest, found = Expiration{rule.ID, dueAt, int(rule.NewerNoncurrentVersions), isRuleDate}, true
 		}
 	}
 	return earliest, found

@@ -26,6 +26,8 @@ type Configuration struct {
 	Rules []Rule
 	// HasVariedTransitionSize is S3's TransitionDefaultMinimumObjectSize=varies_by_storage_class. It affects no rule.
 	HasVariedTransitionSize bool
+	// StoredAt is the cluster time, in Unix milliseconds, at which a client set the rules, or 0 if it is unknown.
+	StoredAt int64 `msg:",omitempty"`
 }
 
 // Rule applies its actions to the versions that match Filter. A zero action field is absent, so

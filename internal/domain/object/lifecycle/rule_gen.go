@@ -15,20 +15,38 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Configuration) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Rules"
-	o = append(o, 0x82, 0xa5, 0x52, 0x75, 0x6c, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
-	for za0001 := range z.Rules {
-		o, err = z.Rules[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Rules", za0001)
-			return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.StoredAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Rules"
+		o = append(o, 0xa5, 0x52, 0x75, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
+		for za0001 := range z.Rules {
+			o, err = z.Rules[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Rules", za0001)
+				return
+			}
+		}
+		// string "HasVariedTransitionSize"
+		o = append(o, 0xb7, 0x48, 0x61, 0x73, 0x56, 0x61, 0x72, 0x69, 0x65, 0x64, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x53, 0x69, 0x7a, 0x65)
+		o = msgp.AppendBool(o, z.HasVariedTransitionSize)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "StoredAt"
+			o = append(o, 0xa8, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendInt64(o, z.StoredAt)
 		}
 	}
-	// string "HasVariedTransitionSize"
-	o = append(o, 0xb7, 0x48, 0x61, 0x73, 0x56, 0x61, 0x72, 0x69, 0x65, 0x64, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x53, 0x69, 0x7a, 0x65)
-	o = msgp.AppendBool(o, z.HasVariedTransitionSize)
 	return
 }
 
@@ -83,6 +101,12 @@ func (z *Configuration) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasVariedTransitionSize")
 				return
 			}
+		case "StoredAt":
+			z.StoredAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StoredAt")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -101,7 +125,7 @@ func (z *Configuration) Msgsize() (s int) {
 	for za0001 := range z.Rules {
 		s += z.Rules[za0001].Msgsize()
 	}
-	s += 24 + msgp.BoolSize
+	s += 24 + msgp.BoolSize + 9 + msgp.Int64Size
 	return
 }
 

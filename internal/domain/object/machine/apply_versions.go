@@ -157,13 +157,16 @@ func (u *update) putVersion() error {
 	if u.command.Put.Import != nil {
 		return u.importVersion()
 	}
-	version := u.command.Put.Version
+	version, lockedAt := u.command.Put.Version, u.input.ClusterTime
 	if version.Upload != nil {
 		upload, err := u.closeUpload(*version.Upload)
 		if err != nil {
 			return err
 		}
 		version.Attributes = upload.Attributes
+		if upload.Attributes.Lock.Retention.Mode != NoRetention {
+			lockedAt = upload.findStart()
+		}
 	} else if err := u.checkNewLock(version.Attributes.Lock); err != nil {
 		return err
 	}
@@ -183,6 +186,7 @@ func (u *update) putVersion() error {
 		*retention = u.configuration.Lock.makeDefaultRetention(ConvertTimestamp(added.Timestamp))
 	}
 	u.assignReservedID(added, u.command.Put.Reserved)
+	added.startLockBy(lockedAt)
 	if link := u.configuration.Link; link != nil {
 		u.openImportMark().QueuedFor = link.CreatedAt
 	}
@@ -254,18 +258,11 @@ func (u *update) deleteCurrent() error {
 
 func (u *update) editVersion() error {
 	edit := u.command.Edit
-	// An imported retention may have ended.
-	if err := u.checkNewLock(edit.Attributes.Lock); err != nil && edit.Import == nil {
-		return err
-	}
-	if (edit.SetsRetention || edit.Attributes.Lock != Lock{}) && u.configuration.Lock == nil {
-		return NewMissingLockError()
-	}
 	target, err := u.locateVersion(edit.Selector)
 	if err != nil {
 		return err
 	}
-	if err := CheckReadable(target.version, edit.Selector); err != nil {
+	if err := cmp.Or(u.checkLockEdit(target.version), CheckReadable(target.version, edit.Selector)); err != nil {
 		return err
 	}
 	if edit.Import != nil {
@@ -292,6 +289,9 @@ func (u *update) editVersion() error {
 		u.value.Pages[target.index].Blob = u.command.Page.Replacement
 	} else {
 		edit.ApplyTo(&target.version.Attributes)
+		if edit.SetsRetention {
+			target.version.startLockBy(u.input.ClusterTime)
+		}
 	}
 	return nil
 }

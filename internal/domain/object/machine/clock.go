@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
@@ -11,11 +13,15 @@ import (
 // neither a wrong wall clock nor its correction ends one early.
 type Clock struct {
 	ClusterTime time.Time
+	// ReferenceTime must have reached a date too. Cluster time stays ahead of it after a step to wrong clocks and their correction.
+	ReferenceTime time.Time
 	// Map was read after ClusterTime, and so has every gap below it.
 	Map *catalog.Map
 }
 
-func (u *update) getClock() Clock { return Clock{ClusterTime: u.input.ClusterTime, Map: u.input.Map} }
+func (u *update) getClock() Clock {
+	return Clock{ClusterTime: u.input.ClusterTime, ReferenceTime: u.input.ReferenceTime, Map: u.input.Map}
+}
 
 // recordClusterTimeAge applies to the ages that u starts. A gap that the coordinator has missed may precede their timestamp
 // in cluster time, and must not count towards them.
@@ -28,10 +34,39 @@ func (u *update) recordClusterTimeAge() {
 		if version := &u.value.Versions[index]; version.Timestamp == issued || version.NoncurrentSince == issued {
 			version.ClusterTimeAge = max(version.ClusterTimeAge, age)
 		}
+		// The clock of an import's source may be ahead.
+		if version := &u.value.Versions[index]; version.Timestamp == issued {
+			version.startLockBy(u.input.ClusterTime)
+		}
 	}
 	if last := len(u.value.Uploads) - 1; last >= 0 && u.value.Uploads[last].Timestamp == issued {
-		u.value.Uploads[last].ClusterTimeAge = age
+		upload := &u.value.Uploads[last]
+		upload.ClusterTimeAge = age
+		if upload.Attributes.Lock.Retention.Mode != NoRetention {
+			upload.ClusterTimeAge = max(age, measureLag(issued, u.input.ClusterTime))
+		}
 	}
+}
+
+// measureLag returns the number of whole seconds by which clusterTime is behind timestamp.
+func measureLag(timestamp int64, clusterTime time.Time) uint32 {
+	return uint32(min(max(ConvertTimestamp(timestamp).Sub(clusterTime)/time.Second, 0), math.MaxUint32))
+}
+
+// startLockBy excludes the gaps since clusterTime from the retention of d.
+func (d *Descriptor) startLockBy(clusterTime time.Time) {
+	d.ClusterTimeLag = max(d.ClusterTimeLag, measureLag(d.Timestamp, clusterTime))
+}
+
+// findLockStart returns the time from which the gaps do not count towards the retention of d. A client's retain-until date does
+// not move with a Timestamp from clocks that are ahead, so this is the cluster time at which the date was accepted.
+func (d *Descriptor) findLockStart() time.Time {
+	return ConvertTimestamp(d.Timestamp).Add(-time.Duration(d.ClusterTimeLag) * time.Second)
+}
+
+// findStart returns the time from which the gaps count towards neither the age nor the retention of o.
+func (o *OpenUpload) findStart() time.Time {
+	return ConvertTimestamp(o.Timestamp).Add(-time.Duration(o.ClusterTimeAge) * time.Second)
 }
 
 // getPermitTime returns the time against which permit is checked. Controllers' clocks that go back after its grant must not prolong it.
@@ -49,10 +84,14 @@ func (c Clock) getTimeSince(start time.Time) time.Time {
 	return c.ClusterTime.Add(-c.Map.TimeGaps.SumSince(start))
 }
 
-// getLockTime returns the time against which the retention of version is checked. A client's retain-until date does
-// not move with a Timestamp from clocks that are ahead, so the gaps count from the cluster time of the commit.
+// getPassedTime returns the latest date that has passed for a period that began at start.
+func (c Clock) getPassedTime(start time.Time) time.Time {
+	return slices.MinFunc([]time.Time{c.getTimeSince(start), c.ReferenceTime}, time.Time.Compare)
+}
+
+// getLockTime returns the time against which the retention of version is checked.
 func (c Clock) getLockTime(version *Descriptor) time.Time {
-	return c.getTimeSince(ConvertTimestamp(version.Timestamp).Add(-time.Duration(version.ClusterTimeLag) * time.Second))
+	return c.getPassedTime(version.findLockStart())
 }
 
 func (c Clock) CheckLock(version *Descriptor, bypassGovernance bool) error {
@@ -67,14 +106,19 @@ type dueCheck struct {
 
 // finishCheck delays DueAt by the gaps since start, so that the breakers do not take that delay for a backlog.
 func (c Clock) finishCheck(check dueCheck, start time.Time) dueCheck {
-	check.DueAt = check.DueAt.Add(c.ClusterTime.Sub(c.getTimeSince(start)))
-	check.IsDue = check.applies && !c.ClusterTime.Before(check.DueAt)
+	check.IsDue = check.applies && !c.getPassedTime(start).Before(check.DueAt)
+	check.DueAt = check.DueAt.Add(c.Map.TimeGaps.SumSince(start))
 	return check
 }
 
 func (c Clock) CheckVersionAge(rules *lifecycle.Configuration, version lifecycle.ObjectVersion) (check dueCheck) {
 	check.Expiration, check.applies = rules.FindExpiration(version, c.Map.Settings.LifecycleDay)
-	return c.finishCheck(check, findAgeStart(version))
+	start := findAgeStart(version)
+	// A date does not move with the version, so the wait for it began with the rule.
+	if check.IsRuleDate && rules.StoredAt != 0 && rules.StoredAt < start.UnixMilli() {
+		start = time.UnixMilli(rules.StoredAt)
+	}
+	return c.finishCheck(check, start)
 }
 
 // findAgeStart returns the time from which the gaps of cluster time do not count towards the age of version.
@@ -87,9 +131,8 @@ func findAgeStart(version lifecycle.ObjectVersion) time.Time {
 }
 
 func (c Clock) CheckUploadAge(rules *lifecycle.Configuration, name string, upload *OpenUpload) (check dueCheck) {
-	start := ConvertTimestamp(upload.Timestamp)
-	check.Expiration, check.applies = rules.FindAbort(name, start, c.Map.Settings.LifecycleDay)
-	return c.finishCheck(check, start.Add(-time.Duration(upload.ClusterTimeAge)*time.Second))
+	check.Expiration, check.applies = rules.FindAbort(name, ConvertTimestamp(upload.Timestamp), c.Map.Settings.LifecycleDay)
+	return c.finishCheck(check, upload.findStart())
 }
 
 // GetTrashCutoff returns the newest TrashedAt in bucket whose retention has passed.
@@ -109,7 +152,7 @@ func (c Clock) CheckExpiry(rules *lifecycle.Configuration, name string, value *V
 		dueAt = max(dueAt, value.findLatestTrashTime())
 	}
 	if retainUntil := version.Attributes.Lock.Retention.RetainUntil; newerCount > 0 && retainUntil != 0 {
-		dueAt = max(dueAt, retainUntil+c.ClusterTime.Sub(c.getLockTime(version)).Milliseconds())
+		dueAt = max(dueAt, retainUntil+c.Map.TimeGaps.SumSince(version.findLockStart()).Milliseconds())
 	}
 	// The version at index took this one beyond the number that the rule keeps.
 	if index := newerCount - 1 - check.NewerNoncurrentVersions; check.NewerNoncurrentVersions > 0 && index >= 0 && index < len(value.Versions) {
@@ -132,7 +175,7 @@ func (v *Value) findLatestTrashTime() (latest int64) {
 
 // FindExpiryStage returns the stage of the expiry of version, which has newerCount newer versions in value.
 func (c Clock) FindExpiryStage(versioning Versioning, value *Value, version *Descriptor, newerCount int) ExpiryStage {
-	current := value.FindCurrent()
+	current, versioning := value.FindCurrent(), value.InferVersioning(versioning)
 	switch {
 	case newerCount == 0 && !version.IsDeleteMarker && (versioning == VersioningEnabled || versioning != Unversioned && !version.IsNull):
 		return StageAddMarker

@@ -16,7 +16,7 @@ import (
 const (
 	VersioningDocument = "versioning"
 	LockDocument       = "object-lock"
-	LifecycleDocument  = "lifecycle"
+	LifecycleDocument  = catalog.LifecycleDocument
 	// NotificationDocument needs rpc.GateEvents.
 	NotificationDocument = "notification"
 )
@@ -52,7 +52,7 @@ type Configuration struct {
 	// Lock and StoredLifecycle are nil if their documents are absent.
 	Lock            *LockConfiguration
 	StoredLifecycle *lifecycle.Configuration
-	// Lifecycle holds the rules in force. It is nil while an import suspends them.
+	// Lifecycle holds the rules in force. It is nil while an import or a restore of the controllers suspends them.
 	Lifecycle *lifecycle.Configuration
 	// Notifications has no rules if its document is absent.
 	Notifications event.Configuration
@@ -132,5 +132,5 @@ func EncodeLifecycle(rules *lifecycle.Configuration) ([]byte, error) {
 
 // HasLifecycle reports whether bucket has a lifecycle configuration that is in force.
 func HasLifecycle(bucket *catalog.Bucket) bool {
-	return bucket.Configurations[LifecycleDocument] != nil && !bucket.Import.SuspendsLifecycle()
+	return bucket.Configurations[LifecycleDocument] != nil && !bucket.Import.SuspendsLifecycle() && !bucket.GetUnconfirmed().HasLifecycle
 }

@@ -78,7 +78,8 @@ type Descriptor struct {
 	TrashedBy RemovalKind
 	// WasAdded marks the trash entry of a delete marker that an expiry added. Restoring the entry removes the marker.
 	WasAdded bool
-	// ClusterTimeLag is the number of whole seconds by which cluster time was behind Timestamp at the commit.
+	// ClusterTimeLag is the number of whole seconds by which cluster time was behind Timestamp at the commit, or at the request
+	// for its retention if that is more.
 	ClusterTimeLag uint32
 	// ClusterTimeAge is the number of whole seconds for which the coordinator had not seen cluster time advance when it issued
 	// Timestamp or NoncurrentSince, whichever is more. It is 0 before cluster version 3.
@@ -127,7 +128,7 @@ type OpenUpload struct {
 	Attributes        Attributes
 	// PartByteCount is the size of the acknowledged parts. It includes replaced ones, which stay on disk until the upload closes.
 	PartByteCount int64
-	// ClusterTimeAge is as in a descriptor.
+	// ClusterTimeAge is as in a descriptor. With a retention, it also covers the ClusterTimeLag of one.
 	ClusterTimeAge uint32
 }
 

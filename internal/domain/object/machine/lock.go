@@ -37,9 +37,13 @@ func (u *update) checkNewLock(lock Lock) error {
 		return nil
 	case u.configuration.Lock == nil:
 		return NewMissingLockError()
-	case lock.Retention.Mode != NoRetention && !lock.Retention.isActive(u.input.ClusterTime):
-		return NewError(CodeInvalidArgument, "retain_until=%s is not in the future",
-			time.UnixMilli(lock.Retention.RetainUntil).UTC().Format(time.RFC3339))
+	}
+	return u.checkNewRetention(lock.Retention)
+}
+
+func (u *update) checkNewRetention(retention Retention) error {
+	if retention.Mode != NoRetention && !retention.isActive(u.input.ClusterTime) {
+		return NewError(CodeInvalidArgument, "retain_until=%s is not in the future", time.UnixMilli(retention.RetainUntil).UTC().Format(time.RFC3339))
 	}
 	return nil
 }

@@ -32,7 +32,7 @@ func (c Clock) FindDueClass(
 	rules *lifecycle.Configuration, name string, version *Descriptor, newerCount int,
 ) (class lifecycle.StorageClass, ruleID string) {
 	subject := version.MakeLifecycleVersion(name, newerCount, false)
-	return rules.FindDueClass(subject, c.Map.Settings.LifecycleDay, c.getTimeSince(findAgeStart(subject)))
+	return rules.FindDueClass(subject, c.Map.Settings.LifecycleDay, c.getPassedTime(findAgeStart(subject)))
 }
 
 // transitionVersion takes no attribute from its issuer, so it keeps the tags, the ACL and the lock that the version has by now.

@@ -1,0 +1,16 @@
+package catalog
+
+// LifecycleDocument is the name of the lifecycle rules in Bucket.Configurations.
+const LifecycleDocument = "lifecycle"
+
+// GetUnconfirmed returns the zero value for a confirmed bucket.
+func (b *Bucket) GetUnconfirmed() UnconfirmedOrders {
+	if b.Unconfirmed == nil {
+		return UnconfirmedOrders{}
+	}
+	return *b.Unconfirmed
+}
+
+// IsTrashRetained reports whether the trash of b awaits a confirmation. The lost controllers may have had a longer
+// retention, or a tripped breaker. A purge order of such a bucket has followed the restore.
+func (b *Bucket) IsTrashRetained() bool { return b.Unconfirmed != nil && b.State != BucketPurging }
