@@ -105,8 +105,13 @@ var gatewayGroups = []mutationGroup{
 	{[]string{"internal/replication/register"}, []mutation{
 		{"arrival-refuses-overtaken-write", "replication/register", "evaluateUpdate", "c.isOvertaken(history, update)", "false"},
 		{"arrival-includes-transit", "replication/register", "getSendTime", "min(u.Timing.SentAt.Time, u.receivedAt.Time)", "u.receivedAt.Time"},
+		{"arrival-includes-clock-error", "replication/register", "getEarliestSendTime", "-u.Timing.MaxClockError", ""},
+		{"arrival-renews-clock-reading", "replication/register", "attemptWrite", "c.needsClockReading(observed.Ballot.Device)", "false"},
+		{"arrival-outlasts-time-step", "replication/register", "convertArrival", "min(lowestOffset, ", "max(lowestOffset, "},
+		{"arrival-before-start-is-unknown", "replication/register", "findLowest", "since >= o.knownSince", "true"},
+		{"arrival-uses-highest-offset", "replication/register", "recordArrival", ", c.server.referenceOffsets.highestRecent.Load()", ""},
 		{"arrival-uses-monotonic-clock", "replication/register", "convertArrival", "arrival.Ballot == c.ballot", "false"},
-		{"arrival-is-not-in-future", "replication/register", "convertArrival", "ReferenceTime, 0)", "ReferenceTime, -1<<40)"},
+		{"arrival-is-not-in-future", "replication/register", "convertArrival", "), update.receivedAt.Time)", "), 1<<60)"},
 		{"arrival-never-decreases", "replication/register", "recordArrival", "history.LatestArrival != nil", "false"},
 		{"arrival-outlasts-tombstone", "replication/register", "getContents", "v.markers.ReclaimedWrittenAt != 0", "false"},
 		{"arrival-outlasts-install", "replication/register", "switchPartLocked", "request.ReclaimedWrittenAt", "0"},
@@ -121,8 +126,11 @@ var gatewayGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/s3"}, []mutation{
 		{"arrival-orders-bucket-changes", "service/s3", "checkArrivalOrder", "changedAt > t.initialRevision", "changedAt < 0"},
+		{"arrival-follows-bucket-creation", "service/s3", "authorize", "t.checkBucketAge()", "error(nil)"},
 	}},
 	{[]string{"internal/domain/object"}, []mutation{
+		{"overtaken-version-is-not-deferred", "domain/object", "guardAgainstAbandonment", " && h.configuration.Versioning == Unversioned", ""},
+		{"deferred-write-adds-no-version", "replication/register", "applyCommand", "d.ignoresArrivals && outcome.KeepsHistory", "false"},
 		{"work-limit-is-per-segment", "domain/object", "finishSegment", "min(r.byteCount, workSegmentSize)", "r.byteCount"},
 		{"reserved-id-is-newest", "domain/object/machine", "checkReservedID", "reserved.Timestamp <= u.value.LastTimestamp", "false"},
 		{"reserved-id-precedes-commit", "domain/object", "ReserveVersionID", "r.isCommitting && !selector.IsNull", "false"},

@@ -274,6 +274,12 @@ func (m *Map) TenantCount() int { return m.tenants.Len() }
 // BucketCount returns the number of buckets in any state.
 func (m *Map) BucketCount() int { return m.buckets.Len() }
 
+// FindLastBucketID returns the highest ID among the buckets, or 0.
+func (m *Map) FindLastBucketID() BucketID {
+	id, _, _ := m.buckets.Max()
+	return id
+}
+
 func iterateSlice[T any](values []*T) iter.Seq[*T] {
 	return func(yield func(*T) bool) {
 		for _, value := range values {

@@ -36,10 +36,11 @@ type FollowerConfig struct {
 // Follower implements catalog.Source by following the controllers. Create it, give ResolveAddress
 // to the RPC endpoint, then call Start.
 type Follower struct {
-	config  FollowerConfig
-	client  *Client
-	history History
-	lease   CatalogLease
+	config     FollowerConfig
+	client     *Client
+	history    History
+	lease      CatalogLease
+	bucketAges bucketAges
 	// runtime is replaced in tests.
 	runtime sched.Runtime
 
@@ -104,6 +105,7 @@ func NewFollower(config FollowerConfig) (*Follower, error) {
 	f.runtime = sched.System{}
 	now := f.runtime.BootNow()
 	f.clock.Store(&clockSample{clusterTime: time.UnixMilli(0), referenceTime: time.Now(), advancedAt: now, receivedAt: now})
+	f.bucketAges.recordLastBucket(m.FindLastBucketID(), now)
 	f.syncs = NewCoalescer(minSyncInterval, f.syncOnce)
 	f.lifetime, f.cancel = context.WithCancel(context.Background())
 	return f, nil
@@ -326,6 +328,7 @@ func (f *Follower) publishLocked(m *catalog.Map, deltas [][]byte) error {
 	if f.lifetime.Err() != nil {
 		return rpc.Errorf(rpc.CodeUnavailable, "the follower is closed")
 	}
+	f.bucketAges.recordLastBucket(m.FindLastBucketID(), f.runtime.BootNow())
 	previous := f.published.Swap(&publication{m, make(chan struct{})})
 	close(previous.superseded)
 	for _, notify := range f.subscribers {

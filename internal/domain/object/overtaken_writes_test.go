@@ -29,20 +29,45 @@ func (f *fixture) startOvertakenPut(data, current []byte) (finishPut func() (Put
 }
 
 func TestOvertakenPutPrecedesNextOverwrite(t *testing.T) {
-	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+	runWithBothPolicies(t, func(_ *testing.T, f *fixture) {
 		overtaken, next := f.makeData(100), f.makeData(100)
 		finishPut := f.startOvertakenPut(overtaken, f.makeData(100))
 		testutil.MustSucceed(f.gateway.Delete(DeleteInput{Target: f.receiveRequest()}))
 		testutil.MustSucceed(finishPut())
 		f.checkHead("", CodeNoSuchKey)
 
-		f.updateBucket(setVersioning(VersioningEnabled))
 		finishPut = f.startOvertakenPut(overtaken, f.makeData(100))
 		testutil.MustSucceed(f.gateway.Put(PutInput{Target: f.receiveRequest(), Payload: makePayload(next)}))
-		f.checkContents(GetInput{VersionID: testutil.MustSucceed(finishPut()).VersionID}, overtaken)
+		testutil.MustSucceed(finishPut())
 		f.checkContents(GetInput{}, next)
-		checkEqual(t, "version_count", len(f.readValue().Versions), 3)
 	})
+}
+
+// A noncurrent version would become current after the deletion of the next one.
+func TestOvertakenPutAddsNoVersion(t *testing.T) {
+	for name, isEnabledDuringWait := range map[string]bool{"enabled before": false, "enabled during the wait": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+				if !isEnabledDuringWait {
+					f.updateBucket(setVersioning(VersioningEnabled))
+				}
+				current := f.makeData(100)
+				finishPut := f.startOvertakenPut(f.makeData(100), current)
+				if isEnabledDuringWait {
+					f.updateBucket(setVersioning(VersioningEnabled))
+				} else {
+					startedAt := f.runtime.Now()
+					_, _ = finishPut() // The result is checked below.
+					checkEqual(t, "wait for the refusal", f.runtime.Now().Sub(startedAt), 0)
+				}
+				next := testutil.MustSucceed(f.gateway.Put(PutInput{Target: f.receiveRequest(), Payload: makePayload(f.makeData(100))}))
+				_, err := finishPut()
+				checkCode(t, err, CodeSlowDown)
+				testutil.MustSucceed(f.gateway.Delete(DeleteInput{Target: f.receiveRequest(), VersionID: next.VersionID}))
+				f.checkContents(GetInput{}, current)
+			})
+		})
+	}
 }
 
 // A key with one write per second has a gap of 3 s in 5% of the cases.

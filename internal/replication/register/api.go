@@ -54,6 +54,8 @@ type Outcome struct {
 	NeedsIndexSpace bool
 	// IsRedundantDelete means that Next is nil because the command has deleted something that is absent.
 	IsRedundantDelete bool
+	// KeepsHistory means that the effect of the command can reappear after a later overwrite, so it is refused if it is overtaken.
+	KeepsHistory bool
 }
 
 // Feed receives the changes of the partitions that a node coordinates. No method but WaitUntilFed blocks.
@@ -134,7 +136,7 @@ type Change struct {
 	Request TimedRequest
 	// MayUndoWrites refuses the write if its key has one that arrived over MaxReordering after Request.
 	MayUndoWrites bool
-	// IsOverwrite means that Command has no condition, and replaces the current value. In place of that refusal, such a
+	// IsOverwrite means that Command has no condition, and replaces the current value without a trace. In place of that refusal, such a
 	// write waits for the next one of its kind, and is applied directly before it.
 	IsOverwrite bool
 }

@@ -18,4 +18,6 @@ type requestTiming struct {
 	SinceFirstByte, SinceLastByte int64
 	// These fields are those of the Change.
 	MayUndoWrites, IsOverwrite bool
+	// MaxClockError is the most by which SentAt is too late. It is zero before rpc.GateClockErrorBound.
+	MaxClockError int64
 }

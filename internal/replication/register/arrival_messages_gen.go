@@ -62,8 +62,8 @@ func (z clockReading) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *requestTiming) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, z.SentAt.ClockID)
@@ -72,6 +72,7 @@ func (z *requestTiming) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.SinceLastByte)
 	o = msgp.AppendBool(o, z.MayUndoWrites)
 	o = msgp.AppendBool(o, z.IsOverwrite)
+	o = msgp.AppendInt64(o, z.MaxClockError)
 	return
 }
 
@@ -150,6 +151,14 @@ func (z *requestTiming) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MaxClockError, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxClockError")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -164,6 +173,6 @@ func (z *requestTiming) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *requestTiming) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
 	return
 }

@@ -15,46 +15,16 @@ import (
 // An absent key inherits the time of the latest tombstone that its partition has reclaimed, because that may have been its own.
 //
 // All times are converted to the coordinator's monotonic clock. Only an Arrival of an earlier ballot needs reference time.
+// Every error of a conversion makes the write that is checked appear earlier, and the writes of the record later.
 
 // MaxReordering is below the shortest timeout, of 1 s, that common S3 clients can be given. The margin covers
 // a body that fills the receive window: its sender fills the rest only after a TCP probe timeout of over 200 ms.
 const MaxReordering = 600 * time.Millisecond
 
-// clockDriftDivisor bounds the drift between two monotonic clocks. NTP slews each by at most 500 ppm.
-const clockDriftDivisor = 1000
+var errOvertaken = rpc.Errorf(rpc.CodeOverloaded, "the write was delayed, and a later request has since changed its key")
 
 // RequestAge holds the durations since the first and the last byte of a request reached the host of its gateway.
 type RequestAge struct{ SinceFirstByte, SinceLastByte time.Duration }
-
-// clockSample is a reading of a node's clock that was taken after requestedAt, a local BootNow.
-type clockSample struct {
-	reading     clockReading
-	requestedAt time.Time
-}
-
-// computeUpperBound returns a time that the node's clock has not passed at the local BootNow now.
-func (s clockSample) computeUpperBound(now time.Time) clockReading {
-	if s.reading.ClockID == 0 {
-		return clockReading{}
-	}
-	elapsed := now.Sub(s.requestedAt)
-	return clockReading{ClockID: s.reading.ClockID, Time: s.reading.Time + (elapsed + elapsed/clockDriftDivisor).Milliseconds()}
-}
-
-// recordClock keeps the sample that gives the lower bound, unless that is older than sequenceLifetime.
-func (c *Client) recordClock(device ring.DeviceID, sample clockSample) {
-	if sample.reading.ClockID == 0 {
-		return
-	}
-	node := c.getKnownNode(device)
-	node.mutex.Lock()
-	defer node.mutex.Unlock()
-	known := node.clock.computeUpperBound(sample.requestedAt)
-	isOld := sample.requestedAt.Sub(node.clock.requestedAt) > sequenceLifetime
-	if isOld || known.ClockID != sample.reading.ClockID || sample.reading.Time <= known.Time {
-		node.clock = sample
-	}
-}
 
 // ComputeMaxCheckDuration returns the time for which a check of the metadata of refs counts as work: 1 ms for each MiB.
 func ComputeMaxCheckDuration(refs []blob.Ref) time.Duration {
@@ -82,10 +52,15 @@ func (c *Client) makeTiming(m *catalog.Map, w *writeState, coordinator ring.Devi
 	age, node := w.request.MeasureAge(), c.getKnownNode(coordinator)
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
-	return &requestTiming{
-		SentAt: node.clock.computeUpperBound(now), MayUndoWrites: w.mayUndoWrites, IsOverwrite: w.isOverwrite,
+	bounds := node.clock.advanceTo(now)
+	timing := &requestTiming{
+		SentAt: clockReading{bounds.clockID, bounds.upper.Milliseconds()}, MayUndoWrites: w.mayUndoWrites, IsOverwrite: w.isOverwrite,
 		SinceFirstByte: age.SinceFirstByte.Milliseconds(), SinceLastByte: age.SinceLastByte.Milliseconds(),
 	}
+	if m.ClusterVersion.Permits(rpc.GateClockErrorBound) {
+		timing.MaxClockError = bounds.upper.Milliseconds() - bounds.lower.Milliseconds()
+	}
+	return timing
 }
 
 func (s *Server) readClock() clockReading {
@@ -93,7 +68,7 @@ func (s *Server) readClock() clockReading {
 	return clockReading{ClockID: max(uint32(s.clockOrigin.UnixNano()), 1), Time: elapsed.Milliseconds()}
 }
 
-// getSendTime returns the clockReading.Time to which the ages of u.Timing refer. It includes a delay in the network or in a socket.
+// getSendTime returns the latest clockReading.Time to which the ages of u.Timing can refer. It includes a delay in the network or in a socket.
 func (u *queuedUpdate) getSendTime() int64 {
 	if u.Timing.SentAt.ClockID != u.receivedAt.ClockID {
 		return u.receivedAt.Time
@@ -101,21 +76,37 @@ func (u *queuedUpdate) getSendTime() int64 {
 	return min(u.Timing.SentAt.Time, u.receivedAt.Time)
 }
 
-// convertArrival returns arrival as a clockReading.Time. No error of reference time can move it beyond the receipt of update.
-func (c *coordinator) convertArrival(arrival *Arrival, update *queuedUpdate) int64 {
+// getEarliestSendTime is the counterpart of getSendTime. Without a reading of this clock, the ballot of the attempt
+// shows only that it was sent after the start of this process.
+func (u *queuedUpdate) getEarliestSendTime() int64 {
+	if u.Timing.SentAt.ClockID != u.receivedAt.ClockID {
+		return 0
+	}
+	return min(u.Timing.SentAt.Time-u.Timing.MaxClockError, u.receivedAt.Time)
+}
+
+// convertArrival returns an upper bound of arrival as a clockReading.Time, provided that arrival follows the clockReading.Time since.
+// No error of reference time can move it beyond the receipt of update.
+func (c *coordinator) convertArrival(arrival *Arrival, update *queuedUpdate, since int64) int64 {
 	if arrival.Ballot == c.ballot {
 		return arrival.CoordinatorTime
 	}
-	return update.receivedAt.Time - max(update.receivedReferenceTime-arrival.ReferenceTime, 0)
+	lowestOffset, isKnown := c.server.referenceOffsets.findLowest(since)
+	if !isKnown {
+		return update.receivedAt.Time
+	}
+	return min(arrival.ReferenceTime-min(lowestOffset, update.getReferenceOffset()), update.receivedAt.Time)
 }
+
+func (u *queuedUpdate) getReferenceOffset() int64 { return u.receivedReferenceTime - u.receivedAt.Time }
 
 // isOvertaken reports whether history has a write that the client of update may have sent after a timeout.
 func (c *coordinator) isOvertaken(history *History, update *queuedUpdate) bool {
 	if update.Timing == nil || !update.Timing.MayUndoWrites || history.LatestArrival == nil {
 		return false
 	}
-	completedAt := update.getSendTime() - update.Timing.SinceLastByte
-	return c.convertArrival(history.LatestArrival, update)-completedAt > MaxReordering.Milliseconds()
+	overtakenAfter := update.getEarliestSendTime() - update.Timing.SinceLastByte + MaxReordering.Milliseconds()
+	return c.convertArrival(history.LatestArrival, update, overtakenAfter) > overtakenAfter
 }
 
 // recordArrival follows the application of update to the record that has history.
@@ -125,9 +116,8 @@ func (c *coordinator) recordArrival(history *History, update *queuedUpdate) {
 	}
 	latest := update.getSendTime() - update.Timing.SinceFirstByte
 	if history.LatestArrival != nil {
-		latest = max(latest, c.convertArrival(history.LatestArrival, update))
+		latest = max(latest, c.convertArrival(history.LatestArrival, update, latest))
 	}
-	history.LatestArrival = &Arrival{
-		Ballot: c.ballot, CoordinatorTime: latest, ReferenceTime: update.receivedReferenceTime - (update.receivedAt.Time - latest),
-	}
+	offset := max(update.getReferenceOffset(), c.server.referenceOffsets.highestRecent.Load())
+	history.LatestArrival = &Arrival{Ballot: c.ballot, CoordinatorTime: latest, ReferenceTime: latest + offset}
 }

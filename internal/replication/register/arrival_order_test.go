@@ -54,15 +54,24 @@ func (c *scriptedCluster) requireCommitCode(request timedRequest, value uint64, 
 	register.RequireCode(c.t, c.runTask(c.gateway, func() error { return request.commitValue(c.gateway, value) }), expected)
 }
 
+func (c *scriptedCluster) setReferenceOffset(offset time.Duration) {
+	c.gateway.Source.ReferenceOffset = offset
+	for _, node := range c.Nodes {
+		node.Source.ReferenceOffset = offset
+	}
+}
+
 func TestDelayedWriteUndoesNoLaterWrite(t *testing.T) {
 	for name, injectFault := range map[string]func(*scriptedCluster){
 		"none":     func(*scriptedCluster) {},
 		"takeover": func(c *scriptedCluster) { c.Nodes[0].Process.Kill() },
 		"step of reference time": func(c *scriptedCluster) {
-			c.gateway.Source.ReferenceOffset = time.Hour
-			for _, node := range c.Nodes {
-				node.Source.ReferenceOffset = time.Hour
-			}
+			c.setReferenceOffset(time.Hour)
+		},
+		"takeover after a step of reference time": func(c *scriptedCluster) {
+			c.setReferenceOffset(time.Hour)
+			c.World.RunFor(3 * time.Second)
+			c.Nodes[0].Process.Kill()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -106,6 +115,39 @@ func TestAbsentKeyInheritsTimeOfReclaimedTombstone(t *testing.T) {
 	}
 }
 
+func TestStepOfReferenceTimeHidesNoReclaimedTombstone(t *testing.T) {
+	for name, restartedNodes := range map[string][]ring.NodeID{"same processes": nil, "restart": {1, 2, 3}} {
+		t.Run(name, func(t *testing.T) {
+			c := newScriptedCluster(t, swapMachine{})
+			abandoned := c.receiveRequest()
+			c.World.RunFor(time.Second)
+			c.requireCommitCode(c.receiveRequest(), 0, 0)
+			c.requireNoError(c.takeCheckpoint())
+			for _, id := range []ring.NodeID{1, 2, 3} {
+				c.removeRecords(id)
+			}
+			c.World.RunFor(5 * time.Second)
+			c.restartProcesses(restartedNodes...)
+			c.setReferenceOffset(5 * time.Second)
+			c.World.RunFor(5 * time.Second)
+			c.requireCommitCode(abandoned, 1, rpc.CodeOverloaded)
+			c.requireValue(firstKey, 0)
+			c.requireCommitCode(c.receiveRequest(), 2, 0)
+		})
+	}
+}
+
+// A late reply of the controllers sets the reference time of one node back.
+func TestArrivalFromClockThatFellBehindRefusesDelayedWrite(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	abandoned := c.receiveRequest()
+	c.World.RunFor(time.Second)
+	c.Nodes[0].Source.ReferenceOffset = -time.Second
+	c.requireCommitCode(c.receiveRequest(), 2, 0)
+	c.Nodes[0].Process.Kill()
+	c.requireCommitCode(abandoned, 1, rpc.CodeOverloaded)
+}
+
 func TestWritesThatWaitInOrderAreAccepted(t *testing.T) {
 	c := newScriptedCluster(t, swapMachine{})
 	requests := make([]timedRequest, 10)
@@ -130,9 +172,51 @@ func TestArrivalFromClockThatWasAheadRefusesNoPromptWrite(t *testing.T) {
 	c.requireCommitCode(c.receiveRequest(), 2, 0)
 }
 
+// readFor keeps the sequence number that c.gateway has of the coordinator recent, without a reading of its clock.
+func (c *scriptedCluster) readFor(duration time.Duration, expected uint64) {
+	for endsAt := c.World.Now().Add(duration); c.World.Now().Before(endsAt); {
+		c.World.RunFor(2 * time.Second)
+		c.requireValue(firstKey, expected)
+	}
+}
+
 func TestDelayBetweenGatewayAndCoordinatorCounts(t *testing.T) {
+	for name, prepareGateway := range map[string]func(*scriptedCluster){
+		"recent reading": func(c *scriptedCluster) { c.writeValue(firstKey, 1) },
+		"old reading": func(c *scriptedCluster) {
+			c.writeValue(firstKey, 1)
+			c.readFor(20*time.Minute, 1)
+		},
+		"slow reading": func(c *scriptedCluster) {
+			c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+				if method.Name == "register.observe" {
+					return time.Second, false
+				}
+				return 0, false
+			}
+			c.writeValue(firstKey, 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newScriptedCluster(t, swapMachine{})
+			prepareGateway(c)
+			checkDelayBeforeCoordinator(t, c)
+		})
+	}
+}
+
+func TestOldClockReadingRefusesNoPromptWrite(t *testing.T) {
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
+	c.readFor(20*time.Minute, 1)
+	reader := c.gateway
+	c.gateway = c.NewClient(rpc.RoleGateway)
+	c.requireCommitCode(c.receiveRequest(), 2, 0)
+	c.gateway = reader
+	c.requireCommitCode(c.receiveRequest(), 3, 0)
+}
+
+func checkDelayBeforeCoordinator(t *testing.T, c *scriptedCluster) {
 	paused, delayedCount := c.NewClient(rpc.RoleGateway), 0
 	// The reply to the first write has no clock, and must not erase its gateway's sample.
 	c.gateway, paused = paused, c.gateway

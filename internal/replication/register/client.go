@@ -56,7 +56,9 @@ type knownNode struct {
 	mutex sync.Mutex
 	// sample is the last sequence number from the node.
 	sample sequenceSample
-	clock  clockSample
+	clock  clockBounds
+	// clockObservedAt is the BootNow of the last reply to an observeRequest.
+	clockObservedAt time.Time
 	// acknowledgments holds the finished writes that the node has yet to learn of.
 	acknowledgments []blob.ID
 }
@@ -217,7 +219,7 @@ func (c *Client) observePrimary(partition ring.PartitionID, request observeReque
 	if err != nil {
 		return version.Version{}, err
 	}
-	c.recordClock(reply.Observed.Ballot.Device, clockSample{reading: reply.Clock, requestedAt: requestedAt})
+	c.recordClock(reply.Observed.Ballot.Device, reply.Clock, requestedAt, true)
 	c.recordObservation(partition, reply, sentAt)
 	return reply.Observed, nil
 }

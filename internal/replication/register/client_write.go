@@ -126,7 +126,7 @@ func (c *Client) runAttempts(w *writeState, change Change) ([]byte, error) {
 			w.copies.Receipts = nil
 			err = rpc.Errorf(rpc.CodeConflict, "the copies of a blob do not meet the write rule")
 		case reply.Status == statusOvertaken:
-			return nil, rpc.Errorf(rpc.CodeOverloaded, "the write was delayed, and a later request has since changed its key")
+			return nil, errOvertaken
 		case reply.Status == statusUnlisted:
 			return nil, rpc.Errorf(rpc.CodeUnavailable, "the listing index is overloaded, and lacks write_id=%x", w.template.ID)
 		default:
@@ -149,6 +149,9 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 		return nil, err
 	}
 	observed, err := c.observe(m, placement, w.observation, deadline)
+	if err == nil && w.request != nil && c.needsClockReading(observed.Ballot.Device) {
+		observed, err = c.observePrimaries(m, placement, w.observation, deadline)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +174,7 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 			c.queueAcknowledgment(observed.Ballot.Device, request.ID)
 		}
 		c.recordSequence(observed.Ballot.Device, reply.Sequence, sentAt)
-		c.recordClock(observed.Ballot.Device, clockSample{reading: reply.Clock, requestedAt: requestedAt})
+		c.recordClock(observed.Ballot.Device, reply.Clock, requestedAt, false)
 		if reply.Status == statusUnlisted {
 			w.template.RetryBound = observed
 		} else if reply.Status != statusHistoryTruncated {

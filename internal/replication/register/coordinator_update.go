@@ -305,6 +305,9 @@ func (c *coordinator) applyCommand(d *draft, input Input, update *queuedUpdate) 
 	if err != nil || outcome.Next == nil {
 		return err
 	}
+	if d.ignoresArrivals && outcome.KeepsHistory {
+		return errOvertaken
+	}
 	if len(outcome.Next.Value) > MaxValueSize+MaxOutboxSize || len(outcome.Result) > maxResultSize {
 		return rpc.Errorf(rpc.CodeInvalid, "key=%v: value_size=%d or result_size=%d exceeds %d or %d bytes",
 			input.Key, len(outcome.Next.Value), len(outcome.Result), MaxValueSize+MaxOutboxSize, maxResultSize)

@@ -29,8 +29,9 @@ type Server struct {
 	feed        Feed
 	node        ring.NodeID
 	// clockOrigin is the BootNow from which a clockReading counts.
-	clockOrigin time.Time
-	devices     ring.DeviceTable[*device]
+	clockOrigin      time.Time
+	referenceOffsets referenceOffsets
+	devices          ring.DeviceTable[*device]
 	// stoppedDevices holds the device.copyPromises of each device that RemoveDisk has removed, until it is served again.
 	stoppedDevices ring.DeviceTable[*device]
 
@@ -60,6 +61,7 @@ type Statistics struct {
 func NewServer(client *Client, disks []Disk, machine Machine, feed Feed) (*Server, error) {
 	s := &Server{environment: client.environment, client: client, blobs: client.blobs, machine: machine, feed: feed}
 	s.clockOrigin = s.environment.Runtime.BootNow()
+	s.sampleReferenceOffset()
 	s.node = s.environment.Maps.Current().FindDevice(disks[0].ID).Node
 	for _, disk := range disks {
 		d, err := openDevice(s.environment.Runtime, disk, s.environment.Maps.Current())

@@ -24,6 +24,7 @@ func (s *Server) runMonitor() {
 	for m := s.environment.Maps.Current(); !s.isResigned.Load(); {
 		runtime.Sleep(sched.Jitter(runtime, min(monitorInterval, m.Settings.CheckpointInterval)))
 		m = s.environment.Maps.Current()
+		s.sampleReferenceOffset()
 		s.suspendOrderedReplicas(m)
 		s.recordDeviceEvents(previous, m)
 		s.feedDroppedChanges(m)

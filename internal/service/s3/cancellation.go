@@ -63,6 +63,19 @@ func (r *request) mayRunLong() bool {
 	return r.exchange.Method == "POST" || size < 0 || size > largeBodySize || r.operation != nil && r.operation.action == access.DeleteBucket
 }
 
+// checkBucketAge refuses a write that may have been meant for an earlier bucket of the same name. The records that
+// would show that it is overtaken have been deleted with that bucket.
+func (t *target) checkBucketAge() error {
+	if !t.request.operation.isWrite() {
+		return nil
+	}
+	_, age := t.request.exchange.MeasureAge()
+	if age > register.MaxReordering && age-t.requester.handler.catalog.MeasureBucketAge(t.bucket.ID) > register.MaxReordering {
+		return newError(object.CodeSlowDown, "The request was delayed, and may have arrived before its bucket was created. Retry it.")
+	}
+	return nil
+}
+
 // maxChangeDelay is register.MaxReordering for the small documents of bucket changes, which need less margin.
 const maxChangeDelay = 900 * time.Millisecond
 

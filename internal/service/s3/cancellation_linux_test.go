@@ -28,6 +28,7 @@ func TestDelayedRequests(t *testing.T) {
 		"long-copy-error": testLongCopyError, "cpp-keep-alive": testCppKeepAlive, "long-copy-version": testLongCopyVersionHeader,
 		"ffmpeg-upload": testFFmpegUpload, "late-ffmpeg-upload": testLateFFmpegUpload, "cpp-memory-wait": testCppKeepAliveDuringMemoryWait,
 		"overtaken-writes": testOvertakenWrites, "overtaken-bucket-changes": testOvertakenBucketChanges,
+		"recreated-bucket":         testWritesBeforeBucketCreation,
 		"pipelined-ffmpeg-uploads": testPipelinedFFmpegUploads, "reordered-ffmpeg-uploads": testReorderedFFmpegUploads,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -123,6 +124,21 @@ func testOvertakenWrites(f *fixture) {
 	f.send("GET", "/key?tagging", "").expect("200", "later")
 	f.send("GET", "/absent", "").expect("404 NoSuchKey")
 	f.send("GET", "/other", "").expect("200", "delayed")
+}
+
+func testWritesBeforeBucketCreation(f *fixture) {
+	early, late := f.newPausedGateway(), f.newPausedGateway()
+	early.sendRequest("PUT", "/key", "abandoned")
+	early.sendRequest("POST", "/key?uploads", "")
+	time.Sleep(clientTimeout)
+	f.send("DELETE", "/key", "").expect("204")
+	f.send("DELETE", "", "").expect("204")
+	f.send("PUT", "", "").expect("200")
+	late.sendRequest("PUT", "/other", "delayed")
+	time.Sleep(clientTimeout)
+	early.checkReplies(ServerOptions{}, "503 SlowDown")
+	late.checkReplies(ServerOptions{}, "200")
+	f.send("GET", "/key", "").expect("404 NoSuchKey")
 }
 
 func testOvertakenBucketChanges(f *fixture) {

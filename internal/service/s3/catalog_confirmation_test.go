@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
@@ -29,6 +30,10 @@ type staleCatalog struct {
 func (c *staleCatalog) Current() *catalog.Map { return c.cached.Load() }
 
 func (c *staleCatalog) HoldsCatalogLease() bool { return false }
+
+func (c *staleCatalog) MeasureBucketAge(id catalog.BucketID) time.Duration {
+	return c.latest.MeasureBucketAge(id)
+}
 
 func (c *staleCatalog) Sync() error { return errors.New("no controller is reachable") }
 

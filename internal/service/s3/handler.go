@@ -32,6 +32,8 @@ type Catalog interface {
 	Sync() error
 	// HoldsCatalogLease reports whether Current reflects every change of a bucket's configuration that has returned.
 	HoldsCatalogLease() bool
+	// MeasureBucketAge returns a duration for which the bucket has certainly existed.
+	MeasureBucketAge(id catalog.BucketID) time.Duration
 }
 
 // Controller changes buckets and access keys. controlapi.Client implements it.

@@ -33,6 +33,9 @@ func (t *target) authorize() (err error) {
 	if t.bucket, err = t.requester.findBucket(t.request.bucketName, expectedOwnerHeader); err != nil {
 		return err
 	}
+	if err = t.checkBucketAge(); err != nil {
+		return err
+	}
 	t.authorizer = authorizer{
 		requester: t.requester, action: action, bucket: t.bucket, key: t.request.key, isProvisional: t.request.operation.authorizesDocument,
 	}
