@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/importer"
 	"ringstore/internal/domain/object"
@@ -32,6 +34,12 @@ type sitePair struct {
 	messages []siteMessage
 	// afterMetadataRead, unless it is nil, runs once between a read of metadata and its reply.
 	afterMetadataRead func(siteClient)
+	// beforeRead, unless it is nil, runs before each read of a version.
+	beforeRead func(siteClient, object.SourceVersion)
+	// readErrors holds the result of each read of some versions.
+	readErrors map[object.VersionID]error
+	// hasBaseProtocol makes each site answer like a release whose replies state no importer.Protocol.
+	hasBaseProtocol bool
 }
 
 type siteMessage struct {
@@ -75,6 +83,10 @@ func (s siteClient) SendChanges(message []byte) ([]byte, error) {
 		return nil, err
 	}
 	reply, err := importer.ApplyChanges(s.environment, s.environment.Maps.Current().FindBucket(s.bucket), message)
+	if err == nil && s.hasBaseProtocol {
+		// The tuple of such a reply has three fields.
+		reply[0] = msgp.AppendArrayHeader(nil, 3)[0]
+	}
 	return reply, s.crossNetwork(err)
 }
 
@@ -109,6 +121,9 @@ func (s siteClient) ReadMetadata(name string, version object.SourceVersion) (*ob
 }
 
 func (s siteClient) OpenVersion(name string, version object.SourceVersion) (*object.SourceContents, func(), error) {
+	if s.beforeRead != nil {
+		s.beforeRead(s, version)
+	}
 	target := object.Target{Bucket: s.bucket, Name: name, Authorizer: registertest.Authorizer{}}
 	output, err := s.objects.Get(object.GetInput{Target: target, VersionID: version.ID})
 	var data bytes.Buffer
@@ -120,6 +135,8 @@ func (s siteClient) OpenVersion(name string, version object.SourceVersion) (*obj
 		return nil, nil, s.crossNetwork(importer.ErrVanished)
 	} else if err != nil {
 		return nil, nil, errSourceUnavailable
+	} else if err := s.readErrors[version.ID]; err != nil {
+		return nil, nil, err
 	}
 	return &object.SourceContents{
 		Attributes: object.Attributes{Tags: output.Tags, Lock: output.Lock},

@@ -198,14 +198,11 @@ func (m *siteModel) runTaskUntil(check func() error) {
 func (m *siteModel) waitForSite(site int) {
 	(&importModel{gateway: m.gateway, bucket: m.sites.buckets[site]}).waitForRun()
 	m.world.RunFor(10 * time.Second)
-	m.runUntil(importTimeout, func() (err error) {
-		m.admin.Run(time.Minute, func() {
-			var status *stream.Status
-			status, err = stream.FetchStatus(m.admin.getEnvironment(), m.newClients(m.admin).records, m.getImport(1-site).Link.Target)
-			if err == nil && (status.EventCount > 0 || status.HasGap) {
-				err = fmt.Errorf("site=%d has status=%+v", 1-site, status)
-			}
-		})
+	m.runUntil(importTimeout, func() error {
+		status, err := m.fetchLinkStatus(1 - site)
+		if err == nil && (status.EventCount > 0 || status.HasGap) {
+			err = fmt.Errorf("site=%d has status=%+v", 1-site, status)
+		}
 		return err
 	})
 }
@@ -427,7 +424,7 @@ func TestMirroredDeleteRespectsLocksPausesAndTrash(t *testing.T) {
 		}
 		return nil
 	})
-	s.waitForSite(1)
+	s.requireDeferral("Object Lock")
 	s.requireStatus(1, held, "REPLICA")
 }
 
@@ -441,8 +438,10 @@ func TestMirroredDeleteRespectsLegalHold(t *testing.T) {
 	s.setLegalHold(id, false)
 	s.removeVersion(0, id)
 	s.sites.isCut = false
-	s.waitForSite(1)
+	s.requireDeferral("legal hold")
 	s.requireStatus(1, id, "REPLICA")
+	s.requireResult("", func() error { return s.objects.PutLegalHold(s.makeTarget(1, siteKey), id, false) })
+	s.requireStatus(1, id, "absent")
 }
 
 // The hold is on, off and on again. A backfill that has read "off" must not outlast the event that changes nothing.

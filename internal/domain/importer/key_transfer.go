@@ -27,6 +27,8 @@ type keyTransfer struct {
 	history []object.SourceVersion
 	// key is nil until it has been read, and after each failure.
 	key *object.KeyImport
+	// attemptCount, unless it is 0, replaces maxAttemptCount.
+	attemptCount int
 }
 
 // importKey stops at a version that a later run may succeed with, so that the order of the versions stays complete.
@@ -132,7 +134,7 @@ func (t *keyTransfer) retryStep(step func() error) error {
 		}
 		// The write may have taken effect.
 		t.key = nil
-		if attempt == maxAttemptCount {
+		if attempt == cmp.Or(t.attemptCount, maxAttemptCount) {
 			return err
 		}
 		retryBackoff.Sleep(t.environment.Runtime, attempt)
@@ -206,6 +208,10 @@ type countingReader struct {
 }
 
 func (r *countingReader) Read(destination []byte) (int, error) {
+	// The repetition of an abandoned transfer must not share the bandwidth with it.
+	if err := r.worker.checkActive(); err != nil {
+		return 0, err
+	}
 	byteCount, err := r.ReadCloser.Read(destination)
 	r.worker.addReport(Report{Counts: Counts{ByteCount: int64(byteCount)}})
 	return byteCount, err

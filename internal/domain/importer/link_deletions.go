@@ -70,11 +70,15 @@ func (d *keyDeletions) classifyDeletion(deletion Deletion) (class controlapi.Rem
 	}
 }
 
-// applyDeletions stops at the first deletion that budget does not cover. d.key is then not nil.
-func (d *keyDeletions) applyDeletions(budget *deletionBudget) error {
+// applyDeletions stops at the first deletion that budget does not cover. d.key is then not nil. It reports and skips one that fails.
+func (d *keyDeletions) applyDeletions(budget *deletionBudget) {
 	for ; len(d.pending) > 0; d.pending = d.pending[1:] {
 		deletion, needsPermit := d.pending[0], false
 		err := d.retryStep(func() error {
+			// A locked version is repeated until its lock ends, and must not count against a breaker each time.
+			if err := d.key.CheckDeletionLock(deletion.ID, deletion.Time); err != nil {
+				return err
+			}
 			class, size := d.classifyDeletion(deletion)
 			needsPermit = class != 0 && !budget.reserveVersion(class, size, d.environment.Runtime.BootNow())
 			if needsPermit {
@@ -87,21 +91,21 @@ func (d *keyDeletions) applyDeletions(budget *deletionBudget) error {
 			}
 			return err
 		})
-		if object.GetCode(err) == object.CodeAccessDenied {
-			d.addFinding(kindExtra, d.name, deletion.ID, err)
-		} else if err != nil || needsPermit {
-			return err
+		if err != nil {
+			d.reportFailedDeletion(deletion.ID, err)
+		} else if needsPermit {
+			return
 		}
 	}
-	return nil
 }
 
 // planPermit returns the volume of the next deletions of keys[:keyCount] that have the class of the first one.
 func planPermit(keys []*keyDeletions) (planned controlapi.BucketRemoval, keyCount int) {
 	for index, key := range keys {
-		for _, deletion := range key.pending {
+		for deletionIndex, deletion := range key.pending {
 			class, size := key.classifyDeletion(deletion)
-			if class == 0 {
+			// applyDeletions has checked the lock of the first.
+			if class == 0 || deletionIndex > 0 && key.key.CheckDeletionLock(deletion.ID, deletion.Time) != nil {
 				continue
 			}
 			if planned.ObjectCount == maxPermitVersionCount || planned.ObjectCount > 0 && planned.ByteCount+size > maxPermitByteCount {
@@ -117,9 +121,13 @@ func planPermit(keys []*keyDeletions) (planned controlapi.BucketRemoval, keyCoun
 	return planned, keyCount
 }
 
-// applyPermittedDeletions applies the rest of keys, each of which applyDeletions has left for a permit.
-func (w *worker) applyPermittedDeletions(keys []*keyDeletions) error {
-	for failureCount := 0; len(keys) > 0; {
+// applyPermittedDeletions applies the rest of keys, which applyDeletions has left for a permit. It reports those that get none.
+func (w *worker) applyPermittedDeletions(keys []*keyDeletions) {
+	for failureCount := 0; ; {
+		keys = slices.DeleteFunc(keys, func(key *keyDeletions) bool { return len(key.pending) == 0 })
+		if len(keys) == 0 {
+			return
+		}
 		planned, keyCount := planPermit(keys)
 		planned.Bucket = w.bucket.ID
 		permit, err := w.requestPermit(planned)
@@ -129,23 +137,19 @@ func (w *worker) applyPermittedDeletions(keys []*keyDeletions) error {
 			continue
 		}
 		if err != nil {
-			return fmt.Errorf("request a permit to delete version_count=%d: %w", planned.ObjectCount, err)
+			err = fmt.Errorf("request a permit for version_count=%d: %w", planned.ObjectCount, err)
+			for _, key := range keys {
+				for _, deletion := range key.pending {
+					key.reportFailedDeletion(deletion.ID, err)
+				}
+			}
+			return
 		}
 		budget := &deletionBudget{deadline: permit.Deadline, unused: planned}
-		err = sched.TryEach(w.environment.Runtime, keyCount, maxChangedKeyConcurrency, func(index int) error {
-			if err := keys[index].applyDeletions(budget); err != nil {
-				return fmt.Errorf("key=%.200q: %w", keys[index].name, err)
-			}
-			return nil
-		})
+		sched.ForEach(w.environment.Runtime, keyCount, maxChangedKeyConcurrency, func(index int) { keys[index].applyDeletions(budget) })
 		w.Controller.ReturnPermit(permit)
 		w.refundPermit(permit, budget.unused)
-		if err != nil {
-			return err
-		}
-		keys = slices.DeleteFunc(keys, func(key *keyDeletions) bool { return len(key.pending) == 0 })
 	}
-	return nil
 }
 
 // requestPermit has no lease. The revision of a catalog in which the run of w is current fences it instead.

@@ -22,6 +22,8 @@ const (
 	changesTimeout = 20 * time.Second
 	// maxChangesNodeCount bounds the nodes on which one call of ApplyChanges tries its message.
 	maxChangesNodeCount = 3
+	// changesAttemptCount bounds the attempts at one change. The Sender repeats a key that fails without delaying the others.
+	changesAttemptCount = 2
 	// A node transfers versions of up to maxTransferByteCount at a time. A larger one than maxBufferedByteCount is streamed, and counts as that.
 	maxTransferByteCount = 512 << 20
 	maxBufferedByteCount = 16 << 20
@@ -42,7 +44,8 @@ func decodeChanges(bucket *catalog.Bucket, message []byte) (changes Changes, _ e
 	return changes, nil
 }
 
-// ApplyChanges has a node execute the message of the other site's Sender. A reply means that it is durable.
+// ApplyChanges has a node execute the message of the other site's Sender. A reply with IsDone means that all is durable,
+// except for the keys that it names. Without IsDone it asks for the same message again.
 func ApplyChanges(environment catalog.Environment, bucket *catalog.Bucket, message []byte) ([]byte, error) {
 	changes, err := decodeChanges(bucket, message)
 	protocol := SelectProtocol(environment.Maps.Current())
@@ -53,13 +56,17 @@ func ApplyChanges(environment catalog.Environment, bucket *catalog.Bucket, messa
 	request := changesRequest{ID: xxh3.HashSeed(message, uint64(run)), Bucket: bucket.ID, Run: run, Changes: changes}
 	nodes, deadline := listServingNodes(environment.Maps.Current()), runtime.Now().Add(changesTimeout)
 	cause := errors.New("no node is in service")
-	for failureCount := 0; failureCount < min(len(nodes), maxChangesNodeCount) && runtime.Now().Before(deadline); {
+	for failureCount, isOverdue := 0, false; failureCount < min(len(nodes), maxChangesNodeCount) && !isOverdue; {
 		node := nodes[(int(request.ID>>32)+failureCount)%len(nodes)]
 		reply, err := applyChangesMethod.Call(runtime, environment.Transport, rpc.NodePeer(uint32(node.ID)), new(request), runtime.Now().Add(callTimeout))
+		isOverdue = !runtime.Now().Before(deadline)
 		switch {
 		case err != nil:
 			cause, failureCount = fmt.Errorf("node=%s: %w", node.Name, err), failureCount+1
-		case reply.IsDone:
+		case reply.IsDone && changes.Protocol == BaseProtocol && reply.hasFailedKeys():
+			// That Sender would discard the events of those keys.
+			return nil, machine.NewError(object.CodeServiceUnavailable, "%s", cmp.Or(reply.listCauses()...))
+		case reply.IsDone, changes.Protocol != BaseProtocol && isOverdue:
 			reply.Protocol = protocol
 			return reply.MarshalMsg(nil)
 		default:
@@ -77,41 +84,27 @@ func (s *Server) handleApplyChanges(_ rpc.Peer, request *changesRequest) (*batch
 		keys := request.Changes.Keys
 		remaining := make([]*keyDeletions, len(keys))
 		err := sched.TryEach(s.environment.Runtime, len(keys), maxChangedKeyConcurrency, func(index int) error {
-			t := &keyTransfer{worker: w, name: keys[index].Name, history: keys[index].Versions}
-			deletions := &keyDeletions{t, keys[index].Deleted}
+			t := &keyTransfer{worker: w, name: keys[index].Name, history: keys[index].Versions, attemptCount: changesAttemptCount}
 			// The versions precede the deletions, because a key with many deletions refuses every older version.
-			isComplete, err := t.applyKeyChanges(&keys[index])
-			if err == nil {
-				err = deletions.applyDeletions(&deletionBudget{})
-			}
-			if err != nil {
-				return fmt.Errorf("key=%.200q: %w", keys[index].Name, err)
-			}
-			if len(deletions.pending) > 0 {
-				remaining[index] = deletions
-			}
-			if !isComplete {
-				w.stateMutex.Lock()
-				defer w.stateMutex.Unlock()
-				w.incompleteKeys = append(w.incompleteKeys, index)
-			}
-			return nil
+			t.applyKeyChanges(index, &keys[index])
+			remaining[index] = &keyDeletions{t, keys[index].Deleted}
+			remaining[index].applyDeletions(&deletionBudget{})
+			return w.checkActive()
 		})
 		if err != nil {
 			return err
 		}
-		return w.applyPermittedDeletions(slices.DeleteFunc(remaining, func(key *keyDeletions) bool { return key == nil }))
+		w.applyPermittedDeletions(remaining)
+		return w.checkActive()
 	})
 }
 
-// applyKeyChanges applies the versions and edits of changes. It skips only what no repetition can achieve.
-func (t *keyTransfer) applyKeyChanges(changes *KeyChanges) (isComplete bool, _ error) {
-	isComplete = true
+// applyKeyChanges applies the versions and edits of changes, which has keyIndex in its message. It reports each failure, because no
+// error shows whether its cause will end.
+func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) {
 	for index, version := range changes.Versions {
-		var isPresent bool
 		err := t.retryStep(func() error {
-			isPresent = t.key.FindVersion(version) != nil
-			if !isPresent {
+			if t.key.FindVersion(version) == nil {
 				byteCount := min(max(version.Size, 1), maxBufferedByteCount)
 				t.transferBytes.Acquire(byteCount, time.Time{})
 				defer t.transferBytes.Release(byteCount)
@@ -127,17 +120,43 @@ func (t *keyTransfer) applyKeyChanges(changes *KeyChanges) (isComplete bool, _ e
 			}
 			return t.key.UpdateVersion(version, source.Attributes)
 		})
-		switch {
-		case err == nil, errors.Is(err, ErrVanished), object.GetCode(err) == object.CodeImportDeleted:
-		case errors.Is(err, ErrUnreadable), classifyFailure(err) == kindConflicting:
-			t.addFinding(classifyFailure(err), t.name, version.ID, err)
-			isComplete = isComplete && isPresent
-		default:
-			return false, err
+		// The deletion of such a version is a later change, which follows in one of the two queues.
+		isDeleted := errors.Is(err, ErrVanished) || object.GetCode(err) == object.CodeImportDeleted && !t.bucket.Import.IsReplica()
+		if err != nil && !isDeleted {
+			t.reportFailedVersion(keyIndex, version.ID, err)
+			t.attemptCount = 1
 		}
 	}
-	return isComplete, t.retryStep(func() error {
+	t.attemptCount = changesAttemptCount
+	// A later message or run aborts the uploads if the key cannot be read now.
+	_ = t.retryStep(func() error {
 		t.key.AbortStaleUploads()
 		return nil
 	})
+}
+
+// reportFailedVersion makes only the first failure of a key a finding.
+func (t *keyTransfer) reportFailedVersion(keyIndex int, id object.VersionID, cause error) {
+	t.stateMutex.Lock()
+	defer t.stateMutex.Unlock()
+	if !slices.Contains(t.incompleteKeys, keyIndex) {
+		t.incompleteKeys = append(t.incompleteKeys, keyIndex)
+		t.report.addReport(makeFindingReport(classifyFailure(cause), t.name, id, cause))
+	}
+}
+
+func (t *keyTransfer) reportFailedDeletion(id object.VersionID, cause error) {
+	t.stateMutex.Lock()
+	defer t.stateMutex.Unlock()
+	t.failedDeletions = append(t.failedDeletions, change{t.name, string(id)})
+	t.report.addReport(makeFindingReport(kindExtra, t.name, id, fmt.Errorf("delete the version: %w", cause)))
+}
+
+func (r *batchReply) hasFailedKeys() bool { return len(r.IncompleteKeys)+len(r.FailedDeletions) > 0 }
+
+func (r *batchReply) listCauses() (causes []string) {
+	for _, finding := range r.Report.Findings {
+		causes = append(causes, fmt.Sprintf("key=%.200q version_id=%s: %s", finding.Name, finding.VersionID, finding.Message))
+	}
+	return causes
 }

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -40,12 +41,16 @@ func (s *Sender) sendMessage(m *catalog.Map, changes Changes) (reply batchReply,
 	changes.Link, changes.Protocol = m.FindBucket(s.Bucket).Import.Link.ID, SelectProtocol(m)
 	// The generated encoder of a struct of plain fields cannot fail.
 	message, _ := changes.MarshalMsg(nil)
-	encoded, err := s.SendChanges(message)
-	if err != nil {
-		return reply, err
-	}
-	if _, err := reply.UnmarshalMsg(encoded); err != nil || !reply.IsDone {
-		return reply, fmt.Errorf("the endpoint has answered with %.64q, expected the reply of a ringstore gateway", encoded)
+	// Only an equal message joins the transfers that are in progress.
+	for !reply.IsDone {
+		encoded, err := s.SendChanges(message)
+		if err != nil {
+			return reply, err
+		}
+		reply = batchReply{}
+		if _, err := reply.UnmarshalMsg(encoded); err != nil || !reply.IsDone && reply.Protocol == BaseProtocol {
+			return reply, fmt.Errorf("the endpoint has answered with %.64q, expected the reply of a ringstore gateway", encoded)
+		}
 	}
 	return reply, checkReceiverProtocol(changes.Protocol, reply.Protocol)
 }
@@ -54,6 +59,12 @@ func (s *Sender) sendMessage(m *catalog.Map, changes Changes) (reply batchReply,
 func (s *Sender) DeliverGap(m *catalog.Map, _ stream.Gap) error {
 	_, err := s.sendMessage(m, Changes{NeedsBackfill: true})
 	return err
+}
+
+func isDeletion(t event.Type) bool { return t == event.Deleted || t == event.Expired }
+
+func isEdit(t event.Type) bool {
+	return t == event.TagsPut || t == event.TagsDeleted || t == event.LockChanged
 }
 
 // groupEvents returns the keys of events, without their Versions.
@@ -65,17 +76,16 @@ func groupEvents(events []event.Event) (keys []KeyChanges) {
 		}
 		key, id := &keys[indexes[e.Name]], object.VersionID(e.Version.ID)
 		key.Sequencer = []byte(max(string(key.Sequencer), string(e.Sequencer)))
-		switch e.Type {
-		case event.Deleted, event.Expired:
+		switch {
+		case isDeletion(e.Type):
 			// A repeated DELETE has an event too, and must not count against the other site's breakers again.
 			if index := slices.IndexFunc(key.Deleted, func(deletion Deletion) bool { return deletion.ID == id }); index >= 0 {
 				key.Deleted[index].Time = max(key.Deleted[index].Time, e.Time)
 			} else {
 				key.Deleted = append(key.Deleted, Deletion{id, e.Time, e.Type == event.Expired})
 			}
-		case event.TagsPut, event.TagsDeleted, event.LockChanged:
+		case isEdit(e.Type):
 			key.Edited = append(key.Edited, id)
-		default:
 		}
 	}
 	return keys
@@ -105,31 +115,67 @@ func (s *Sender) DeliverEvents(m *catalog.Map, events []event.Event) error {
 	if err != nil {
 		return err
 	}
-	isIncomplete, err := s.sendKeys(m, keys)
-	if err != nil || !bucket.Import.IsOpen() {
-		return err
+	outcome, err := s.sendKeys(m, keys)
+	if err == nil && bucket.Import.IsOpen() {
+		err = sched.TryEach(s.Runtime, len(keys), maxChangedKeyConcurrency, func(index int) error {
+			if name := keys[index].Name; !outcome.isIncomplete[name] {
+				return s.Objects.AcknowledgeHistory(catalog.MakeObjectKey(s.Bucket, name), bucket.Import.Link, histories[index])
+			}
+			return nil
+		})
 	}
-	return sched.TryEach(s.Runtime, len(keys), maxChangedKeyConcurrency, func(index int) error {
-		if name := keys[index].Name; !isIncomplete[name] {
-			return s.Objects.AcknowledgeHistory(catalog.MakeObjectKey(s.Bucket, name), bucket.Import.Link, histories[index])
-		}
-		return nil
-	})
+	deferral := &stream.DeferredError{Events: outcome.selectRemainingEvents(events), Causes: outcome.causes}
+	switch {
+	case err != nil || len(deferral.Events) == 0:
+		return err
+	case SelectProtocol(m) == BaseProtocol:
+		// An older node of this cluster would not find deferred events.
+		return errors.New(deferral.Error())
+	}
+	return deferral
 }
 
-// sendKeys returns the names of the keys with a version that the other site has refused for good.
-func (s *Sender) sendKeys(m *catalog.Map, keys []KeyChanges) (isIncomplete map[string]bool, _ error) {
-	isIncomplete = map[string]bool{}
+// deliveryOutcome holds what the other site has not applied.
+type deliveryOutcome struct {
+	// isIncomplete holds the keys with a version or an edit that has failed.
+	isIncomplete map[string]bool
+	isUndeleted  map[change]bool
+	causes       []string
+}
+
+// selectRemainingEvents returns the events to repeat. One event stands for all new versions of a key, and one for the edits of a version.
+func (o *deliveryOutcome) selectRemainingEvents(events []event.Event) (remaining []event.Event) {
+	isSelected := map[change]bool{}
+	for _, e := range events {
+		described := change{Name: e.Name}
+		if isEdit(e.Type) {
+			described.VersionID = e.Version.ID
+		}
+		if isDeletion(e.Type) && o.isUndeleted[change{e.Name, e.Version.ID}] {
+			remaining = append(remaining, e)
+		} else if o.isIncomplete[e.Name] && !isSelected[described] {
+			remaining, isSelected[described] = append(remaining, e), true
+		}
+	}
+	return remaining
+}
+
+func (s *Sender) sendKeys(m *catalog.Map, keys []KeyChanges) (deliveryOutcome, error) {
+	outcome := deliveryOutcome{isIncomplete: map[string]bool{}, isUndeleted: map[change]bool{}}
 	for _, message := range divideKeys(keys) {
 		reply, err := s.sendMessage(m, Changes{Keys: message})
 		if err != nil {
-			return nil, err
+			return outcome, err
 		}
+		outcome.causes = append(outcome.causes, reply.listCauses()...)
 		for index, key := range message {
-			isIncomplete[key.Name] = isIncomplete[key.Name] || slices.Contains(reply.IncompleteKeys, index)
+			outcome.isIncomplete[key.Name] = outcome.isIncomplete[key.Name] || slices.Contains(reply.IncompleteKeys, index)
+		}
+		for _, deletion := range reply.FailedDeletions {
+			outcome.isUndeleted[deletion] = true
 		}
 	}
-	return isIncomplete, nil
+	return outcome, nil
 }
 
 // divideKeys puts the deletions of a key after all of its versions.

@@ -7,7 +7,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
 //msgp:vartuple keyHistory batch batchRequest batchReply progressRequest Progress Report Counts Finding
-//msgp:vartuple Changes KeyChanges Deletion changesRequest
+//msgp:vartuple Changes KeyChanges Deletion changesRequest change
 //msgp:replace machine.VersionID with:string
 //msgp:replace Protocol with:uint8
 //msgp:limit arrays:65536 maps:16
@@ -38,11 +38,16 @@ type batchRequest struct {
 type batchReply struct {
 	Report Report
 	IsDone bool
-	// IncompleteKeys holds the indexes in Changes.Keys of the keys with a version that the site has refused for good.
+	// IncompleteKeys holds the indexes in Changes.Keys of the keys with a version or an edit that is not applied.
 	IncompleteKeys []int
 	// Protocol is that of the site that answers a message of a Sender.
 	Protocol Protocol
+	// FailedDeletions holds the elements of KeyChanges.Deleted that are not applied.
+	FailedDeletions []change
 }
+
+// change names a version of a key.
+type change struct{ Name, VersionID string }
 
 // Changes is a message from one site of a catalog.Link to the other. It may arrive at any later time, and repeatedly.
 type Changes struct {

@@ -1094,8 +1094,8 @@ func (z *batch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *batchReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Report.Counts.MarshalMsg(o)
@@ -1117,6 +1117,13 @@ func (z *batchReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt(o, z.IncompleteKeys[za0002])
 	}
 	o = msgp.AppendUint8(o, uint8(z.Protocol))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FailedDeletions)))
+	for za0003 := range z.FailedDeletions {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.FailedDeletions[za0003].Name)
+		o = msgp.AppendString(o, z.FailedDeletions[za0003].VersionID)
+	}
 	return
 }
 
@@ -1225,6 +1232,57 @@ func (z *batchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FailedDeletions")
+			return
+		}
+		if zb0006 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.FailedDeletions) >= int(zb0006) {
+			z.FailedDeletions = (z.FailedDeletions)[:zb0006]
+		} else {
+			z.FailedDeletions = make([]change, zb0006)
+		}
+		for za0003 := range z.FailedDeletions {
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FailedDeletions", za0003)
+				return
+			}
+			for zb0007 > 0 {
+				z.FailedDeletions[za0003].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FailedDeletions", za0003, "Name")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				z.FailedDeletions[za0003].VersionID, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FailedDeletions", za0003, "VersionID")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1243,7 +1301,10 @@ func (z *batchReply) Msgsize() (s int) {
 	for za0001 := range z.Report.Findings {
 		s += z.Report.Findings[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.IncompleteKeys) * (msgp.IntSize)) + msgp.Uint8Size
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.IncompleteKeys) * (msgp.IntSize)) + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0003 := range z.FailedDeletions {
+		s += 1 + msgp.StringPrefixSize + len(z.FailedDeletions[za0003].Name) + msgp.StringPrefixSize + len(z.FailedDeletions[za0003].VersionID)
+	}
 	return
 }
 
@@ -1347,6 +1408,59 @@ func (z *batchRequest) Msgsize() (s int) {
 	} else {
 		s += z.Batch.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z change) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendString(o, z.VersionID)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *change) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.VersionID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "VersionID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z change) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.VersionID)
 	return
 }
 

@@ -35,8 +35,9 @@ type worker struct {
 	stateMutex sync.Mutex
 	polledAt   time.Time
 	report     Report
-	// incompleteKeys is batchReply.IncompleteKeys.
-	incompleteKeys []int
+	// incompleteKeys and failedDeletions are those of the batchReply.
+	incompleteKeys  []int
+	failedDeletions []change
 }
 
 func (s *Server) handleRunBatch(_ rpc.Peer, request *batchRequest) (*batchReply, error) {
@@ -60,7 +61,9 @@ func (s *Server) pollWorker(request *batchRequest, execute func(*worker) error) 
 	w.stateMutex.Lock()
 	defer w.stateMutex.Unlock()
 	w.polledAt = s.environment.Runtime.Now()
-	return &batchReply{Report: w.report, IsDone: isDone, IncompleteKeys: slices.Clone(w.incompleteKeys)}, nil
+	return &batchReply{
+		Report: w.report, IsDone: isDone, IncompleteKeys: slices.Clone(w.incompleteKeys), FailedDeletions: slices.Clone(w.failedDeletions),
+	}, nil
 }
 
 func (s *Server) openWorker(request *batchRequest, execute func(*worker) error) (*worker, error) {

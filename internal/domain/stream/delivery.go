@@ -36,6 +36,10 @@ type delivery struct {
 	// current is nil, or is the window at the head. groups holds its undelivered events, with those of one key in one group.
 	current *window
 	groups  [][]event.Event
+	// deferral holds the events of current that the Consumer has deferred, until they are stored.
+	deferral DeferredError
+	// retryCount is the number of consecutive windows of deferred events without progress.
+	retryCount int
 }
 
 // run returns when the ballot has ended or the Server is closed.
@@ -74,6 +78,11 @@ func (d *delivery) loadQueue() error {
 		return err
 	}
 	d.firstStored.Store(h.FirstStored)
+	if h.HasDeferredQueue {
+		if err := d.openDeferredQueue(); err != nil {
+			return err
+		}
+	}
 	d.loaded.Set()
 	return nil
 }
@@ -88,7 +97,7 @@ func (d *delivery) runRound() error {
 	if m.IsTargetRemoved(d.target) {
 		return d.eraseQueue()
 	}
-	if count := countRebuilds(m, d.target); count > d.getHeader().RebuildCount {
+	if count := countRebuilds(m, d.target); count > d.getHeader().RebuildCount && !d.isDeferred() {
 		return d.updateHeader(func(h *header) {
 			h.RebuildCount = count
 			h.extendGap(d.runtime.Uint64(), nil, true)
@@ -197,7 +206,7 @@ func (d *delivery) loadWindow(target *catalog.Target) error {
 	if len(w.events) > 0 {
 		d.setFirstEventTime(w.events[0].Time)
 	}
-	d.current, d.groups = &w, groups
+	d.current, d.groups, d.deferral = &w, groups, DeferredError{}
 	return nil
 }
 
@@ -250,7 +259,7 @@ func (d *delivery) deliverWindow(target *catalog.Target) error {
 	err := sched.TryEach(d.runtime, len(d.groups), MaxConcurrency, func(index int) error {
 		for group := &d.groups[index]; len(*group) > 0 && d.isActive() && d.runtime.Now().Before(deadline); {
 			count := min(len(*group), target.BatchSize)
-			if err := d.consumer.DeliverEvents(m, (*group)[:count]); err != nil {
+			if err := d.collectDeferral(d.consumer.DeliverEvents(m, (*group)[:count])); err != nil {
 				return err
 			}
 			*group = (*group)[count:]
@@ -260,5 +269,15 @@ func (d *delivery) deliverWindow(target *catalog.Target) error {
 	if slices.ContainsFunc(d.groups, func(group []event.Event) bool { return len(group) > 0 }) {
 		return err
 	}
-	return d.advanceHead(*d.current, false)
+	eventCount, deferredCount := len(d.current.events), len(d.deferral.Events)
+	if err := d.storeDeferral(); err != nil {
+		return err
+	}
+	if err := d.advanceHead(*d.current, false); err != nil {
+		return err
+	}
+	if d.isDeferred() {
+		d.finishRetry(eventCount, deferredCount)
+	}
+	return nil
 }

@@ -5,7 +5,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -io=false -tests=false -unexported
-//msgp:vartuple appendRequest statusRequest segment header cursor Gap Status
+//msgp:vartuple appendRequest statusRequest segment header cursor Gap Status DeferredStatus
 //msgp:limit arrays:65536 maps:16
 
 // segment holds consecutive encoded event.Event values.
@@ -46,6 +46,8 @@ type header struct {
 	RebuildCount int
 	// Revision is that of a catalog with the buckets and the tenants of all events.
 	Revision catalog.Revision
+	// HasDeferredQueue means that the target has a second header. It needs rpc.GateSiteProtocol1.
+	HasDeferredQueue bool
 }
 
 // Gap stands for events that a Consumer may never receive.
@@ -72,4 +74,13 @@ type Status struct {
 	IsErased bool `json:"-"`
 	// LastError is empty unless the latest delivery has failed.
 	LastError string `json:"last_error,omitempty"`
+	// Deferred is nil unless the Consumer has deferred some of those events.
+	Deferred *DeferredStatus `json:"deferred,omitempty"`
+}
+
+// DeferredStatus describes the events that have failed, and are repeated apart from the others.
+type DeferredStatus struct {
+	EventCount int64 `json:"events"`
+	// Causes holds up to maxCauseCount of the latest failures.
+	Causes []string `json:"causes"`
 }

@@ -15,6 +15,82 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *DeferredStatus) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.EventCount)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Causes)))
+	for za0001 := range z.Causes {
+		o = msgp.AppendString(o, z.Causes[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DeferredStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.EventCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EventCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Causes")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Causes) >= int(zb0002) {
+			z.Causes = (z.Causes)[:zb0002]
+		} else {
+			z.Causes = make([]string, zb0002)
+		}
+		for za0001 := range z.Causes {
+			z.Causes[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Causes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DeferredStatus) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Causes {
+		s += msgp.StringPrefixSize + len(z.Causes[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Gap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -134,14 +210,25 @@ func (z *Gap) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt64(o, z.EventCount)
 	o = msgp.AppendInt64(o, z.DiscardedCount)
 	o = msgp.AppendInt64(o, z.DelayMilliseconds)
 	o = msgp.AppendBool(o, z.HasGap)
 	o = msgp.AppendBool(o, z.IsErased)
 	o = msgp.AppendString(o, z.LastError)
+	if z.Deferred == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt64(o, z.Deferred.EventCount)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Deferred.Causes)))
+		for za0001 := range z.Deferred.Causes {
+			o = msgp.AppendString(o, z.Deferred.Causes[za0001])
+		}
+	}
 	return
 }
 
@@ -202,6 +289,68 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Deferred = nil
+		} else {
+			if z.Deferred == nil {
+				z.Deferred = new(DeferredStatus)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deferred")
+				return
+			}
+			for zb0002 > 0 {
+				z.Deferred.EventCount, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deferred", "EventCount")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deferred", "Causes")
+					return
+				}
+				if zb0003 > z2c18a699limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Deferred.Causes) >= int(zb0003) {
+					z.Deferred.Causes = (z.Deferred.Causes)[:zb0003]
+				} else {
+					z.Deferred.Causes = make([]string, zb0003)
+				}
+				for za0001 := range z.Deferred.Causes {
+					z.Deferred.Causes[za0001], bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Deferred", "Causes", za0001)
+						return
+					}
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -217,6 +366,14 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.LastError)
+	if z.Deferred == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Int64Size + msgp.ArrayHeaderSize
+		for za0001 := range z.Deferred.Causes {
+			s += msgp.StringPrefixSize + len(z.Deferred.Causes[za0001])
+		}
+	}
 	return
 }
 
@@ -414,8 +571,8 @@ func (z cursor) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.FirstStored)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -439,6 +596,7 @@ func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Revision")
 		return
 	}
+	o = msgp.AppendBool(o, z.HasDeferredQueue)
 	return
 }
 
@@ -552,6 +710,14 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasDeferredQueue, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasDeferredQueue")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -572,7 +738,7 @@ func (z *header) Msgsize() (s int) {
 	} else {
 		s += z.Gap.Msgsize()
 	}
-	s += msgp.Int64Size + msgp.IntSize + z.Revision.Msgsize()
+	s += msgp.Int64Size + msgp.IntSize + z.Revision.Msgsize() + msgp.BoolSize
 	return
 }
 

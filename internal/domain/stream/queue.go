@@ -25,6 +25,8 @@ type queue struct {
 	fullSince time.Time
 	// firstStored is header.FirstStored, which the next update of the head stores. Only the delivery changes it.
 	firstStored atomic.Uint64
+	// deferred is nil, or holds the events of the target that the Consumer has deferred.
+	deferred atomic.Pointer[queue]
 
 	mutex       sync.Mutex
 	header      header
@@ -33,6 +35,12 @@ type queue struct {
 	// firstEventTime is that of the window in delivery, in Unix milliseconds, or 0.
 	firstEventTime int64
 	lastError      string
+	// summary is zero unless isDeferred.
+	summary deferralSummary
+}
+
+func newQueue(store queueStore, maps catalog.Source, closed *sched.Event) *queue {
+	return &queue{queueStore: store, maps: maps, closed: closed, appended: store.runtime.NewSignal(), headerLock: sched.NewSemaphore(store.runtime, 1)}
 }
 
 func (q *queue) isActive() bool { return !q.closed.IsSet() && q.coordinator.IsCurrent() }
@@ -59,14 +67,22 @@ func (q *queue) updateHeader(modify func(*header)) error {
 
 func (q *queue) getStatus() *Status {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
 	h := &q.header
 	status := &Status{EventCount: h.EventCount, DiscardedCount: h.DiscardedCount, HasGap: h.Gap != nil, LastError: q.lastError}
-	status.IsErased = q.firstStored.Load() == h.Tail
-	if q.firstEventTime != 0 {
-		status.DelayMilliseconds = max(q.maps.ReferenceTime().UnixMilli()-q.firstEventTime, 0)
+	status.IsErased, status.DelayMilliseconds = q.firstStored.Load() == h.Tail, q.computeDelay(q.firstEventTime)
+	q.mutex.Unlock()
+	if deferred := q.deferred.Load(); deferred != nil {
+		deferred.addDeferredStatus(status)
 	}
 	return status
+}
+
+// computeDelay returns the age of eventTime, which may be 0 for none, in milliseconds.
+func (q *queue) computeDelay(eventTime int64) int64 {
+	if eventTime == 0 {
+		return 0
+	}
+	return max(q.maps.ReferenceTime().UnixMilli()-eventTime, 0)
 }
 
 func (q *queue) setFirstEventTime(unixMilliseconds int64) {

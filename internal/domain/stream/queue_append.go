@@ -85,7 +85,8 @@ func (q *queue) commitSegments(segments []segment) error {
 	if rpc.GetCode(err) == rpc.CodeNoSpace && h.EventCount < MaxReserveEventCount {
 		err = q.writeSegments(h.Tail, segments, true)
 	}
-	if rpc.GetCode(err) == rpc.CodeNoSpace {
+	// A deferred event can stay where it is.
+	if rpc.GetCode(err) == rpc.CodeNoSpace && !q.isDeferred() {
 		q.fullSince = cmp.Or(q.fullSince, q.runtime.Now())
 		if q.runtime.Now().Sub(q.fullSince) >= spaceTimeout {
 			return q.discardSegments(segments)

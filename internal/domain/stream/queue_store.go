@@ -18,9 +18,12 @@ const (
 	formatVersion = 1
 	// maxReadSegmentCount bounds the segments of one read.
 	maxReadSegmentCount = 256
+	headerName          = "h"
 )
 
-func makeHeaderKey(target catalog.TargetID) catalog.Key { return catalog.MakeQueueKey(target, "h") }
+func makeHeaderKey(target catalog.TargetID) catalog.Key {
+	return catalog.MakeQueueKey(target, headerName)
+}
 
 // queueStore reads and writes the records of a queue. It can write only while its ballot is the highest.
 type queueStore struct {
@@ -29,19 +32,25 @@ type queueStore struct {
 	records     register.Records
 	partition   ring.PartitionID
 	target      catalog.TargetID
+	// prefix is empty, or deferredPrefix.
+	prefix string
+}
+
+func (s queueStore) makeKey(name string) catalog.Key {
+	return catalog.MakeQueueKey(s.target, s.prefix+name)
 }
 
 // makeSegmentKeys returns the keys of the segments in [first, end).
 func (s queueStore) makeSegmentKeys(first, end uint64) (keys []catalog.Key) {
 	for number := first; number < end; number++ {
-		keys = append(keys, catalog.MakeQueueKey(s.target, string(binary.BigEndian.AppendUint64([]byte("s"), number))))
+		keys = append(keys, s.makeKey(string(binary.BigEndian.AppendUint64([]byte("s"), number))))
 	}
 	return keys
 }
 
 // readHeader asks a quorum, because a header that the local disk has silently lost would discard the queue without a Gap.
 func (s queueStore) readHeader() (h header, _ error) {
-	entries, err := s.records.ReadBatch(s.partition, []catalog.Key{makeHeaderKey(s.target)}, register.ReadOptions{})
+	entries, err := s.records.ReadBatch(s.partition, []catalog.Key{s.makeKey(headerName)}, register.ReadOptions{})
 	if err != nil || !entries[0].Record.IsLive() {
 		return h, err
 	}
@@ -55,7 +64,7 @@ func (s queueStore) readHeader() (h header, _ error) {
 func (s queueStore) writeHeader(h *header) error {
 	// The generated encoder of a struct of plain fields cannot fail.
 	value, _ := h.MarshalMsg([]byte{formatVersion})
-	keys := []catalog.Key{makeHeaderKey(s.target)}
+	keys := []catalog.Key{s.makeKey(headerName)}
 	return s.coordinator.Modify(keys, true, s.runtime.Now().Add(callTimeout), func(int, *register.Record) *register.State {
 		return &register.State{Value: value}
 	})

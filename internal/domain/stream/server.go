@@ -91,10 +91,8 @@ func (s *Server) openQueue(caller rpc.Peer, route catalog.Route, target catalog.
 	if q := s.queues[id]; q != nil {
 		return q, nil
 	}
-	q := &queue{
-		queueStore: queueStore{runtime: runtime, coordinator: coordinator, records: s.records, partition: route.Partition, target: target},
-		maps:       s.environment.Maps, closed: &s.closed, appended: runtime.NewSignal(), headerLock: sched.NewSemaphore(runtime, 1),
-	}
+	store := queueStore{runtime: runtime, coordinator: coordinator, records: s.records, partition: route.Partition, target: target}
+	q := newQueue(store, s.environment.Maps, &s.closed)
 	s.queues[id] = q
 	runtime.Go(func() {
 		(&delivery{queue: q, openConsumer: s.openConsumer}).run()
