@@ -10,6 +10,7 @@ var bucketLoggingGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/s3/accesslog"}, []mutation{
 		{"log-omits-signature", "service/s3/accesslog", "formatRequestLine", "redactQuery(e.RawQuery)", "e.RawQuery"},
+		{"log-omits-query-of-referer", "service/s3/accesslog", "appendLine", "redactReferer(e.Referer)", "e.Referer"},
 		{"log-backlog-is-bounded", "service/s3/accesslog", "queueLine", "d.pendingBytes+addedBytes > maxTotalBytes", "false"},
 	}},
 }

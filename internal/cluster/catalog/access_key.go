@@ -95,9 +95,13 @@ func (w *WebIdentity) validate() error {
 		return rpc.Errorf(rpc.CodeInvalid, "a web identity needs an issuer, an audience and a subject, each of 1 to %d bytes", maxClaimLength)
 	}
 	issuer, err := url.Parse(w.Issuer)
-	if err != nil || issuer.Host == "" || issuer.User != nil ||
-		issuer.Scheme != "https" && (issuer.Scheme != "http" || !net.ParseIP(issuer.Hostname()).IsLoopback()) {
+	if err != nil || issuer.Host == "" || issuer.User != nil || !IsSecureProviderURL(issuer) {
 		return rpc.Errorf(rpc.CodeInvalid, "issuer=%q is neither an https URL nor an http URL with a loopback address", w.Issuer)
 	}
 	return nil
+}
+
+// IsSecureProviderURL reports whether nobody on the network can answer for the identity provider at address.
+func IsSecureProviderURL(address *url.URL) bool {
+	return address.Scheme == "https" || address.Scheme == "http" && net.ParseIP(address.Hostname()).IsLoopback()
 }

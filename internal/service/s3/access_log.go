@@ -11,9 +11,10 @@ import (
 // logAccess adds the finished call to the access log.
 func (c *call) logAccess(operationName, result string, duration time.Duration) {
 	r := &c.request
+	_, key, versionID := c.getLoggedResource(result)
 	entry := accesslog.Entry{
 		StartedAt: r.startedAt, Duration: duration, RequestID: r.id, RemoteAddress: r.exchange.RemoteAddress, ProxyAddress: r.proxyAddress,
-		Method: r.Method, Operation: operationName, Bucket: r.bucketName, Key: r.key, VersionID: r.parameter("versionId"),
+		Method: r.Method, Operation: operationName, Bucket: r.bucketName, Key: key, VersionID: versionID,
 		Status: c.response.status, Result: result, ReceivedBytes: r.exchange.ReceivedBytes, SentBytes: c.response.sentBytes,
 		UserAgent: r.header("user-agent"), Authentication: r.describeAuthentication(),
 	}
@@ -37,6 +38,16 @@ func (c *call) logAccess(operationName, result string, duration time.Duration) {
 		entry.Deletions = append(entry.Deletions, logged)
 	}
 	c.handler.accessLog.Record(&entry)
+}
+
+// getLoggedResource returns what the request names. A presigned URL that was miscopied fails its authentication, and
+// can have its signature in any of these.
+func (c *call) getLoggedResource(result string) (rawPath, key, versionID string) {
+	r := &c.request
+	if c.requester.isAuthenticated || result == resultOK {
+		return r.exchange.RawPath, r.key, r.parameter("versionId")
+	}
+	return accesslog.RedactURL(r.exchange.RawPath), accesslog.RedactURL(r.key), accesslog.RedactValue(r.parameter("versionId"))
 }
 
 // getLoggedCopySource returns the version that the copy has read, or else the one that it has named.

@@ -54,8 +54,16 @@ func (a *authorizer) start() error {
 	tenant := a.requester.tenant()
 	a.needsVersion = sharing.DependsOnVersion(tenant, a.action) ||
 		a.action.UsesVersion() && (tenant != a.bucket.Tenant || a.requester.isSubjectToPolicy(&sharing.Rules) && !a.mayListKey(&sharing.Rules))
-	_, err = a.Authorize(a.requester.catalog)
-	return err
+	if _, err = a.Authorize(a.requester.catalog); err != nil || a.requester.deferredCharge == nil || a.isDeferred() {
+		return err
+	}
+	return a.requester.deferredCharge(a.bucket.ID)
+}
+
+// isDeferred reports whether start has left the decision to the request's document or to AuthorizeVersion.
+func (a *authorizer) isDeferred() bool {
+	return a.isProvisional && a.requester.isSubjectToPolicy(&a.sharing.Rules) || a.sharing.DependsOnVersion(a.requester.tenant(), a.action) ||
+		a.needsVersion && a.checkRules(&a.sharing.Rules, nil) != nil
 }
 
 // getSharing avoids the Handler's cache unless the bucket has changed since start.
@@ -186,12 +194,14 @@ func (a *authorizer) AuthorizeVersion(version *object.Attributes) error {
 		return err
 	}
 	if version != nil {
-		return a.checkRules(&sharing.Rules, version)
+		err = a.checkRules(&sharing.Rules, version)
+	} else if !a.mayListKey(&sharing.Rules) {
+		err = a.newDenial(a.action)
 	}
-	if !a.mayListKey(&sharing.Rules) {
-		return a.newDenial(a.action)
+	if err == nil && a.requester.deferredCharge != nil {
+		return a.requester.deferredCharge(a.bucket.ID)
 	}
-	return nil
+	return err
 }
 
 // mayRead reports whether the requester may also perform action on version, which it has just read.
@@ -247,6 +257,7 @@ func (a *authorizer) makeRequest(existingTags []object.Tag) access.Request {
 		IsRootKey:   a.requester.isRootKey(),
 		IsNewTenant: dereference(a.requester.catalog.FindTenant(a.requester.tenant())).CreationRevision > 0,
 		Conditions:  &a.requester.conditions, CandidateValues: a.uploadHeaders,
+		IsAddressUnknown: a.requester.request.isAddressUnknown(a.requester.handler.trustedProxies),
 		FindValue: func(key access.Key) (string, bool) {
 			if a.entryETag != "" && key.Name == "s3:if-match" {
 				return a.entryETag, true

@@ -58,9 +58,13 @@ func (u uploader) parseAuthorizedConditions() (object.WriteConditions, error) {
 }
 
 // repeatComparison replaces the failure of an AccessCondition with that of If-Match, if the requester may read the new version.
+// It applies hideAbsence to any other failure of a request with If-Match.
 func (a *authorizer) repeatComparison(err error) error {
-	if a.comparedETag == "" || !object.IsAccessConditionFailure(err) {
+	if a.comparedETag == "" {
 		return err
+	}
+	if !object.IsAccessConditionFailure(err) {
+		return a.hideAbsence(err)
 	}
 	_, readErr := a.requester.handler.objects.Head(object.GetInput{
 		Target: a.comparisonReader.makeTarget(), Conditions: object.ReadConditions{IfMatch: a.comparedETag},
@@ -75,7 +79,7 @@ func (a *authorizer) repeatComparison(err error) error {
 	return err
 }
 
-// hideAbsence turns the NoSuchKey of a conditional delete into a denial, unless the requester may list the key.
+// hideAbsence turns the NoSuchKey of a conditional write into a denial, unless the requester may list the key.
 func (a *authorizer) hideAbsence(err error) error {
 	if object.GetCode(err) != object.CodeNoSuchKey {
 		return err

@@ -57,6 +57,8 @@ func TestGateway(t *testing.T) {
 		"isolation": testTenantIsolation, "key-scopes": testKeyScopes, "revocation": testRevocationDuringUpload, "policy": testPolicy,
 		"acls": testACLs, "key-expiry": testKeyExpiry, "suspension": testTenantSuspension,
 		"sessions": testSessions, "session-policy": testSessionPolicy, "session-lifetime": testSessionLifetime, "query-calls": testInvalidQueryCalls,
+		"unknown-address": testUnknownAddress, "denied-rate": testDeniedRequestsTakeNoTokens, "log-target-scope": testLogTargetScope,
+		"logged-secrets": testLogHoldsNoSecret, "conditional-absence": testConditionalWriteHidesAbsence,
 		"web-identity": testWebIdentity, "tenant-keys": testTenantKeys,
 		"query-encodings": testQueryEncodings, "copy-sources": testCopySources, "part-lists": testPartListForms,
 		"condition-precedence": testConditionPrecedence,

@@ -3,7 +3,9 @@ package s3
 import (
 	"cmp"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/access"
 	"ringstore/internal/service/s3/accesslog"
 	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/transport/rpc"
@@ -84,26 +86,37 @@ func (h configurationHandler) putBucketLogging() error {
 			return newError(codeNotImplemented, "TargetGrants for others than the owner are not implemented. Use the policy of the target bucket.")
 		}
 	}
-	if err := h.checkLogTarget(target.Bucket); err != nil {
+	if err := h.checkLogTarget(target); err != nil {
 		return err
 	}
 	return h.storeDocument(200, loggingDocument, encodeLoggingDocument(target))
 }
 
-func (h configurationHandler) checkLogTarget(name string) error {
+func (h configurationHandler) checkLogTarget(target *accesslog.Target) error {
 	// The target may be newer than the gateway's catalog.
 	if err := h.requester.syncCatalog(); err != nil {
 		return err
 	}
-	bucket, err := findLogTarget(h.requester.catalog, name, h.target.bucket.Tenant)
-	if err != nil {
+	bucket, err := findLogTarget(h.requester.catalog, target.Bucket, h.target.bucket.Tenant)
+	if err := cmp.Or(h.checkLogTargetScope(target, dereference(bucket).ID), err); err != nil {
 		return err
 	}
 	configuration, err := h.objects.GetConfiguration(bucket)
 	if err == nil && dereference(configuration.Lock).DefaultMode != object.NoRetention {
-		return newError(codeInvalidLogTarget, "TargetBucket=%q has a default retention.", name)
+		return newError(codeInvalidLogTarget, "TargetBucket=%q has a default retention.", target.Bucket)
 	}
 	return err
+}
+
+// checkLogTargetScope requires that neither the key's scope nor a session policy excludes the log objects. bucket is 0 if the target is
+// absent, which gives the same refusal.
+func (h configurationHandler) checkLogTargetScope(target *accesslog.Target, bucket catalog.BucketID) error {
+	request := h.target.authorizer.makeRequest(nil)
+	request.Action, request.BucketName, request.Key = access.PutObject, target.Bucket, target.Prefix+"0"
+	if !h.requester.credential.CoversBucket(bucket) || !h.requester.sessionPolicy.Allows(&request) {
+		return newError(object.CodeAccessDenied, "The requester may not write to TargetBucket=%.64q under TargetPrefix.", target.Bucket)
+	}
+	return nil
 }
 
 func (h configurationHandler) getBucketLogging() error {

@@ -61,9 +61,6 @@ func (c *call) findLoggedBucket(name string, authorized *catalog.Bucket) *catalo
 func (c *call) logToBuckets(result string, duration time.Duration) {
 	r := &c.request
 	if bucket := c.findLoggedBucket(r.bucketName, c.target.authorizer.bucket); bucket != nil {
-		if r.operation == nil {
-			_ = r.route() // It only names the operation of a request that has failed authentication.
-		}
 		c.logRequest(bucket, c.makeBucketEntry(result, duration))
 	}
 	if r.operation == nil || !r.operation.isCopy {
@@ -80,8 +77,8 @@ func (c *call) logToBuckets(result string, duration time.Duration) {
 // logRequest takes the result of makeBucketEntry.
 func (c *call) logRequest(bucket *catalog.Bucket, entry accesslog.BucketEntry) {
 	r, main := &c.request, entry
-	main.Operation, main.Key, main.VersionID = r.formatLoggedOperation(), r.key, r.parameter("versionId")
-	main.Method, main.RawPath, main.RawQuery, main.SentBytes = r.Method, r.exchange.RawPath, r.exchange.RawQuery, c.response.sentBytes
+	main.RawPath, main.Key, main.VersionID = c.getLoggedResource(cmp.Or(entry.ErrorCode, resultOK))
+	main.Operation, main.Method, main.RawQuery, main.SentBytes = r.formatLoggedOperation(), r.Method, r.exchange.RawQuery, c.response.sentBytes
 	main.Host = r.header("host")
 	c.handler.recordBucketEntry(bucket, &main)
 	for index := range r.deletions {

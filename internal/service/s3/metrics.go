@@ -65,6 +65,9 @@ func getOperationMetrics(routed *operation) *operationMetrics {
 
 // recordResult adds the finished call to the metrics and the logs.
 func (c *call) recordResult(result string) {
+	if c.request.operation == nil && c.request.bucketName != "" {
+		_ = c.request.route() // It only names the operation of a request that has failed authentication.
+	}
 	metrics, duration := getOperationMetrics(c.request.operation), time.Since(c.request.startedAt)
 	metrics.durations.Observe(duration.Seconds())
 	if result == resultOK {

@@ -1,9 +1,28 @@
 package s3
 
-import "ringstore/internal/service/s3/access"
+import (
+	"sync"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/service/s3/access"
+)
 
 // applyRateLimits follows the authorization, so that only permitted requests take the tokens of a bucket and of its owner.
 func (c *call) applyRateLimits() error {
+	if c.target.bucket == nil || !c.target.authorizer.isDeferred() {
+		return c.chargeOwner()
+	}
+	chargeOnce := sync.OnceValue(c.chargeOwner)
+	c.requester.deferredCharge = func(granted catalog.BucketID) error {
+		if granted != c.target.bucket.ID {
+			return nil
+		}
+		return chargeOnce()
+	}
+	return nil
+}
+
+func (c *call) chargeOwner() error {
 	bucket, ownerID := c.target.bucket, c.requester.tenant()
 	if bucket != nil {
 		ownerID = bucket.Tenant

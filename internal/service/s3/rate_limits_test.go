@@ -2,6 +2,8 @@ package s3
 
 import (
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
@@ -31,5 +33,29 @@ func testBandwidthLimit(f *fixture) {
 	// The tokens of 3 s include a burst of 1 s, and a second one if a reservation times out.
 	if elapsed := time.Since(startedAt); elapsed < 750*time.Millisecond {
 		f.Errorf("elapsed=%v, expected at least 750ms", elapsed)
+	}
+}
+
+func testDeniedRequestsTakeNoTokens(f *fixture) {
+	stranger := f.withNewTenant("stranger")
+	f.send("PUT", "/private", "content").expect("200")
+	f.send("PUT", "/shared", "content", "x-amz-acl: authenticated-read").expect("200")
+	f.setBucketQuota(catalog.Quota{MaxRequestsPerSecond: 1})
+	var tasks sync.WaitGroup
+	for range 20 {
+		tasks.Go(func() { stranger.send("GET", "/private", "").expect(denied) })
+	}
+	tasks.Wait()
+	var refusalCount atomic.Int32
+	for range 20 {
+		tasks.Go(func() {
+			if strings.Contains(stranger.send("GET", "/shared", "").body, "exceeds the quota") {
+				refusalCount.Add(1)
+			}
+		})
+	}
+	tasks.Wait()
+	if refusalCount.Load() == 0 {
+		f.Error("the limit refused none of 20 permitted reads")
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/accesslog"
 	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/service/s3/http1"
 	"ringstore/internal/service/s3/s3xml"
@@ -168,7 +169,7 @@ type failureLog struct {
 func (r *response) logFailure(err error) {
 	r.failures.limiter.Do(func() {
 		r.failures.logger.Warn("S3 request failed", "request_id", r.request.id, "method", r.request.Method,
-			"path", fmt.Sprintf("%q", r.request.Path), "error", err)
+			"path", fmt.Sprintf("%q", accesslog.RedactURL(r.request.Path)), "error", err)
 	})
 }
 

@@ -141,7 +141,7 @@ func (r *requester) isSubjectToPolicy(rules *access.Rules) bool {
 // isTenantActionInSession reports whether the session policy allows an action that names no existing bucket.
 func (r *requester) isTenantActionInSession(action access.Action) bool {
 	return r.sessionPolicy == nil || r.sessionPolicy.Allows(&access.Request{
-		Action: action, BucketName: r.request.bucketName,
+		Action: action, BucketName: r.request.bucketName, IsAddressUnknown: r.request.isAddressUnknown(r.handler.trustedProxies),
 		FindValue: func(key access.Key) (string, bool) { return r.findConditionValue(key, nil) },
 	})
 }

@@ -184,10 +184,11 @@ func testWebIdentity(f *fixture) {
 	provider.SetIssuer(server.URL)
 	trusted := catalog.WebIdentity{Issuer: server.URL, Audience: "ringstore", Subject: "render:*"}
 	role := f.withNewKey(catalog.AccessKey{IsReadOnly: true, WebIdentity: &trusted}).key
-	assumeRole := func(role catalog.AccessKey, key *rsa.PrivateKey, claim string, value any) *reply {
+	assumeRole := func(role catalog.AccessKey, key *rsa.PrivateKey, claim string, value any, otherClaims ...string) *reply {
 		claims := map[string]any{"iss": server.URL, "aud": "ringstore", "sub": "render:7", "exp": time.Now().Add(time.Hour).Unix()}
 		claims[claim] = value
-		token := oidctest.SignIDToken(key, "key", oidc.RS256, string(testutil.MustSucceed(json.Marshal(claims))))
+		members := append([]string{strings.TrimSuffix(string(testutil.MustSucceed(json.Marshal(claims))), "}")}, otherClaims...)
+		token := oidctest.SignIDToken(key, "key", oidc.RS256, strings.Join(members, ",")+"}")
 		return f.withKey(catalog.AccessKey{}).callService("sts", "AssumeRoleWithWebIdentity",
 			"RoleArn="+formatRoleARN(&role), "RoleSessionName=job", "WebIdentityToken="+token)
 	}
@@ -200,6 +201,14 @@ func testWebIdentity(f *fixture) {
 	assumeRole(role, signingKey, "iss", server.URL+"/other").expect("400 InvalidIdentityToken")
 	assumeRole(role, signingKey, "exp", 1).expect("400 ExpiredTokenException")
 	assumeRole(role, signingKey, "sub", "editor:7").expect(denied)
+	assumeRole(role, signingKey, "sub", "editor:7", `"Sub":"render:7"`).expect(denied)
+	assumeRole(role, signingKey, "aud", "other", `"Aud":"ringstore"`).expect("400 InvalidIdentityToken")
+	assumeRole(role, signingKey, "iss", "other", `"ISS":"`+server.URL+`"`).expect("400 InvalidIdentityToken")
+	assumeRole(role, signingKey, "exp", 1, `"Exp":99999999999`).expect("400 ExpiredTokenException")
+	assumeRole(role, signingKey, "exp", nil).expect("400 InvalidIdentityToken")
+	assumeRole(role, signingKey, "nbf", time.Now().Add(time.Hour).Unix(), `"Nbf":1`).expect("400 InvalidIdentityToken")
+	assumeRole(role, signingKey, "sub", "render:\x01").expect(denied)
+	assumeRole(role, signingKey, "jti", "1", `"Sub":"editor:7"`).expect("200", "render:7")
 	assumeRole(f.key, signingKey, "jti", "1").expect(denied)
 	trusted.Issuer += "/absent"
 	assumeRole(f.withNewKey(catalog.AccessKey{WebIdentity: &trusted}).key, signingKey, "jti", "1").expect("400 IDPCommunicationError")

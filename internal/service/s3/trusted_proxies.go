@@ -43,6 +43,16 @@ func (r *request) applyForwardedHeaders(trustedProxies addressRanges) error {
 	return nil
 }
 
+// isAddressUnknown reports whether a host outside trustedProxies has forwarded the request. The address of that host is then not the
+// client's, and the one that it names may be forged.
+func (r *request) isAddressUnknown(trustedProxies addressRanges) bool {
+	if r.proxyAddress != "" {
+		hops := r.splitListHeader(forwardedForHeader)
+		return slices.ContainsFunc(hops[1:], func(hop string) bool { return !trustedProxies.containsAddress(parseIPAddress(hop)) })
+	}
+	return r.Headers.Has(forwardedForHeader) || r.Headers.Has("forwarded") || r.Headers.Has("x-real-ip")
+}
+
 // splitListHeader returns the comma-separated elements of all headers called name, in order.
 func (r *request) splitListHeader(name string) (elements []string) {
 	for _, header := range r.Headers {

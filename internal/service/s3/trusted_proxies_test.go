@@ -63,3 +63,20 @@ func testTrustedProxies(f *fixture) {
 	f.send("PUT", "/secure", "").expect(denied)
 	f.send("PUT", "/address", "").expect(denied)
 }
+
+func testUnknownAddress(f *fixture) {
+	other := f.withNewTenant("other")
+	f.putPolicy(`"Effect":"Deny","Action":"s3:PutObject","Resource":"BUCKET/denied","Condition":{"IpAddress":{"aws:SourceIp":"192.0.2.1/32"}}`,
+		`"Effect":"Allow","Action":"s3:PutObject","Resource":"BUCKET/allowed","Condition":{"IpAddress":{"aws:SourceIp":"127.0.0.0/8"}}`)
+	f.send("PUT", "/denied", "").expect("200")
+	other.send("PUT", "/allowed", "").expect("200")
+	for _, header := range []string{forwardedForHeader + ": 127.0.0.1", "forwarded: for=127.0.0.1", "x-real-ip: 127.0.0.1"} {
+		f.send("PUT", "/denied", "", header).expect(denied)
+		other.send("PUT", "/allowed", "", header).expect(denied)
+		f.send("PUT", "/unconditional", "", header).expect("200")
+	}
+	f.dependencies.TrustedProxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
+	f.startServer(ServerOptions{})
+	f.send("PUT", "/denied", "", forwardedForHeader+": 192.0.2.2, 127.0.0.1").expect("200")
+	f.send("PUT", "/denied", "", forwardedForHeader+": 192.0.2.2, 192.0.2.1, 192.0.2.2").expect(denied)
+}

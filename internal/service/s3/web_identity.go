@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,10 +9,14 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	"github.com/coreos/go-oidc/v3/oidc"
+	josejson "github.com/go-jose/go-jose/v4/json"
+	"github.com/go-jose/go-jose/v4/jwt"
 	"golang.org/x/sync/singleflight"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/access"
 	"ringstore/internal/service/s3/s3xml"
@@ -22,6 +27,8 @@ const (
 	providerTimeout = 5 * time.Second
 	// providerLifetime bounds how long a gateway trusts a signing key that its provider has withdrawn.
 	providerLifetime = 10 * time.Minute
+	// providerClockSkew is how far in the future the start of a token's validity may be.
+	providerClockSkew = 5 * time.Minute
 	// maxSubjectLength is the limit of OpenID Connect.
 	maxSubjectLength = 255
 )
@@ -40,12 +47,23 @@ type cachedProvider struct {
 	fetchedAt time.Time
 }
 
+// providerTransport sees every request to a provider: the discovery, the signing keys, and their redirects.
+type providerTransport struct{ next http.RoundTripper }
+
+func (t providerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if !catalog.IsSecureProviderURL(request.URL) {
+		return nil, fmt.Errorf("url=%q has neither HTTPS nor a loopback address", request.URL.Redacted())
+	}
+	return t.next.RoundTrip(request)
+}
+
 func (c *providerCache) fetchProvider(issuer string) (*oidc.Provider, error) {
 	if cached, found := c.providers.Load(issuer); found && time.Since(cached.(cachedProvider).fetchedAt) < providerLifetime {
 		return cached.(cachedProvider).provider, nil
 	}
 	provider, err, _ := c.discoveries.Do(issuer, func() (any, error) {
-		provider, err := oidc.NewProvider(oidc.ClientContext(context.Background(), &http.Client{Timeout: providerTimeout}), issuer)
+		client := &http.Client{Timeout: providerTimeout, Transport: providerTransport{http.DefaultTransport}}
+		provider, err := oidc.NewProvider(oidc.ClientContext(context.Background(), client), issuer)
 		if err == nil {
 			c.providers.Store(issuer, cachedProvider{provider, time.Now()})
 		}
@@ -64,6 +82,22 @@ func (r *requester) findRole(roleARN string) error {
 	return err
 }
 
+// verifyIDToken decodes the claims itself, because oidc.IDToken would take a custom claim such as "Sub" for "sub".
+func verifyIDToken(provider *oidc.Provider, encodedToken, audience string) (claims jwt.Claims, _ error) {
+	token, err := provider.Verifier(&oidc.Config{SkipClientIDCheck: true, SkipExpiryCheck: true}).Verify(context.Background(), encodedToken)
+	if err != nil {
+		return claims, err
+	}
+	var payload josejson.RawMessage
+	if err := cmp.Or(token.Claims(&payload), josejson.Unmarshal(payload, &claims)); err != nil {
+		return claims, err
+	}
+	if !claims.Expiry.Time().After(time.Now()) {
+		return claims, jwt.ErrExpired
+	}
+	return claims, claims.ValidateWithLeeway(jwt.Expected{Issuer: token.Issuer, AnyAudience: jwt.Audience{audience}}, providerClockSkew)
+}
+
 // verifyWebIdentity sets the requester's subject. The client is not authenticated, so it learns nothing of the provider's responses.
 func (c *call) verifyWebIdentity(encodedToken string) error {
 	trusted := c.requester.credential.WebIdentity
@@ -72,8 +106,8 @@ func (c *call) verifyWebIdentity(encodedToken string) error {
 		c.response.logFailure(fmt.Errorf("discover issuer=%q: %w", trusted.Issuer, err))
 		return newError("IDPCommunicationError", "The identity provider cannot be reached.")
 	}
-	token, err := provider.Verifier(&oidc.Config{ClientID: trusted.Audience}).Verify(context.Background(), encodedToken)
-	if _, isExpired := errors.AsType[*oidc.TokenExpiredError](err); isExpired {
+	token, err := verifyIDToken(provider, encodedToken, trusted.Audience)
+	if errors.Is(err, jwt.ErrExpired) {
 		return newError("ExpiredTokenException", "The ID token has expired.")
 	}
 	if err != nil {
@@ -81,7 +115,7 @@ func (c *call) verifyWebIdentity(encodedToken string) error {
 		return newError("InvalidIdentityToken", "The signature, issuer or audience of the ID token cannot be verified.")
 	}
 	if subject := token.Subject; subject == "" || len(subject) > maxSubjectLength || strings.Contains(subject, tokenSeparator) ||
-		!access.MatchWildcard(trusted.Subject, subject) {
+		strings.ContainsFunc(subject, unicode.IsControl) || !access.MatchWildcard(trusted.Subject, subject) {
 		return errUntrustedIdentity
 	}
 	c.requester.verifiedSubject = token.Subject

@@ -36,6 +36,8 @@ type Request struct {
 	FindValue func(key Key) (string, bool)
 	// CandidateValues overrides FindValue for the key names whose value is only known to be one of several.
 	CandidateValues map[string]Candidates
+	// IsAddressUnknown makes every condition on SourceIPKey hold in a Deny, and none in an Allow.
+	IsAddressUnknown bool
 	// Conditions may be nil.
 	Conditions *ConditionCache
 	// IsGrantedByACL is set by Rules.Allows if only an ACL permits the request.

@@ -51,6 +51,9 @@ type condition struct {
 }
 
 func (c *condition) holds(request *Request, isDenial bool) bool {
+	if request.IsAddressUnknown && c.key.Name == SourceIPKey {
+		return isDenial
+	}
 	candidates, isAmbiguous := request.CandidateValues[c.key.Name]
 	if !isAmbiguous {
 		actual, found := request.FindValue(c.key)

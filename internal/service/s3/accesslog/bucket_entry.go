@@ -2,10 +2,7 @@ package accesslog
 
 import (
 	"cmp"
-	"net/url"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"ringstore/internal/service/s3/sigv4"
@@ -13,9 +10,6 @@ import (
 
 // UnknownSize is the ObjectSize of a request that has read or written no object.
 const UnknownSize = -1
-
-// secretParameters holds the lowercase names of the parameters with which a reader of the log could repeat a presigned request.
-var secretParameters = []string{"x-amz-signature", "signature", "x-amz-security-token"}
 
 var (
 	// escapedInField has the characters that end or open a field for the usual parsers.
@@ -56,7 +50,7 @@ func (e *BucketEntry) appendLine(line []byte) []byte {
 	line = appendCount(appendCount(line, cmp.Or(e.SentBytes, UnknownSize)), e.ObjectSize)
 	// The turn-around time, the host ID and the access point are always absent.
 	line = appendFields(appendCount(line, e.Duration.Milliseconds()), "")
-	line = appendQuoted(appendQuoted(line, truncateText(e.Referer)), truncateText(e.UserAgent))
+	line = appendQuoted(appendQuoted(line, truncateText(redactReferer(e.Referer))), truncateText(e.UserAgent))
 	line = appendFields(line, e.VersionID, "", e.SignatureVersion, e.CipherSuite, e.AuthenticationType, e.Host, e.TLSVersion, "")
 	if e.IsACLRequired {
 		return append(line, "Yes\n"...)
@@ -72,17 +66,6 @@ func (e *BucketEntry) formatRequestLine() string {
 		return e.Method + " " + e.RawPath + " HTTP/1.1"
 	}
 	return e.Method + " " + e.RawPath + "?" + redactQuery(e.RawQuery) + " HTTP/1.1"
-}
-
-func redactQuery(rawQuery string) string {
-	parameters := strings.Split(rawQuery, "&")
-	for index, parameter := range parameters {
-		rawName, _, _ := strings.Cut(parameter, "=")
-		if name, _ := url.QueryUnescape(rawName); slices.Contains(secretParameters, strings.ToLower(name)) {
-			parameters[index] = rawName + "=XXXX"
-		}
-	}
-	return strings.Join(parameters, "&")
 }
 
 func appendFields(line []byte, values ...string) []byte {

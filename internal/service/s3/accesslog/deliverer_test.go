@@ -22,7 +22,7 @@ func TestBucketEntryFormat(t *testing.T) {
 	startedAt := time.Date(2027, 2, 6, 1, 0, 38, 0, time.FixedZone("", 3600))
 	for expected, entry := range map[string]BucketEntry{
 		`7 footage [06/Feb/2027:00:00:38 +0000] 192.0.2.3 9 ID REST.GET.OBJECT a%20b/%25%0A ` +
-			`"GET /footage/a%20b?Signature=XXXX&x-user=u&X-Amz-%53ignature=XXXX&x-amz-security-token=XXXX HTTP/1.1" 206 - 3 40 12 - ` +
+			`"GET /footage/a%20b?Signature=XXXX&x-user=XXXX&X-Amz-%53ignature=XXXX&x-amz-security-token=XXXX HTTP/1.1" 206 - 3 40 12 - ` +
 			`"%22 %22" "curl%0A%5C" v%201 - SigV4 CIPHER QueryString %5Bhost%20 TLSv1.3 - Yes`: {
 			BucketOwner: "7", Bucket: "footage", StartedAt: startedAt, RemoteIP: "192.0.2.3", Requester: "9", RequestID: "ID",
 			Operation: "REST.GET.OBJECT", Key: "a b/%\n", Method: "GET", RawPath: "/footage/a%20b", Status: 206, SentBytes: 3, ObjectSize: 40,

@@ -1,0 +1,4 @@
+package cli
+
+// NewRootCommand lets a test list the commands.
+var NewRootCommand = newRootCommand

@@ -1,0 +1,45 @@
+package s3
+
+import (
+	"strings"
+
+	"ringstore/internal/cluster/catalog"
+)
+
+func testLogTargetScope(f *fixture) {
+	target := f.createLogTarget("logs")
+	outside := f.withNewKey(catalog.AccessKey{Buckets: []catalog.BucketID{f.findBucketID()}, MayConfigure: true})
+	const allowLogging = `"Effect":"Allow","Action":"s3:PutBucketLogging","Resource":"*"`
+	for _, requester := range []*fixture{outside, f.withSessionPolicy(allowLogging)} {
+		requester.send("PUT", "?logging", formatLoggingStatus(target.bucket, "")).expect(denied)
+		requester.send("PUT", "?logging", formatLoggingStatus("absent-log-target", "")).expect(denied)
+	}
+	inside := f.withNewKey(catalog.AccessKey{Buckets: []catalog.BucketID{f.findBucketID(), target.findBucketID()}, MayConfigure: true})
+	inside.send("PUT", "?logging", formatLoggingStatus(target.bucket, "")).expect("200")
+	session := f.withSessionPolicy(allowLogging, `"Effect":"Allow","Action":"s3:PutObject","Resource":"arn:aws:s3:::`+target.bucket+`/logs/*"`)
+	session.send("PUT", "?logging", formatLoggingStatus(target.bucket, "")).expect("200")
+}
+
+func testLogHoldsNoSecret(f *fixture) {
+	target, destination := f.createLogTarget("logs"), f.createLogTarget("destination")
+	f.send("PUT", "?logging", formatLoggingStatus(target.bucket, "")).expect("200")
+	anonymous, forged := f.withKey(catalog.AccessKey{}), destination.withKey(catalog.AccessKey{ID: f.key.ID, Secret: "wrong"})
+	log := target.waitForLog(
+		anonymous.send("GET", "/key%3FX-Amz-Signature=SECRET", ""),
+		anonymous.send("GET", "/key?versionId=null%26X-Amz-Signature=SECRET", ""),
+		f.send("GET", "/key?x-amz-server-side-encryption-customer-key=SECRET", "", "referer: https://host/key?Signature=SECRET"),
+		forged.send("PUT", "/copy", "", copySourceHeader+": "+f.bucket+"/source").expect("403 SignatureDoesNotMatch"),
+	)
+	if strings.Contains(log, "SECRET") || !strings.Contains(log, "REST.COPY.OBJECT_GET source") {
+		f.Errorf("expected the refused copy and no secret in:\n%s", log)
+	}
+}
+
+func testConditionalWriteHidesAbsence(f *fixture) {
+	f.send("PUT", "/source", "content").expect("200")
+	session := f.withSessionPolicy(`"Effect":"Allow","Action":["s3:GetObject","s3:PutObject"],"Resource":"*"`)
+	for requester, expected := range map[*fixture]string{f: "404 NoSuchKey", session: denied} {
+		requester.send("PUT", "/absent", "content", `if-match: "0"`).expect(expected)
+		requester.send("PUT", "/absent", "", `if-match: "0"`, copySourceHeader+": "+f.bucket+"/source").expect(expected)
+	}
+}
