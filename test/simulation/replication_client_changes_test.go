@@ -39,7 +39,11 @@ func TestDeletesOfFutureVersionsLeaveReplicationIntact(t *testing.T) {
 	s := newSiteScenario(t)
 	timestamp := s.world.Now().Add(24 * time.Hour).UnixMicro()
 	for index := range int64(machine.MaxRemovedSourceCount + 1) {
-		s.removeVersion(0, machine.FormatVersionID(timestamp+index, 1))
+		expected := object.Code("")
+		if index >= machine.MaxRemovedSourceCount/4 {
+			expected = object.CodeInvalidBucketState
+		}
+		s.requireResult(expected, func() error { return s.deleteVersion(0, siteKey, machine.FormatVersionID(timestamp+index, 1)) })
 	}
 	s.waitForSite(1)
 	s.requireStatus(1, s.writeVersion(s.putVersion, 0, ""), "REPLICA")

@@ -50,6 +50,8 @@ type Link struct {
 	TimestampParity int64
 	// IsPrimary means that clients may write.
 	IsPrimary bool
+	// MarkID is the revision since which the link has had ID. It is 0 for a link from before rpc.GateSiteHistories.
+	MarkID Revision `msg:",omitempty"`
 }
 
 // FormatBucketIdentity distinguishes a bucket from those of all clusters.
@@ -68,6 +70,11 @@ func (i *Import) FindLink() *Link {
 // IsReplica reports whether only the other site creates versions. It accepts a nil i.
 func (i *Import) IsReplica() bool { return i.FindLink() != nil && !i.Link.IsPrimary }
 
+// IsAdopting reports whether a primary accepts the changes of the other site, in a failback. It accepts a nil i.
+func (i *Import) IsAdopting() bool {
+	return i.FindLink() != nil && i.Link.IsPrimary && i.AcceptsWrites()
+}
+
 // AcceptsWrites reports whether the current run may change the bucket. A replica keeps following its primary during a comparison.
 func (i *Import) AcceptsWrites() bool {
 	return i.IsOpen() && !i.IsPaused && (!i.IsDryRun || i.IsReplica())
@@ -79,9 +86,9 @@ func (i *Import) IsOpen() bool { return i != nil && i.State == ImportOpen }
 // PermitsRun reports whether run is the current one and may proceed. It accepts a nil i.
 func (i *Import) PermitsRun(run Revision) bool { return i.IsOpen() && !i.IsPaused && i.Run == run }
 
-// SuspendsLifecycle accepts a nil i.
+// SuspendsLifecycle accepts a nil i. An adoption can change which version is current, so no rule applies before it has ended.
 func (i *Import) SuspendsLifecycle() bool {
-	return i != nil && i.State != ImportFinished && (i.Link == nil || !i.Link.IsPrimary)
+	return i != nil && i.State != ImportFinished && (i.Link == nil || !i.Link.IsPrimary || i.IsAdopting())
 }
 
 // WithCredential returns a copy of i that has credential.

@@ -246,26 +246,42 @@ func (z ImportState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Link) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "ID"
-	o = append(o, 0x85, 0xa2, 0x49, 0x44)
-	o = msgp.AppendString(o, z.ID)
-	// string "CreatedAt"
-	o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64, 0x41, 0x74)
-	o = msgp.AppendInt64(o, z.CreatedAt)
-	// string "Target"
-	o = append(o, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
-	o, err = z.Target.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendString(o, z.ID)
+		// string "CreatedAt"
+		o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64, 0x41, 0x74)
+		o = msgp.AppendInt64(o, z.CreatedAt)
+		// string "Target"
+		o = append(o, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
+		o, err = z.Target.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		// string "TimestampParity"
+		o = append(o, 0xaf, 0x54, 0x69, 0x6d, 0x65, 0x73, 0x74, 0x61, 0x6d, 0x70, 0x50, 0x61, 0x72, 0x69, 0x74, 0x79)
+		o = msgp.AppendInt64(o, z.TimestampParity)
+		// string "IsPrimary"
+		o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x72, 0x69, 0x6d, 0x61, 0x72, 0x79)
+		o = msgp.AppendBool(o, z.IsPrimary)
+		// string "MarkID"
+		o = append(o, 0xa6, 0x4d, 0x61, 0x72, 0x6b, 0x49, 0x44)
+		o, err = z.MarkID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "MarkID")
+			return
+		}
 	}
-	// string "TimestampParity"
-	o = append(o, 0xaf, 0x54, 0x69, 0x6d, 0x65, 0x73, 0x74, 0x61, 0x6d, 0x70, 0x50, 0x61, 0x72, 0x69, 0x74, 0x79)
-	o = msgp.AppendInt64(o, z.TimestampParity)
-	// string "IsPrimary"
-	o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x72, 0x69, 0x6d, 0x61, 0x72, 0x79)
-	o = msgp.AppendBool(o, z.IsPrimary)
 	return
 }
 
@@ -317,6 +333,12 @@ func (z *Link) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsPrimary")
 				return
 			}
+		case "MarkID":
+			bts, err = z.MarkID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MarkID")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -331,6 +353,6 @@ func (z *Link) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Link) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + msgp.Int64Size + 7 + z.Target.Msgsize() + 16 + msgp.Int64Size + 10 + msgp.BoolSize
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + msgp.Int64Size + 7 + z.Target.Msgsize() + 16 + msgp.Int64Size + 10 + msgp.BoolSize + 7 + z.MarkID.Msgsize()
 	return
 }

@@ -74,8 +74,8 @@ func (s *Service) attemptCopy(input CopyInput) (CopyOutput, error) {
 	put.EventType = event.CreatedByCopy
 	if isSameKey {
 		requested, err := machine.ParseVersionID(input.Source.VersionID)
-		if err != nil {
-			// openCopySource has found an imported version with the ID.
+		if err != nil || requested.Timestamp != 0 {
+			// openCopySource has found the version with the ID, which an import may have given another position.
 			requested = source.version.MakeSelector()
 		}
 		h.copyCondition = &machine.SourceCondition{Requested: requested, Read: source.version.MakeSelector(), CopiesTags: !input.ReplacesTags}

@@ -162,6 +162,10 @@ func (h *objectRequest) findVersion(id VersionID, withBlob bool) (*machine.Descr
 		return nil, nil, err
 	}
 	value, copies, err := h.probeValue(withBlob)
+	if err == nil && value.CountRelocations() > 0 {
+		// The copy keeps value on the stack in any other request.
+		s, err = h.resolveRelocation(new(value), id, s)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -177,6 +181,7 @@ func (h *objectRequest) findVersion(id VersionID, withBlob bool) (*machine.Descr
 		return nil, nil, machine.CheckReadable(nil, s)
 	}
 	if link := h.configuration.Link; link != nil {
+		value.DropVoidMark(link)
 		h.replicationStatus = value.GetReplicationStatus(link, &versions[index])
 	}
 	return &versions[index], copies, machine.CheckReadable(&versions[index], s)

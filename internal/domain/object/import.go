@@ -43,6 +43,8 @@ type KeyImport struct {
 	value machine.Value
 	// imported holds the imported versions of the key, or all in a replicated bucket, by their source digest.
 	imported map[uint64]*machine.Descriptor
+	// versions holds all versions of the key, oldest first.
+	versions []*machine.Descriptor
 }
 
 // runAuthorizer makes the writes of a run subject to restricting changes of the bucket, like those of a client.
@@ -77,22 +79,54 @@ func (s *Service) OpenImport(target Target, run catalog.Revision, selectEncrypti
 	if k.value, err = h.readValue(); err != nil {
 		return nil, err
 	}
+	k.value.DropVoidMark(h.configuration.Link)
 	if mark := k.value.ImportMark; mark != nil {
 		k.condition.Sequence = mark.Sequence
 	}
 	versions, err := h.readAllVersions(k.value.Versions, k.value.Pages)
-	for index := range versions {
-		if version := &versions[index]; version.Attributes.Source != nil || h.configuration.Link != nil {
-			k.imported[version.ComputeSourceDigest()] = version
-		}
+	machine.SortVersions(versions)
+	for index := range slices.Backward(versions) {
+		k.addDescriptor(&versions[index])
 	}
 	return k, err
+}
+
+// searchVersions returns the index in k.versions of the first version from timestamp on.
+func (k *KeyImport) searchVersions(timestamp int64) int {
+	index, _ := slices.BinarySearchFunc(k.versions, timestamp, func(version *machine.Descriptor, timestamp int64) int {
+		return cmp.Compare(version.Timestamp, timestamp)
+	})
+	return index
+}
+
+func (k *KeyImport) addDescriptor(version *machine.Descriptor) {
+	k.versions = slices.Insert(k.versions, k.searchVersions(version.Timestamp), version)
+	if version.Attributes.Source != nil || k.request.configuration.Link != nil {
+		k.imported[version.ComputeSourceDigest()] = version
+	}
+}
+
+// removeDescriptor accepts a nil version.
+func (k *KeyImport) removeDescriptor(version *machine.Descriptor) {
+	if index := slices.Index(k.versions, version); index >= 0 {
+		k.versions = slices.Delete(k.versions, index, index+1)
+		delete(k.imported, version.ComputeSourceDigest())
+	}
+}
+
+// findNullDescriptor returns nil if the key has no null version.
+func (k *KeyImport) findNullDescriptor() *machine.Descriptor {
+	if index := slices.IndexFunc(k.versions, func(version *machine.Descriptor) bool { return version.IsNull }); index >= 0 {
+		return k.versions[index]
+	}
+	return nil
 }
 
 // checkSourceIsRemoved refuses the DELETE of id, an ID of another store that the key lacks, unless it repeats an earlier one.
 // No command can add such an ID to the mark, so a later run would import the version.
 func (h *objectRequest) checkSourceIsRemoved(id VersionID) error {
 	value, err := h.readValue()
+	value.DropVoidMark(h.configuration.Link)
 	if err == nil && !value.HasRemovedSource(id) {
 		return machine.NewError(CodeInvalidBucketState, "version_id=%.140q is absent, and may still arrive by an import or from another site", id)
 	}
@@ -115,7 +149,8 @@ func (k *KeyImport) FindVersion(version SourceVersion) *Info {
 func (k *KeyImport) ListOtherVersions(listed []SourceVersion) (ids []VersionID) {
 	isListed := map[VersionID]bool{}
 	for _, version := range listed {
-		isListed[version.ID] = true
+		// A null delete marker means that the source has deleted the null version.
+		isListed[version.ID] = version.ID != NullVersion || !version.IsDeleteMarker || k.findDescriptor(version) != nil
 	}
 	for _, stored := range k.imported {
 		if id := stored.FormatID(); !isListed[id] {
@@ -130,45 +165,14 @@ func (k *KeyImport) ListOtherVersions(listed []SourceVersion) (ids []VersionID) 
 type PendingVersion struct {
 	descriptor machine.Descriptor
 	listed     SourceVersion
-}
-
-// PlanVersion positions history[index], which the key lacks, between its neighbors. history is in the source's order, oldest first.
-// The error anticipates a refusal of PutVersion, so that no bytes are transferred in vain.
-func (k *KeyImport) PlanVersion(history []SourceVersion, index int) (PendingVersion, error) {
-	pending := PendingVersion{descriptor: history[index].MakeDescriptor(), listed: history[index]}
-	version := &pending.descriptor
-	version.Attributes.Source.IsReplica = k.request.configuration.Link != nil
-	if err := pending.listed.Validate(); err != nil {
-		return pending, err
-	}
-	var older, newer *machine.Descriptor
-	for other := index - 1; other >= 0 && older == nil; other-- {
-		older = k.findDescriptor(history[other])
-	}
-	// A first import has no newer version, and must not search the rest of a long history for each.
-	if len(k.value.Versions) > 0 {
-		for other := index + 1; other < len(history) && newer == nil; other++ {
-			newer = k.findDescriptor(history[other])
-		}
-	}
-	if version.IsNull || version.Attributes.Source.ID != "" {
-		if newer != nil {
-			version.Timestamp = min(version.Timestamp, newer.Timestamp-1)
-		}
-		if older != nil {
-			version.Timestamp = max(version.Timestamp, older.Timestamp+1)
-		}
-	}
-	err := k.value.CheckImport(version)
-	if err == nil && (older != nil && version.Timestamp <= older.Timestamp || newer != nil && version.Timestamp >= newer.Timestamp) {
-		err = machine.NewError(CodeImportConflict, "no timestamp lies between those of the neighboring versions")
-	}
-	return pending, err
+	// condition lacks the Run and the Sequence.
+	condition machine.ImportCondition
 }
 
 // PutVersion stores pending after it has verified the size, the ETag and the checksum. contents is nil for a delete marker.
 func (k *KeyImport) PutVersion(pending PendingVersion, contents *SourceContents) (err error) {
-	h, put := &k.request, &machine.PutCommand{Version: pending.descriptor, Import: new(k.condition)}
+	pending.condition.Run, pending.condition.Sequence = k.condition.Run, k.condition.Sequence
+	h, put := &k.request, &machine.PutCommand{Version: pending.descriptor, Import: &pending.condition}
 	if contents != nil {
 		source := put.Version.Attributes.Source
 		put.Version.Attributes = contents.Attributes
@@ -177,6 +181,8 @@ func (k *KeyImport) PutVersion(pending PendingVersion, contents *SourceContents)
 	}
 	switch {
 	case err != nil:
+	case pending.listed.IsExpiry && h.bucket.Import.IsAdopting():
+		return k.declineMarker(pending.listed)
 	case contents == nil:
 		_, err = h.commitWithPaging(&mutation{key: h.key, command: machine.Command{Put: put}})
 	case contents.PartSizes != nil:
@@ -186,7 +192,10 @@ func (k *KeyImport) PutVersion(pending PendingVersion, contents *SourceContents)
 	}
 	if err == nil {
 		k.condition.Sequence++
-		k.imported[put.Version.ComputeSourceDigest()] = &put.Version
+		if put.Version.IsNull {
+			k.removeDescriptor(k.findNullDescriptor())
+		}
+		k.addDescriptor(&put.Version)
 	}
 	return err
 }

@@ -5,5 +5,5 @@ func (k *KeyImport) CheckDeletionLock(id VersionID, deletedAt int64) error {
 	if k.FindDeletionTarget(id, deletedAt) == nil {
 		return nil
 	}
-	return k.request.readClock().CheckLock(k.findDeletedVersion(id, deletedAt), false)
+	return k.request.readClock().CheckLock(k.findDeletedVersion(id), false)
 }

@@ -148,7 +148,14 @@ func TestImportRevivesNoDeletedVersion(t *testing.T) {
 				if len(f.executeRemovals()) > 0 || !f.readRecord().IsLive() {
 					t.Fatal("the record of the deleted key can be reclaimed during the import")
 				}
-				f.importHistory(CodeImportDeleted, history...)
+				// The mark no longer shows whether the oldest ones were deleted.
+				foldedCount := max(count-machine.MaxRemovedSourceCount, 0)
+				k, countsByCode := f.openImport(), map[Code]int{}
+				for index := range history {
+					countsByCode[GetCode(putSourceVersion(k, history, index))]++
+				}
+				checkEqual(t, "deleted_count", countsByCode[CodeImportDeleted], count-foldedCount)
+				checkEqual(t, "conflict_count", countsByCode[CodeImportConflict], foldedCount)
 				f.setImport(catalog.Import{State: catalog.ImportFinished})
 				f.executeRemovals()
 				if f.readRecord().IsLive() {
@@ -168,14 +175,16 @@ func TestImportOfNullVersionYieldsToClients(t *testing.T) {
 		third := makeSourceVersion(NullVersion, sourceDate+2)
 		f.importHistory("", third)
 		f.checkHistory(third)
-		f.deleteVersion("")
-		f.importHistory(CodeImportDeleted, makeSourceVersion(NullVersion, sourceDate+3))
 		now := f.node.maps.ReferenceTime().UnixMilli()
-		f.importHistory(CodeInvalidArgument, makeSourceVersion(NullVersion, now+time.Hour.Milliseconds()))
-		f.importHistory("", makeSourceVersion(NullVersion, now+5000))
 		f.putObject([]byte("local"))
 		f.importHistory(CodeImportConflict, makeSourceVersion(NullVersion, now+6000))
 		f.checkContents(GetInput{}, []byte("local"))
+		f.deleteVersion("")
+		f.importHistory(CodeImportDeleted, makeSourceVersion(NullVersion, sourceDate+3))
+		for _, offset := range []time.Duration{-2 * time.Minute, 5 * time.Second, time.Hour} {
+			f.importHistory(CodeImportConflict, makeSourceVersion(NullVersion, now+offset.Milliseconds()))
+		}
+		f.checkHistory()
 	})
 }
 

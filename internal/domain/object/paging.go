@@ -115,8 +115,14 @@ func (h *objectRequest) attachPagedVersion(m *mutation, value *machine.Value) er
 	var s machine.Selector
 	switch {
 	case m.command.Delete != nil:
+		if err := h.resolveRequestedID(value, &m.command, &m.command.Delete.Selector); err != nil {
+			return err
+		}
 		s = m.command.Delete.Selector
 	case m.command.Edit != nil:
+		if err := h.resolveRequestedID(value, &m.command, &m.command.Edit.Selector); err != nil {
+			return err
+		}
 		s = m.command.Edit.Selector
 		if err := h.splitEditedPage(value, m.command.Edit); err != nil {
 			return err

@@ -5,12 +5,15 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object/machine"
+	"ringstore/internal/transport/rpc"
 )
 
 // History is the state of a key as the other site of a catalog.Link receives it.
 type History struct {
 	// Versions is ordered oldest first.
 	Versions []SourceVersion
+	// ExpiredWrite is the source digest of the key's latest PUT or DELETE if a lifecycle rule has removed that, and otherwise 0.
+	ExpiredWrite uint64
 	// newest is the Timestamp of the last version, and mark that of the record.
 	newest int64
 	mark   *machine.ImportMark
@@ -28,11 +31,21 @@ func (s *Service) ReadHistory(key catalog.Key) (history History, _ error) {
 	}
 	versions, err := h.readAllVersions(value.Versions, value.Pages)
 	machine.SortVersions(versions)
+	value.DropVoidMark(h.configuration.Link)
+	var writtenAt int64
+	if index := slices.IndexFunc(versions, func(version machine.Descriptor) bool { return !version.IsExpiryMarker() }); index >= 0 {
+		writtenAt = versions[index].Timestamp
+	}
+	for _, write := range value.ListExpiredWrites() {
+		if write.Timestamp > writtenAt {
+			history.ExpiredWrite, writtenAt = write.Digest, write.Timestamp
+		}
+	}
 	for index := range slices.Backward(versions) {
 		version := &versions[index]
 		history.Versions = append(history.Versions, SourceVersion{
 			ID: version.FormatID(), IsDeleteMarker: version.IsDeleteMarker, ModifiedAt: version.ModifiedAt().UnixMilli(), Size: version.Size,
-			ETag: version.FormatETag(),
+			ETag: version.FormatETag(), IsExpiry: version.IsExpiryMarker(),
 		})
 	}
 	if current := value.FindCurrent(); current != nil {
@@ -51,19 +64,17 @@ func (s *Service) AcknowledgeHistory(key catalog.Key, link *catalog.Link, histor
 	return err
 }
 
-// findDeletedVersion returns nil unless the key has the version id that the other site has removed at deletedAt.
-func (k *KeyImport) findDeletedVersion(id VersionID, deletedAt int64) *machine.Descriptor {
-	if index := machine.FindVersionIndex(k.value.Versions, machine.Selector{IsNull: true}); id == NullVersion && index >= 0 {
-		if null := &k.value.Versions[index]; null.ModifiedAt().UnixMilli() <= deletedAt+machine.MaxClockOffset.Milliseconds() {
-			return null
-		}
+// findDeletedVersion returns nil unless the key has the version id. A replicated bucket gets no new null version.
+func (k *KeyImport) findDeletedVersion(id VersionID) *machine.Descriptor {
+	if id == NullVersion {
+		return k.findNullDescriptor()
 	}
 	return k.findDescriptor(SourceVersion{ID: id})
 }
 
 // FindDeletionTarget returns the version that MirrorDeletion with the same arguments can remove, or nil.
 func (k *KeyImport) FindDeletionTarget(id VersionID, deletedAt int64) *Info {
-	stored := k.findDeletedVersion(id, deletedAt)
+	stored := k.findDeletedVersion(id)
 	if stored == nil || k.value.HasAppliedDeletion(machine.MakeMirroredDeletion(k.condition, id, deletedAt, stored)) {
 		return nil
 	}
@@ -73,7 +84,7 @@ func (k *KeyImport) FindDeletionTarget(id VersionID, deletedAt int64) *Info {
 // MirrorDeletion repeats the other site's removal of the version id at deletedAt, in Unix milliseconds. The version may be absent.
 // The error has CodeAccessDenied if it is locked.
 func (k *KeyImport) MirrorDeletion(id VersionID, deletedAt int64) error {
-	stored := k.findDeletedVersion(id, deletedAt)
+	stored := k.findDeletedVersion(id)
 	request := &machine.DeleteCommand{Selector: absentSelector, Mirror: machine.MakeMirroredDeletion(k.condition, id, deletedAt, stored)}
 	if stored != nil {
 		request.Selector = machine.Selector{Timestamp: stored.Timestamp, Nonce: stored.Nonce}
@@ -83,4 +94,29 @@ func (k *KeyImport) MirrorDeletion(id VersionID, deletedAt int64) error {
 		k.condition.Sequence++
 	}
 	return err
+}
+
+var errDeclinedMarker = machine.NewError(CodeImportDeleted, "the other site has expired the key, and only the rules of the primary apply")
+
+// checkDeclinedMarker returns nil if a primary still has to decline marker, which an expiry has added at the other site.
+func (k *KeyImport) checkDeclinedMarker(marker *machine.Descriptor) error {
+	switch h := &k.request; {
+	case !h.bucket.Import.IsAdopting() || k.value.HasRemovedDigest(marker.ComputeSourceDigest()):
+		return errDeclinedMarker
+	case !h.maps.Current().ClusterVersion.Permits(rpc.GateSiteHistories):
+		return machine.NewError(CodeImportConflict, "the other site has expired the key: finish the upgrade to cluster_version=%d",
+			rpc.GateSiteHistories)
+	}
+	return nil
+}
+
+// declineMarker queues the removal of marker for the other site, which applies it as the replica. It always returns an error.
+func (k *KeyImport) declineMarker(marker SourceVersion) error {
+	request := &machine.DeleteCommand{Selector: absentSelector, Mirror: machine.MakeMirroredDeletion(k.condition, marker.ID, 0, nil)}
+	request.Mirror.DeclinedID = marker.ID
+	if _, err := k.request.commitWithPaging(&mutation{key: k.request.key, command: machine.Command{Delete: request}}); err != nil {
+		return err
+	}
+	k.condition.Sequence++
+	return errDeclinedMarker
 }

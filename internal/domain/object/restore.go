@@ -83,6 +83,7 @@ func (h *objectRequest) attemptRestore(undeletes bool, condition RestoreConditio
 	}
 	planner := machine.RestorePlanner{
 		Value: &value, Undeletes: undeletes, UnverifiedThrough: value.GetUnverifiedThrough(read.Record), FindDueRule: h.findDueRule,
+		Link: h.configuration.Link,
 	}
 	var trashErr error
 	planner.Versions, err = h.readAllVersions(value.Versions, value.Pages)
@@ -97,7 +98,7 @@ func (h *objectRequest) attemptRestore(undeletes bool, condition RestoreConditio
 		if condition != (RestoreCondition{}) && condition.Digest != value.ComputeRestoreDigest() {
 			return RestoreOutput{}, rpc.Errorf(rpc.CodeConflict, "key=%v has changed since the restore was requested", h.key)
 		}
-		if err := h.commitRestore(&value, plan, condition.Deadline); err != nil {
+		if err := h.commitRestore(&planner, plan, condition.Deadline); err != nil {
 			return RestoreOutput{}, err
 		}
 	}
@@ -114,8 +115,9 @@ func (h *objectRequest) findDueRule(version *machine.Descriptor, newerCount int,
 }
 
 // commitRestore writes all pages of the key anew.
-func (h *objectRequest) commitRestore(value *machine.Value, plan *machine.RestorePlan, deadline int64) error {
-	request := &machine.RestoreCommand{Digest: value.ComputeRestoreDigest(), Versions: plan.Versions, Deadline: deadline}
+func (h *objectRequest) commitRestore(planner *machine.RestorePlanner, plan *machine.RestorePlan, deadline int64) error {
+	request := &machine.RestoreCommand{Digest: planner.Value.ComputeRestoreDigest(), Versions: plan.Versions, Deadline: deadline}
+	planner.DescribeUndoneMarkers(plan, request)
 	request.Trash = slices.Concat(plan.Superseded, plan.Due, plan.Unverified)
 	var pages, trashPages [][]machine.Descriptor
 	if len(plan.Versions) > machine.SpillVersionCount || len(plan.Versions) > machine.KeptVersionCount && machine.SumSizes(plan.Versions) > machine.SpillVersionsSize {

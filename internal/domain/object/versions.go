@@ -26,6 +26,9 @@ func (s *Service) modifyVersion(target Target, id VersionID, c machine.Command, 
 	if *selected, err = h.parseVersionID(id); err != nil {
 		return machine.Result{}, err
 	}
+	if selected.Timestamp != 0 {
+		c.RequestedID = id
+	}
 	if c.Delete != nil && *selected == absentSelector && h.bucket.Import.IsOpen() {
 		if err := h.checkSourceIsRemoved(id); err != nil {
 			return machine.Result{}, err
@@ -130,6 +133,9 @@ func (s *Service) listVersions(target Target, marker VersionID, maxCount int, wi
 			"version-id-marker=%.64q names no version of the key; send the NextVersionIdMarker of a listing", marker)
 	}
 	value, err := h.readValue()
+	if err == nil {
+		start, err = h.resolveRelocation(&value, marker, start)
+	}
 	if err != nil {
 		return VersionList{}, err
 	}

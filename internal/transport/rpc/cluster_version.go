@@ -103,6 +103,10 @@ const (
 )
 
 const (
+	// GateSiteHistories lets an imported version have a position other than that of its ID, ties the import marks to their link,
+	// and lets an adopting primary decline the other site's expiries.
+	GateSiteHistories = Gate(ClusterVersion5)
+
 	// GateWitnessSpread limits the witnesses in one rack, so that its outage leaves their majority.
 	GateWitnessSpread = Gate(ClusterVersion5)
 

@@ -42,7 +42,7 @@ func (u *update) putAnchor() (*register.State, error) {
 
 // releaseAnchor relies on its issuer having read a record of the object that excludes the blob, which is final.
 func (u *update) releaseAnchor() (*register.State, error) {
-	if err := u.checkPermit(); err != nil {
+	if err := u.checkPermit(u.command.Remove.Permit); err != nil {
 		return nil, err
 	}
 	u.retired, u.freesSpace = append(u.retired, u.input.Key.AnchoredBlobID()), true

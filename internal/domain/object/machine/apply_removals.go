@@ -10,8 +10,8 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-func (u *update) checkPermit() error {
-	permit, m := u.command.Remove.Permit, u.input.Map
+func (u *update) checkPermit(permit Permit) error {
+	m := u.input.Map
 	switch now := u.getPermitTime(permit); {
 	case m.AreRemovalsPaused:
 		return NewError(CodePreconditionFailed, "removals are paused at revision=%d", m.Revision)
@@ -27,7 +27,7 @@ func (u *update) checkPermit() error {
 }
 
 func (u *update) executeRemoval() error {
-	if err := u.checkPermit(); err != nil {
+	if err := u.checkPermit(u.command.Remove.Permit); err != nil {
 		return err
 	}
 	kind := u.command.Remove.Kind
@@ -157,7 +157,7 @@ func (u *update) executePurge() error {
 
 // clearPart relies on its issuer having read that the upload is closed, which is final.
 func (u *update) clearPart() (*register.State, error) {
-	if err := u.checkPermit(); err != nil {
+	if err := u.checkPermit(u.command.Remove.Permit); err != nil {
 		return nil, err
 	}
 	return &register.State{IsTombstone: true}, nil

@@ -27,6 +27,8 @@ func (u *update) addToTrash(version Descriptor) {
 	u.value.DeletedRanges = slices.DeleteFunc(u.value.DeletedRanges, func(r TimestampRange) bool { return r == undone })
 	if removal := u.command.Remove; removal != nil {
 		version.TrashedAt, version.TrashedBy = max(u.input.ClusterTime.UnixMilli(), removal.Permit.ClusterTime), removal.Kind
+	} else if version.WasAdded || u.command.Delete.Mirror.IsExpiry {
+		version.TrashedAt, version.TrashedBy = u.projectedTime.UnixMilli(), ExpireVersion
 	} else {
 		version.TrashedAt, version.TrashedBy = u.projectedTime.UnixMilli(), MirrorDelete
 	}
@@ -173,5 +175,6 @@ func (u *update) restoreVersions() error {
 			u.input.Key, byteCount, value.sumByteCounts())
 	}
 	value.dropUnusedDeletedRanges()
+	u.noteRestore(request)
 	return nil
 }

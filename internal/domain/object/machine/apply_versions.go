@@ -140,6 +140,7 @@ func (u *update) addVersion(version Descriptor) error {
 	} else if u.value.isFull() {
 		return &Error{Code: CodeNeedsSpill}
 	}
+	u.reserveImportGap()
 	version.Timestamp, version.Nonce, version.NoncurrentSince = u.issueTimestamp(), u.command.Nonce, 0
 	version.ClusterTimeLag = uint32(ConvertTimestamp(version.Timestamp).Sub(u.input.ClusterTime) / time.Second)
 	if current := u.value.FindCurrent(); current != nil {
@@ -213,6 +214,7 @@ func (u *update) deleteVersion() error {
 	} else if request.Selector == (Selector{}) && request.Conditions.IfMatch != "" {
 		return CheckReadable(nil, request.Selector)
 	}
+	absenceErr := u.checkAbsentDeletion(request)
 	u.noteClientDeletion(request, target.version != nil)
 	u.noteNullDeletion(request.Selector)
 	// A marker lets the version that it hides expire. Other markers have no bound, and could use up the reserve.
@@ -226,7 +228,7 @@ func (u *update) deleteVersion() error {
 		return u.deleteCurrent()
 	case target.version == nil:
 		u.noteAbsentDeletion(request)
-		return nil
+		return absenceErr
 	}
 	u.result.VersionID, u.result.IsDeleteMarker = target.version.FormatID(), target.version.IsDeleteMarker
 	return u.removeVersion(target, request.BypassGovernance)

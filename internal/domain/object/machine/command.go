@@ -54,6 +54,10 @@ type Command struct {
 	PutAnchor *Anchor
 	// Only a node may issue Acknowledge. It needs rpc.GateReplication.
 	Acknowledge *Acknowledgment
+	// RequestedID is the version ID for which the Selector of a client's Delete or Edit stands. It is never NullVersion.
+	RequestedID VersionID
+	// RelocationCount is the ImportMark.RelocationCount at which the issuer has resolved RequestedID.
+	RelocationCount uint64
 }
 
 // Selector names a version. The zero selector names the current one, and IsNull the null one.
@@ -123,6 +127,8 @@ type RestoreCommand struct {
 	TrashPages []PageRef
 	// Deadline, unless it is 0, is the reference time in Unix milliseconds from which the command is refused.
 	Deadline int64
+	// UndoneMarkers holds the delete markers that Versions and Pages no longer have, if the bucket is replicated.
+	UndoneMarkers []removedSource
 }
 
 // DropLostCommand holds the arguments of Service.DropPages.

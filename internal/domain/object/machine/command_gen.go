@@ -18,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o = msgp.AppendInt64(o, z.LocalTime)
 	o = msgp.AppendUint32(o, z.Nonce)
 	if z.Page == nil {
@@ -233,6 +233,8 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendString(o, string(z.RequestedID))
+	o = msgp.AppendUint64(o, z.RelocationCount)
 	return
 }
 
@@ -837,6 +839,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0011 string
+			zb0011, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RequestedID")
+				return
+			}
+			z.RequestedID = VersionID(zb0011)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RelocationCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RelocationCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -959,6 +981,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Acknowledge.Msgsize()
 	}
+	s += msgp.StringPrefixSize + len(string(z.RequestedID)) + msgp.Uint64Size
 	return
 }
 
@@ -2466,8 +2489,8 @@ func (z *RepageUploadsCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBytes(o, (z.Digest)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
 	for za0002 := range z.Versions {
@@ -2502,6 +2525,14 @@ func (z *RestoreCommand) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.Deadline)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UndoneMarkers)))
+	for za0006 := range z.UndoneMarkers {
+		o, err = z.UndoneMarkers[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "UndoneMarkers", za0006)
+			return
+		}
+	}
 	return
 }
 
@@ -2630,6 +2661,31 @@ func (z *RestoreCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UndoneMarkers")
+			return
+		}
+		if zb0006 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.UndoneMarkers) >= int(zb0006) {
+			z.UndoneMarkers = (z.UndoneMarkers)[:zb0006]
+		} else {
+			z.UndoneMarkers = make([]removedSource, zb0006)
+		}
+		for za0006 := range z.UndoneMarkers {
+			bts, err = z.UndoneMarkers[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UndoneMarkers", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2660,7 +2716,10 @@ func (z *RestoreCommand) Msgsize() (s int) {
 	for za0005 := range z.TrashPages {
 		s += z.TrashPages[za0005].Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0006 := range z.UndoneMarkers {
+		s += z.UndoneMarkers[za0006].Msgsize()
+	}
 	return
 }
 

@@ -116,7 +116,7 @@ func (d *Descriptor) FormatETag() string {
 
 func (d *Descriptor) MakeInfo() Info {
 	return Info{
-		VersionID: d.FormatID(), IsLatest: d.NoncurrentSince == 0, IsDeleteMarker: d.IsDeleteMarker,
+		VersionID: d.FormatID(), IsLatest: d.NoncurrentSince == 0, IsDeleteMarker: d.IsDeleteMarker, IsExpiry: d.IsExpiryMarker(),
 		Size: d.Size, ETag: d.FormatETag(), LastModified: d.ModifiedAt(),
 		Checksum: d.Checksum, PartCount: d.PartCount, Attributes: omitUploadHeaders(d.Attributes),
 	}

@@ -29,6 +29,8 @@ func (u *update) classifyEffect() (event.Type, []event.Version) {
 	c := &u.command
 	removalType, markerType := event.Deleted, event.DeleteMarkerCreated
 	switch {
+	case c.isMirrored() && c.Delete.Mirror.DeclinedID != "":
+		return event.Expired, nil
 	case c.Put != nil && c.Put.Import != nil, c.Edit != nil && c.Edit.Import != nil, c.isMirrored():
 		return 0, nil
 	case c.Put != nil && c.Put.Version.Upload != nil:

@@ -37,7 +37,7 @@ type Value struct {
 	DeletedRanges []TimestampRange
 	// UploadPages holds the open uploads that are older than Uploads, oldest first.
 	UploadPages []UploadPageRef
-	// ImportMark is nil unless an import has been open since the previous update.
+	// ImportMark is nil unless an import has been open since the previous update, or has relocated a version.
 	ImportMark *ImportMark
 
 	// RecordVersion is that of the record from which the value was decoded.
@@ -71,8 +71,9 @@ type Descriptor struct {
 	// Upload is the multipart upload that created the version, or nil.
 	Upload     *catalog.UploadID
 	Attributes Attributes
-	// OriginalTimestamp is unused since format version 2.
-	OriginalTimestamp int64
+	// RestoredFor is the catalog.Link.CreatedAt of the link during which the version has returned from the trash. Format version 1
+	// has a time in microseconds here, which equals none.
+	RestoredFor int64
 	// TrashedAt, in Unix milliseconds of cluster time, and TrashedBy are set only in the trash.
 	TrashedAt int64
 	TrashedBy RemovalKind

@@ -52,7 +52,7 @@ func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Attributes")
 		return
 	}
-	o = msgp.AppendInt64(o, z.OriginalTimestamp)
+	o = msgp.AppendInt64(o, z.RestoredFor)
 	o = msgp.AppendInt64(o, z.TrashedAt)
 	o, err = z.TrashedBy.MarshalMsg(o)
 	if err != nil {
@@ -182,9 +182,9 @@ func (z *Descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.OriginalTimestamp, bts, err = msgp.ReadInt64Bytes(bts)
+		z.RestoredFor, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "OriginalTimestamp")
+			err = msgp.WrapError(err, "RestoredFor")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

@@ -33,13 +33,14 @@ const (
 const (
 	// MaxRemovedSourceCount bounds ImportMark.Removed.
 	MaxRemovedSourceCount = 256
-	// maxSourceClockOffset is the lead of a source's clock that a signature tolerates.
-	maxSourceClockOffset = 15 * time.Minute
+	// MaxSourceClockOffset is the offset of a source's clock that a signature tolerates.
+	MaxSourceClockOffset = 15 * time.Minute
 )
 
 // Source is the identity that an imported version has in the store from which it came.
 type Source struct {
-	// ID is empty for a null version, and for an ID that Descriptor.Timestamp and Descriptor.Nonce express.
+	// ID is empty for a null version, and for an ID that Descriptor.Timestamp and Descriptor.Nonce express. A version whose ID has
+	// that format and expresses another Timestamp is relocated.
 	ID VersionID
 	// ETag is empty if it follows from Descriptor.MD5.
 	ETag string
@@ -56,7 +57,7 @@ type ImportMark struct {
 	// Sequence counts the imports that have changed the key.
 	Sequence uint64
 	// Removed holds imported versions that no longer exist. Every absent version with a Source.ModifiedAt up to RemovedThrough
-	// counts as one too.
+	// may be one too.
 	Removed        []removedSource
 	RemovedThrough int64
 	// NullDeletedAt is the reference time, in Unix milliseconds, of a client's latest DELETE of the null version, present or not.
@@ -64,6 +65,10 @@ type ImportMark struct {
 	Acknowledged  Acknowledgment
 	// QueuedFor is the catalog.Link.CreatedAt of the latest link that has had an event for a new version of the key.
 	QueuedFor int64
+	// MarkID is the catalog.Link.MarkID under which the fields above were set. They are void under any other.
+	MarkID catalog.Revision
+	// RelocationCount counts the imports that have changed the Selector of an ID. It outlasts the import.
+	RelocationCount uint64
 }
 
 // Acknowledgment means that the other site of the catalog.Link that was created at LinkedAt has the versions up to Timestamp.
@@ -74,13 +79,30 @@ type removedSource struct {
 	ModifiedAt int64
 	// DeletedAt is in Unix milliseconds, by the clock of the site at which the deletion began.
 	DeletedAt int64
+	// Expiry is not 0 if a lifecycle rule of this site has removed the version. Timestamp is then that of its Descriptor.
+	Expiry    expiryKind
+	Timestamp int64
 }
+
+// expiryKind states who had written an expired version. The values are part of the disk format.
+type expiryKind uint8
+
+const (
+	expiredLocalWrite expiryKind = iota + 1
+	expiredImportedWrite
+	expiredExpiryMarker
+)
 
 // MirroredDeletion makes a Delete repeat one of the other site. The Selector names an exact version, which may be absent.
 type MirroredDeletion struct {
 	Condition ImportCondition
 	Removed   removedSource
 	IsNull    bool
+	IsExpiry  bool
+	// Permit covers the removal of a version that is present. Earlier releases send none.
+	Permit *Permit
+	// DeclinedID, unless it is empty, is an expiry's marker that an adopting primary refuses. The other site gets its removal.
+	DeclinedID VersionID
 }
 
 // ImportCondition makes a Put or an Edit part of an import.
@@ -88,6 +110,17 @@ type ImportCondition struct {
 	// Run is catalog.Import.Run, and Sequence the ImportMark.Sequence that the issuer has read.
 	Run      catalog.Revision
 	Sequence uint64
+
+	// The remaining fields apply to a Put.
+
+	// UnreadFrom is above the Value.LastTimestamp that the issuer has read. Earlier releases send 0.
+	UnreadFrom int64
+	// IsExpiry is SourceVersion.IsExpiry.
+	IsExpiry bool
+	// UndoesExpiry permits a version that a lifecycle rule of this site has removed.
+	UndoesExpiry bool
+	// TrashedTimestamp, unless it is 0, is that of an earlier copy of the version in the trash.
+	TrashedTimestamp int64
 }
 
 // ComputeSourceDigest identifies an imported version among those of its key. The source may reuse the null ID.
@@ -103,20 +136,26 @@ func (v *Value) HasOnlyObsoleteMark(bucket *catalog.Bucket) bool {
 	return v.ImportMark != nil && v.isEmpty() && !bucket.Import.IsOpen()
 }
 
-// CheckImport returns the refusal of version, which v does not hold.
-func (v *Value) CheckImport(version *Descriptor) error {
+// CheckImport returns the refusal of version, which v does not hold. undoesExpiry is ImportCondition.UndoesExpiry.
+func (v *Value) CheckImport(version *Descriptor, undoesExpiry bool) error {
 	mark, modifiedAt, digest := cmp.Or(v.ImportMark, &ImportMark{}), version.Attributes.Source.ModifiedAt, version.ComputeSourceDigest()
-	isRemoved := mark.hasRemoved(digest)
-	if isFolded := modifiedAt <= mark.RemovedThrough; isFolded && !isRemoved && version.Attributes.Source.IsReplica {
-		// A failback must list the version, and its site must not take it for replicated.
+	switch isRemoved := mark.hasRemoved(digest); {
+	case !guard.RemembersDeletions:
+	case mark.hasDeleted(digest):
+		return NewError(CodeImportDeleted, "a client has deleted the version")
+	case isRemoved && !undoesExpiry:
+		return NewError(CodeImportDeleted, "a lifecycle rule has removed the version")
+	case version.IsNull && mark.NullDeletedAt != 0:
+		return mark.refuseNullVersion(version.Attributes.Source)
+	case !isRemoved && modifiedAt <= mark.RemovedThrough:
 		return NewError(CodeImportConflict, "the key has had over %d deletions, which may include the version", MaxRemovedSourceCount)
 	}
-	if guard.RemembersDeletions && (isRemoved || modifiedAt <= mark.RemovedThrough || version.IsNull && modifiedAt <= mark.NullDeletedAt) {
-		return NewError(CodeImportDeleted, "a client has deleted the version")
-	}
 	if index := FindVersionIndex(v.Versions, Selector{IsNull: true}); version.IsNull && index >= 0 {
-		if replaced := v.Versions[index].Attributes.Source; replaced == nil || replaced.ModifiedAt > modifiedAt {
+		switch replaced := &v.Versions[index]; {
+		case replaced.Attributes.Source == nil || replaced.Attributes.Source.ModifiedAt > modifiedAt:
 			return NewError(CodeImportConflict, "the key has a null version that a client has written, or that is newer")
+		case version.IsDeleteMarker && !replaced.IsDeleteMarker:
+			return NewError(CodeImportConflict, "the delete marker would replace the imported null version, and an import deletes nothing")
 		}
 	}
 	if v.isPositionPaged(version) && v.CountNewerVersions(version.Timestamp) >= maxRecordVersionCount {
@@ -151,7 +190,7 @@ func (u *update) promoteNewerVersions(version *Descriptor) error {
 }
 
 func (u *update) openImportMark() *ImportMark {
-	u.value.ImportMark = cmp.Or(u.value.ImportMark, &ImportMark{})
+	u.value.ImportMark = cmp.Or(u.value.ImportMark, &ImportMark{MarkID: getMarkID(u.configuration.Link)})
 	return u.value.ImportMark
 }
 
@@ -171,12 +210,9 @@ func (u *update) admitImport(condition *ImportCondition) error {
 }
 
 func (u *update) checkImportedVersion(version *Descriptor) error {
-	switch modifiedAt := ConvertTimestamp(version.Timestamp); {
+	switch {
 	case version.Attributes.Source == nil || version.Timestamp <= 0:
 		return rpc.Errorf(rpc.CodeInvalid, "the import of key=%v has no source or no timestamp", u.input.Key)
-	// The other site of a link has issued that date itself, and a refusal would stop all later changes until then.
-	case u.configuration.Link == nil && modifiedAt.After(u.input.ReferenceTime.Add(maxSourceClockOffset)):
-		return NewError(CodeInvalidArgument, "last_modified=%s is in the future", modifiedAt.UTC().Format(time.RFC3339))
 	case !version.IsNull && u.configuration.Versioning == Unversioned:
 		return NewError(CodeInvalidBucketState, "the version has an ID, and the bucket has no versioning")
 	case version.Attributes.Lock != Lock{} && u.configuration.Lock == nil:
@@ -184,8 +220,15 @@ func (u *update) checkImportedVersion(version *Descriptor) error {
 	case u.value.isFull():
 		return &Error{Code: CodeNeedsSpill}
 	}
-	if err := cmp.Or(u.value.CheckImport(version), u.promoteNewerVersions(version)); err != nil {
+	condition := u.command.Put.Import
+	if err := cmp.Or(u.value.CheckImport(version, condition.UndoesExpiry), u.promoteNewerVersions(version)); err != nil {
 		return err
+	}
+	isUnreadWrite := func(other Descriptor) bool {
+		return other.Attributes.Source == nil && condition.UnreadFrom <= other.Timestamp && other.Timestamp <= version.Timestamp
+	}
+	if condition.UnreadFrom != 0 && slices.ContainsFunc(u.value.Versions, isUnreadWrite) {
+		return NewError(CodeImportStale, "a client has written the key since the position of the version was chosen")
 	}
 	isColliding := func(other Descriptor) bool {
 		return other.Timestamp == version.Timestamp && (!other.IsNull || !version.IsNull)
@@ -199,7 +242,9 @@ func (u *update) checkImportedVersion(version *Descriptor) error {
 // importVersion inserts the version of the Put at the position of its own Timestamp, with its own lock.
 func (u *update) importVersion() error {
 	version, value := u.command.Put.Version, &u.value
-	if err := cmp.Or(u.admitImport(u.command.Put.Import), u.checkImportedVersion(&version)); err != nil {
+	// The check precedes admitImport, which changes the mark, but a fenced or stale issuer must get that refusal.
+	refusal := u.checkImportedVersion(&version)
+	if err := cmp.Or(u.admitImport(u.command.Put.Import), refusal); err != nil {
 		return err
 	}
 	if version.Upload != nil {
@@ -216,13 +261,17 @@ func (u *update) importVersion() error {
 		return cmp.Compare(timestamp, other.Timestamp)
 	})
 	if index > 0 {
-		version.NoncurrentSince = value.Versions[index-1].Timestamp
+		// A version that is dated after its successor may have been current at its source until now.
+		version.NoncurrentSince = max(value.Versions[index-1].Timestamp, min(version.GetSourceTimestamp(), u.projectedTime.UnixMicro()))
 	} else if current := value.FindCurrent(); current != nil {
 		current.NoncurrentSince = version.Timestamp
 	}
 	if version.IsDeleteMarker {
-		version.MarkerOrigin = markerOriginClient
+		if err := u.recordImportedMarkerOrigin(&version); err != nil {
+			return err
+		}
 	}
+	u.noteImportedVersion(&version)
 	value.Versions = slices.Insert(value.Versions, index, version)
 	if !value.isPagingValid() {
 		return NewError(CodeImportConflict, "the position of the version lies in a page")
@@ -246,8 +295,16 @@ func (u *update) checkImportedEdit(condition *ImportCondition, version *Descript
 // noteRemovedSource applies to every version that leaves the key. The other site of a catalog.Link may hold any of them.
 func (u *update) noteRemovedSource(version *Descriptor) {
 	if (version.Attributes.Source != nil || u.configuration.Link != nil) && !u.command.isMirrored() {
-		u.openImportMark().addRemoved(removedSource{version.ComputeSourceDigest(), version.ModifiedAt().UnixMilli(), u.input.ReferenceTime.UnixMilli()})
+		removed := describeRemoved(version, u.input.ReferenceTime.UnixMilli())
+		if removal := u.command.Remove; removal != nil && removal.Kind == ExpireVersion {
+			removed.Expiry, removed.Timestamp = classifyExpired(version), version.Timestamp
+		}
+		u.openImportMark().addRemoved(removed)
 	}
+}
+
+func describeRemoved(version *Descriptor, deletedAt int64) removedSource {
+	return removedSource{Digest: version.ComputeSourceDigest(), ModifiedAt: version.ModifiedAt().UnixMilli(), DeletedAt: deletedAt}
 }
 
 // HasRemovedSource reports whether the mark of v lists the version id, which is not NullVersion.
@@ -273,4 +330,15 @@ func (u *update) noteNullDeletion(s Selector) {
 		mark := u.openImportMark()
 		mark.NullDeletedAt = max(mark.NullDeletedAt, u.input.ReferenceTime.UnixMilli())
 	}
+}
+
+// refuseNullVersion applies after a DELETE of the null version, which nothing at the source provably follows. The dates come from
+// two clocks, so they only decide whether the refusal is a conflict, and only if they are far apart.
+func (mark *ImportMark) refuseNullVersion(source *Source) error {
+	lead := time.UnixMilli(source.ModifiedAt).Sub(time.UnixMilli(mark.NullDeletedAt))
+	hasChangedSinceImport := mark.Sequence > 0 && lead > -MaxSourceClockOffset
+	if !source.IsReplica && (hasChangedSinceImport || lead > MaxSourceClockOffset) {
+		return NewError(CodeImportConflict, "a client has deleted the null version here, and the source may have written this one later")
+	}
+	return NewError(CodeImportDeleted, "a client has deleted the null version")
 }

@@ -68,14 +68,18 @@ func (z Acknowledgment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportCondition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendInt64(o, z.UnreadFrom)
+	o = msgp.AppendBool(o, z.IsExpiry)
+	o = msgp.AppendBool(o, z.UndoesExpiry)
+	o = msgp.AppendInt64(o, z.TrashedTimestamp)
 	return
 }
 
@@ -104,6 +108,38 @@ func (z *ImportCondition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnreadFrom, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnreadFrom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsExpiry, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsExpiry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UndoesExpiry, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UndoesExpiry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TrashedTimestamp, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TrashedTimestamp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -118,23 +154,23 @@ func (z *ImportCondition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportCondition) Msgsize() (s int) {
-	s = 1 + z.Run.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Run.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportMark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Removed)))
 	for za0001 := range z.Removed {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Removed[za0001].Digest)
-		o = msgp.AppendInt64(o, z.Removed[za0001].ModifiedAt)
-		o = msgp.AppendInt64(o, z.Removed[za0001].DeletedAt)
+		o, err = z.Removed[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Removed", za0001)
+			return
+		}
 	}
 	o = msgp.AppendInt64(o, z.RemovedThrough)
 	o = msgp.AppendInt64(o, z.NullDeletedAt)
@@ -143,6 +179,12 @@ func (z *ImportMark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Acknowledged.LinkedAt)
 	o = msgp.AppendInt64(o, z.Acknowledged.Timestamp)
 	o = msgp.AppendInt64(o, z.QueuedFor)
+	o, err = z.MarkID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MarkID")
+		return
+	}
+	o = msgp.AppendUint64(o, z.RelocationCount)
 	return
 }
 
@@ -179,44 +221,10 @@ func (z *ImportMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Removed = make([]removedSource, zb0002)
 		}
 		for za0001 := range z.Removed {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Removed[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Removed", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				z.Removed[za0001].Digest, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Removed", za0001, "Digest")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Removed[za0001].ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Removed", za0001, "ModifiedAt")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Removed[za0001].DeletedAt, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Removed", za0001, "DeletedAt")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -238,19 +246,19 @@ func (z *ImportMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Acknowledged")
 			return
 		}
-		for zb0004 > 0 {
+		for zb0003 > 0 {
 			z.Acknowledged.LinkedAt, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Acknowledged", "LinkedAt")
 				return
 			}
-			if zb0004--; zb0004 == 0 {
+			if zb0003--; zb0003 == 0 {
 				break
 			}
 			z.Acknowledged.Timestamp, bts, err = msgp.ReadInt64Bytes(bts)
@@ -258,10 +266,10 @@ func (z *ImportMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Acknowledged", "Timestamp")
 				return
 			}
-			if zb0004--; zb0004 == 0 {
+			if zb0003--; zb0003 == 0 {
 				break
 			}
-			for ; zb0004 > 0; zb0004-- {
+			for ; zb0003 > 0; zb0003-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -275,6 +283,22 @@ func (z *ImportMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.QueuedFor, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "QueuedFor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.MarkID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MarkID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RelocationCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RelocationCount")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -294,29 +318,41 @@ func (z *ImportMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportMark) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Removed) * (29 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size)) + msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Removed {
+		s += z.Removed[za0001].Msgsize()
+	}
+	s += msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.MarkID.Msgsize() + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *MirroredDeletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Condition.Run.MarshalMsg(o)
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Condition.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Condition", "Run")
+		err = msgp.WrapError(err, "Condition")
 		return
 	}
-	o = msgp.AppendUint64(o, z.Condition.Sequence)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Removed.Digest)
-	o = msgp.AppendInt64(o, z.Removed.ModifiedAt)
-	o = msgp.AppendInt64(o, z.Removed.DeletedAt)
+	o, err = z.Removed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Removed")
+		return
+	}
 	o = msgp.AppendBool(o, z.IsNull)
+	o = msgp.AppendBool(o, z.IsExpiry)
+	if z.Permit == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Permit.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Permit")
+			return
+		}
+	}
+	o = msgp.AppendString(o, string(z.DeclinedID))
 	return
 }
 
@@ -329,78 +365,18 @@ func (z *MirroredDeletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Condition.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Condition")
 			return
 		}
-		for zb0002 > 0 {
-			bts, err = z.Condition.Run.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Condition", "Run")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Condition.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Condition", "Sequence")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Removed.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Removed")
 			return
-		}
-		for zb0003 > 0 {
-			z.Removed.Digest, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Removed", "Digest")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.Removed.ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Removed", "ModifiedAt")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.Removed.DeletedAt, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Removed", "DeletedAt")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -409,6 +385,45 @@ func (z *MirroredDeletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "IsNull")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsExpiry, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsExpiry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Permit = nil
+		} else {
+			if z.Permit == nil {
+				z.Permit = new(Permit)
+			}
+			bts, err = z.Permit.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Permit")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 string
+			zb0002, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeclinedID")
+				return
+			}
+			z.DeclinedID = VersionID(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -427,7 +442,13 @@ func (z *MirroredDeletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MirroredDeletion) Msgsize() (s int) {
-	s = 1 + 1 + z.Condition.Run.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	s = 1 + z.Condition.Msgsize() + z.Removed.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	if z.Permit == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Permit.Msgsize()
+	}
+	s += msgp.StringPrefixSize + len(string(z.DeclinedID))
 	return
 }
 
@@ -516,13 +537,43 @@ func (z *Source) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z removedSource) MarshalMsg(b []byte) (o []byte, err error) {
+func (z expiryKind) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *expiryKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = expiryKind(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z expiryKind) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *removedSource) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Digest)
 	o = msgp.AppendInt64(o, z.ModifiedAt)
 	o = msgp.AppendInt64(o, z.DeletedAt)
+	o = msgp.AppendUint8(o, uint8(z.Expiry))
+	o = msgp.AppendInt64(o, z.Timestamp)
 	return
 }
 
@@ -559,6 +610,26 @@ func (z *removedSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expiry")
+				return
+			}
+			z.Expiry = expiryKind(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Timestamp, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Timestamp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -572,7 +643,7 @@ func (z *removedSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z removedSource) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
+func (z *removedSource) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size
 	return
 }

@@ -32,7 +32,9 @@ type Info struct {
 	VersionID      VersionID
 	IsLatest       bool
 	IsDeleteMarker bool
-	Size           int64
+	// IsExpiry is set for a delete marker that a lifecycle rule has added.
+	IsExpiry bool
+	Size     int64
 	// ETag has no quotes, as in every output of this package.
 	ETag         string
 	LastModified time.Time

@@ -5,6 +5,7 @@
 package machine
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -180,8 +181,13 @@ func modifyObject(modify func(u *update) error) operation {
 		if err := u.value.DecodeRecord(&register.Record{State: u.input.Current, WrittenAt: u.input.WrittenAt}); err != nil {
 			return nil, err
 		}
+		if inferred := u.value.InferVersioning(u.configuration.Versioning); inferred != u.configuration.Versioning {
+			u.configuration = new(*u.configuration)
+			u.configuration.Versioning = inferred
+		}
 		canSpillUploads := u.value.CanSpillUploads()
-		if err := u.checkSiteRole(); err != nil {
+		u.value.DropVoidMark(u.configuration.Link)
+		if err := cmp.Or(u.checkSiteRole(), u.checkResolution()); err != nil {
 			return nil, err
 		}
 		if err := modify(u); err != nil {
@@ -190,7 +196,7 @@ func modifyObject(modify func(u *update) error) operation {
 		u.recordClusterTimeAge()
 		u.recordMarkerOrigin()
 		if !u.bucket.Import.IsOpen() {
-			u.value.ImportMark = nil
+			u.value.closeImportMark()
 		}
 		switch next := u.value.EncodeState(); {
 		case len(next.Value) <= register.MaxValueSize:

@@ -4,10 +4,35 @@ import (
 	"slices"
 )
 
+// IsExpiryMarker reports whether a lifecycle rule has added d above the version that it expired.
+func (d *Descriptor) IsExpiryMarker() bool { return d.MarkerOrigin == markerOriginExpiry }
+
+// recordImportedMarkerOrigin gives an expiry's marker at a replica the trash entry that it has at the primary, so that a restore has
+// the same effect at both sites.
+func (u *update) recordImportedMarkerOrigin(marker *Descriptor) error {
+	marker.MarkerOrigin = markerOriginClient
+	if !u.command.Put.Import.IsExpiry || u.configuration.Link == nil {
+		return nil
+	}
+	marker.MarkerOrigin = markerOriginExpiry
+	switch {
+	case u.bucket.Import.IsAdopting():
+		return NewError(CodeImportConflict, "the other site has expired the key, and only the rules of the primary apply")
+	case marker.Attributes.Source.ModifiedAt <= u.getClock().GetTrashCutoff(u.bucket.ID):
+	case u.value.IsTrashFull():
+		return &Error{Code: CodeNeedsTrashSpill}
+	default:
+		entry := *marker
+		entry.WasAdded, entry.NoncurrentSince = true, 0
+		u.addToTrash(entry)
+	}
+	return nil
+}
+
 // recordMarkerOrigin applies to the delete marker that u has added, if any, and to its trash entry.
 func (u *update) recordMarkerOrigin() {
 	current := u.value.FindCurrent()
-	if current == nil || !current.IsDeleteMarker || current.Timestamp != u.result.Timestamp {
+	if current == nil || !current.IsDeleteMarker || current.Timestamp != u.result.Timestamp || current.Attributes.Source != nil {
 		return
 	}
 	switch {

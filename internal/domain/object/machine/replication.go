@@ -32,22 +32,6 @@ func (u *update) checkSiteRole() error {
 	return nil
 }
 
-// noteAbsentDeletion lets request, whose version the key lacks, cover a version that only the other site, or the source of an
-// import, has so far.
-func (u *update) noteAbsentDeletion(request *DeleteCommand) {
-	s, now := request.Selector, u.input.ReferenceTime
-	version := &Descriptor{Timestamp: s.Timestamp, Nonce: s.Nonce, IsNull: s.IsNull}
-	// A future date could become ImportMark.RemovedThrough, which would refuse later versions.
-	isPossible := s.IsNull || version.ModifiedAt().UnixMilli() > 0 && !version.ModifiedAt().After(now.Add(MaxClockOffset))
-	if !u.bucket.Import.IsOpen() || !isPossible || !request.Conditions.isEmpty() {
-		return
-	}
-	u.absentVersions = append(u.absentVersions, event.Version{ID: string(version.FormatID())})
-	if !s.IsNull && !u.openImportMark().hasRemoved(version.ComputeSourceDigest()) {
-		u.value.ImportMark.addRemoved(removedSource{version.ComputeSourceDigest(), version.ModifiedAt().UnixMilli(), now.UnixMilli()})
-	}
-}
-
 // MakeMirroredDeletion describes the removal of the version id at deletedAt, in Unix milliseconds. stored is nil if the key lacks it.
 func MakeMirroredDeletion(condition ImportCondition, id VersionID, deletedAt int64, stored *Descriptor) *MirroredDeletion {
 	// Only an ID of this store reveals the date of an absent version. Any other has the latest possible one.
@@ -55,13 +39,14 @@ func MakeMirroredDeletion(condition ImportCondition, id VersionID, deletedAt int
 		stored = new(SourceVersion{ID: id, ModifiedAt: deletedAt}.MakeDescriptor())
 		stored.Attributes.Source.ModifiedAt = ConvertTimestamp(stored.Timestamp).UnixMilli()
 	}
-	return &MirroredDeletion{condition, removedSource{stored.ComputeSourceDigest(), stored.ModifiedAt().UnixMilli(), deletedAt}, id == NullVersion}
+	return &MirroredDeletion{Condition: condition, Removed: describeRemoved(stored, deletedAt), IsNull: id == NullVersion}
 }
 
-// HasAppliedDeletion reports whether the mark of v lists mirror, or a later deletion of its version.
+// HasAppliedDeletion reports whether the mark of v lists mirror. Its date only identifies it, because a later deletion
+// may have an earlier one.
 func (v *Value) HasAppliedDeletion(mirror *MirroredDeletion) bool {
 	return v.ImportMark != nil && slices.ContainsFunc(v.ImportMark.Removed, func(r removedSource) bool {
-		return r.Digest == mirror.Removed.Digest && r.DeletedAt >= mirror.Removed.DeletedAt
+		return r.Digest == mirror.Removed.Digest && r.DeletedAt == mirror.Removed.DeletedAt && r.Expiry == 0
 	})
 }
 
@@ -81,17 +66,49 @@ func (u *update) mirrorDeletion() error {
 	if mirror.IsNull {
 		mark.NullDeletedAt = max(mark.NullDeletedAt, mirror.Removed.DeletedAt)
 	}
+	if mirror.DeclinedID != "" {
+		u.absentVersions = append(u.absentVersions, event.Version{ID: string(mirror.DeclinedID)})
+	}
 	u.freesSpace = true
 	target, err := u.locateVersion(request.Selector)
 	switch {
-	case err != nil || target.version == nil:
+	case err != nil:
 		return err
+	case target.version == nil:
+		if !mirror.IsExpiry && request.Selector != AbsentSelector {
+			u.noteClientDeletion(request, false)
+		}
+		return nil
 	case m.AreRemovalsPaused || m.IsTrashFrozen(u.bucket):
 		return NewError(CodeSlowDown, "a mirrored delete waits while removals are paused or a circuit breaker is tripped")
 	case u.value.IsTrashFull():
 		return &Error{Code: CodeNeedsTrashSpill}
+	case mirror.Permit != nil:
+		if err := u.checkPermit(*mirror.Permit); err != nil {
+			return err
+		}
 	}
-	return u.removeVersion(target, false)
+	removed := *target.version
+	if err := u.removeVersion(target, false); err != nil {
+		return err
+	}
+	if removed.IsExpiryMarker() && removed.Attributes.Source == nil {
+		// The primary has declined this marker, so a restore must not hide the key with it again.
+		u.value.AddDeletedTimestamp(removed.Timestamp)
+	}
+	return nil
+}
+
+// noteRestore keeps the other site from returning the markers that request removes, and fences the imports that have read the key.
+func (u *update) noteRestore(request *RestoreCommand) {
+	if u.configuration.Link == nil {
+		return
+	}
+	mark := u.openImportMark()
+	mark.Sequence++
+	for _, marker := range request.UndoneMarkers {
+		mark.addRemoved(marker)
+	}
 }
 
 // acknowledgeVersions only serves Value.GetReplicationStatus.
@@ -116,7 +133,8 @@ func (v *Value) GetReplicationStatus(link *catalog.Link, version *Descriptor) st
 	switch source := version.Attributes.Source; {
 	case source != nil && source.IsReplica:
 		return "REPLICA"
-	case v.ImportMark != nil && v.ImportMark.hasRemoved(version.ComputeSourceDigest()):
+	case version.RestoredFor == link.CreatedAt && link.CreatedAt != 0,
+		v.ImportMark != nil && v.ImportMark.hasRemoved(version.ComputeSourceDigest()):
 		// The version has returned from the trash, which no event tells the other site.
 		return "FAILED"
 	case v.IsAcknowledged(Acknowledgment{link.CreatedAt, version.Timestamp}):

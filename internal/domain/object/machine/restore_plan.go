@@ -1,8 +1,11 @@
 package machine
 
 import (
+	"cmp"
 	"math"
 	"slices"
+
+	"ringstore/internal/cluster/catalog"
 )
 
 // RestorePlanner computes the versions that a key would have without its expiries and purges. It performs no I/O.
@@ -11,6 +14,8 @@ type RestorePlanner struct {
 	// Versions and trash are complete, and ordered newest first.
 	Versions, Trash []Descriptor
 	Undeletes       bool
+	// Link is that of the bucket, or nil.
+	Link *catalog.Link
 	// UnverifiedThrough is the result of objectValue.getUnverifiedThrough.
 	UnverifiedThrough int64
 	// FindDueRule returns the ID of a lifecycle rule that would expire version now.
@@ -66,9 +71,11 @@ func (p *RestorePlanner) planTrash() *RestorePlan {
 func (p *RestorePlanner) planBelow(upperBound int64) (plan *RestorePlan, excluded []Descriptor) {
 	plan = &RestorePlan{undoneMarkers: map[int64]bool{}}
 	var entries []Descriptor
-	isAdded := map[int64]bool{}
-	for _, entry := range p.Trash {
+	isAdded, isOutdated := map[int64]bool{}, p.findOutdatedEntries()
+	for index, entry := range p.Trash {
 		switch {
+		case isOutdated[index]:
+			plan.Superseded = append(plan.Superseded, entry)
 		case entry.Timestamp >= upperBound:
 			excluded = append(excluded, entry)
 		case entry.WasAdded:
@@ -109,6 +116,44 @@ func (p *RestorePlanner) planBelow(upperBound int64) (plan *RestorePlan, exclude
 	return plan, excluded
 }
 
+// findOutdatedEntries returns the indexes of the entries of p.Trash whose ID or position an import has used again since, for a
+// version that is present or in a later entry.
+func (p *RestorePlanner) findOutdatedEntries() map[int]bool {
+	isOutdated, usedIDs, usedTimestamps := map[int]bool{}, map[uint64]bool{}, map[int64]bool{}
+	useVersion := func(version *Descriptor) (isUsed bool) {
+		digest := version.ComputeSourceDigest()
+		// The digests of null versions that clients have written need not differ.
+		if usedTimestamps[version.Timestamp] || usedIDs[digest] && !version.IsNull {
+			return true
+		}
+		usedTimestamps[version.Timestamp], usedIDs[digest] = true, true
+		return false
+	}
+	for index := range p.Versions {
+		useVersion(&p.Versions[index])
+	}
+	var indexes []int
+	for index := range p.Trash {
+		if !p.Trash[index].WasAdded {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(p.Trash[b].TrashedAt, p.Trash[a].TrashedAt) })
+	for _, index := range indexes {
+		isOutdated[index] = useVersion(&p.Trash[index])
+	}
+	return isOutdated
+}
+
+// DescribeUndoneMarkers sets request.UndoneMarkers for plan.
+func (p *RestorePlanner) DescribeUndoneMarkers(plan *RestorePlan, request *RestoreCommand) {
+	for index := range p.Versions {
+		if marker := &p.Versions[index]; p.Link != nil && plan.undoneMarkers[marker.Timestamp] {
+			request.UndoneMarkers = append(request.UndoneMarkers, describeRemoved(marker, 0))
+		}
+	}
+}
+
 // appendVersion leaves a noncurrent version in the trash if a rule would expire it again at once.
 func (p *RestorePlanner) appendVersion(plan *RestorePlan, entry Descriptor) {
 	version, newerCount := entry, len(plan.Versions)
@@ -127,6 +172,9 @@ func (p *RestorePlanner) appendVersion(plan *RestorePlan, entry Descriptor) {
 			return
 		}
 		plan.Restored = append(plan.Restored, entry)
+		if p.Link != nil {
+			version.RestoredFor = p.Link.CreatedAt
+		}
 	}
 	plan.Versions = append(plan.Versions, version)
 }

@@ -19,6 +19,8 @@ type SourceVersion struct {
 	Size       int64
 	// ETag has no quotes, and is empty for a delete marker.
 	ETag string
+	// IsExpiry is set for a delete marker that a lifecycle rule has added at the other site of a catalog.Link.
+	IsExpiry bool
 }
 
 // MakeDescriptor returns the identity of v, without contents. An ID in the format of FormatVersionID becomes the Timestamp and the Nonce.

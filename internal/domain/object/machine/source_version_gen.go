@@ -9,13 +9,14 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *SourceVersion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, string(z.ID))
 	o = msgp.AppendBool(o, z.IsDeleteMarker)
 	o = msgp.AppendInt64(o, z.ModifiedAt)
 	o = msgp.AppendInt64(o, z.Size)
 	o = msgp.AppendString(o, z.ETag)
+	o = msgp.AppendBool(o, z.IsExpiry)
 	return
 }
 
@@ -72,6 +73,14 @@ func (z *SourceVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsExpiry, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsExpiry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -86,6 +95,6 @@ func (z *SourceVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SourceVersion) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.ID)) + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.ETag)
+	s = 1 + msgp.StringPrefixSize + len(string(z.ID)) + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.ETag) + msgp.BoolSize
 	return
 }

@@ -44,8 +44,11 @@ func (t *transaction) linkBucket(bucket *catalog.Bucket, change *controlapi.Impo
 	}
 	delta := t.editCatalog()
 	link.Target, link.CreatedAt = catalog.TargetID(delta.Revision), t.persistent.ClusterTime
+	if t.current.ClusterVersion.Permits(rpc.GateSiteHistories) {
+		link.MarkID = delta.Revision
+	}
 	if existing.IsOpen() && existing.Link.ID == link.ID {
-		link.CreatedAt = existing.Link.CreatedAt
+		link.CreatedAt, link.MarkID = existing.Link.CreatedAt, existing.Link.MarkID
 	}
 	if queue != nil {
 		link.Target = queue.ID

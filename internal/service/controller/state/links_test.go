@@ -35,7 +35,9 @@ func TestLinkOwnsItsTargetAndRole(t *testing.T) {
 		t.Error("a failover returns before the writes of the other site have ended")
 	}
 	d.Administer(failover, rpc.CodeConflict)
-	d.Administer(makeLinkStart(bucket, catalog.Link{ID: "second", IsPrimary: true}), 0)
+	relink := makeLinkStart(bucket, catalog.Link{ID: "second", IsPrimary: true})
+	relink.ChangeImport.Start.IsPaused = true
+	d.Administer(relink, 0)
 	d.Restart()
 	second := d.Map().FindBucket(bucket).Import
 	if second.Link.Target != target.ID || !first.SuspendsLifecycle() || second.SuspendsLifecycle() {

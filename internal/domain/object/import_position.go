@@ -1,0 +1,193 @@
+package object
+
+import (
+	"math"
+	"slices"
+
+	"ringstore/internal/domain/object/machine"
+	"ringstore/internal/transport/rpc"
+)
+
+const (
+	// maxRelocationStep is the distance between versions that cannot have the positions of their dates, in microseconds.
+	maxRelocationStep = 16
+	// relocationRange is the distance from its successor at which the first of those lies.
+	relocationRange = 60_000_000
+)
+
+// PlanVersion positions history[index], which the key lacks. history is in the source's order, oldest first. The version lies between
+// its neighbors in history, and below every write of a client here that history does not list before it. Dates decide neither.
+// The error anticipates a refusal of PutVersion, so that no bytes are transferred in vain.
+func (k *KeyImport) PlanVersion(history []SourceVersion, index int) (PendingVersion, error) {
+	pending := PendingVersion{descriptor: history[index].MakeDescriptor(), listed: history[index]}
+	version, h := &pending.descriptor, &k.request
+	version.Attributes.Source.IsReplica = h.configuration.Link != nil
+	if err := pending.listed.Validate(); err != nil {
+		return pending, err
+	}
+	pending.condition = machine.ImportCondition{UnreadFrom: k.value.LastTimestamp + 1, IsExpiry: pending.listed.IsExpiry}
+	if pending.listed.IsExpiry && h.configuration.Link != nil && h.configuration.Link.IsPrimary {
+		return pending, k.checkDeclinedMarker(version)
+	}
+	hasExpired := k.value.HasRemovedDigest(version.ComputeSourceDigest())
+	gap := k.findGap(history, index, version, hasExpired)
+	pending.condition.UndoesExpiry = hasExpired && (h.bucket.Import.IsReplica() || k.isExpiryInvalid(history, index, gap))
+	positionErr := k.assignPosition(version, gap, len(history)-index)
+	err := k.value.CheckImport(version, pending.condition.UndoesExpiry)
+	switch {
+	case err != nil:
+		return pending, err
+	case positionErr != nil:
+		return pending, positionErr
+	case gap.upper == math.MaxInt64 && k.hasExpiredUnreplicatedWrite(history[:index]):
+		return pending, machine.NewError(CodeImportConflict, "the version would become current, although a write here has replaced it and expired")
+	}
+	pending.condition.TrashedTimestamp, err = k.findTrashedTimestamp(version)
+	return pending, err
+}
+
+// positionGap is the interval (lower, upper) between two adjacent versions of a key.
+type positionGap struct {
+	lower, upper int64
+	// skippedCount counts the older versions of the source that are absent from it, and may still arrive.
+	skippedCount int
+	// hasUnreplicatedWrite means that a client's write lies above it.
+	hasUnreplicatedWrite bool
+	// isOccupied means that a client has written a version with the ID of the arriving one.
+	isOccupied bool
+}
+
+// findGap returns the gap for version, which is history[index]. hasExpired means that the key has held it before.
+func (k *KeyImport) findGap(history []SourceVersion, index int, version *machine.Descriptor, hasExpired bool) positionGap {
+	gap := positionGap{upper: math.MaxInt64}
+	for other := index - 1; other >= 0 && gap.lower == 0; other-- {
+		if older := k.findDescriptor(history[other]); older != nil {
+			gap.lower = older.Timestamp
+		} else {
+			gap.skippedCount++
+		}
+	}
+	above := k.versions[k.searchVersions(gap.lower+1):]
+	// A first import has no newer version, and must not search the rest of a long history for each.
+	for other := index + 1; other < len(history) && len(k.value.Versions) > 0 && gap.upper == math.MaxInt64; other++ {
+		if newer := k.findDescriptor(history[other]); newer != nil {
+			gap.upper = newer.Timestamp
+		}
+	}
+	for _, stored := range above {
+		isLocal := stored.Attributes.Source == nil
+		switch {
+		case isLocal && !version.IsNull && stored.FormatID() == version.FormatID():
+			gap.isOccupied = true
+		case isLocal && !stored.IsExpiryMarker() && k.isUnreplicated(stored.Timestamp, stored.ComputeSourceDigest(), history[:index]):
+			gap.upper, gap.hasUnreplicatedWrite = min(gap.upper, stored.Timestamp), true
+			return gap
+		case stored.Timestamp >= gap.upper, stored.IsNull && version.IsNull:
+		// One cluster has dated both: the source, or this site if the version returns.
+		case (!isLocal || hasExpired && !stored.IsExpiryMarker()) && stored.GetSourceTimestamp() > version.Timestamp:
+			gap.upper = stored.Timestamp
+		default:
+			// This includes the marker of an expiry here, which must stay directly above the version that was due.
+			gap.lower = stored.Timestamp
+		}
+	}
+	return gap
+}
+
+// isUnreplicated reports whether the source may have lacked a write that a client has made here, when it wrote the version after
+// older. A replica follows the order of its primary, which has adopted its writes.
+func (k *KeyImport) isUnreplicated(timestamp int64, digest uint64, older []SourceVersion) bool {
+	if link := k.request.configuration.Link; link != nil {
+		isAcknowledged := k.value.IsAcknowledged(machine.Acknowledgment{LinkedAt: link.CreatedAt, Timestamp: timestamp})
+		// A site takes no writes before the backfill of its link, or an adoption, has given it the earlier ones.
+		if !link.IsPrimary || isAcknowledged || timestamp < link.CreatedAt*1000 {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(older, func(listed SourceVersion) bool { return new(listed.MakeDescriptor()).ComputeSourceDigest() == digest })
+}
+
+// hasExpiredUnreplicatedWrite reports whether isUnreplicated holds for a write that a lifecycle rule has removed.
+func (k *KeyImport) hasExpiredUnreplicatedWrite(older []SourceVersion) bool {
+	return slices.ContainsFunc(k.value.ListExpiredWrites(), func(write machine.ExpiredWrite) bool {
+		return write.IsLocal && k.imported[write.Digest] == nil && k.isUnreplicated(write.Timestamp, write.Digest, older)
+	})
+}
+
+// isExpiryInvalid reports whether history[index], which this primary has expired, is the current version once the deletions of the
+// other site have arrived, and is not due as that.
+func (k *KeyImport) isExpiryInvalid(history []SourceVersion, index int, gap positionGap) bool {
+	isWrite := func(version SourceVersion) bool { return !version.IsExpiry }
+	h := &k.request
+	if h.configuration.Link == nil || slices.ContainsFunc(history[index+1:], isWrite) || gap.hasUnreplicatedWrite ||
+		k.hasExpiredUnreplicatedWrite(history[:index]) {
+		return false
+	}
+	version := history[index].MakeDescriptor()
+	version.Size = history[index].Size
+	subject := version.MakeLifecycleVersion(h.key.Name(), 0, len(history) == 1)
+	return !h.readClock().CheckVersionAge(h.configuration.StoredLifecycle, subject).IsDue
+}
+
+// assignPosition gives version a Timestamp in gap. remainingCount counts it and the newer versions of the source.
+func (k *KeyImport) assignPosition(version *machine.Descriptor, gap positionGap, remainingCount int) error {
+	if gap.isOccupied {
+		return machine.NewError(CodeImportConflict, "a client has written a version with the same ID here")
+	}
+	maps := k.request.maps
+	source, now := version.Attributes.Source, maps.ReferenceTime()
+	canRelocate := version.IsNull || source.ID != "" || maps.Current().ClusterVersion.Permits(rpc.GateSiteHistories)
+	isLast := gap.upper == math.MaxInt64
+	if isLast && k.value.CountRelocations() > 0 {
+		// A relocated version in the trash keeps its position.
+		gap.lower = max(gap.lower, k.value.LastTimestamp)
+	}
+	position := version.Timestamp
+	if canRelocate && position > now.Add(machine.MaxSourceClockOffset).UnixMicro() {
+		// The later writes of clients would otherwise get dates after that one.
+		position = now.UnixMicro()
+	}
+	if position <= gap.lower || position >= gap.upper {
+		if position >= gap.upper {
+			gap.lower = max(gap.lower, gap.upper-relocationRange)
+		}
+		step := max(min((gap.upper-gap.lower)/int64(gap.skippedCount+remainingCount+1), maxRelocationStep), 1)
+		position = max(min(gap.lower+step*int64(gap.skippedCount+1), gap.upper-int64(remainingCount)), gap.lower+1)
+	}
+	switch {
+	case position >= gap.upper:
+		return machine.NewError(CodeImportConflict, "no timestamp lies between those of the neighboring versions")
+	case position == version.Timestamp:
+		return nil
+	case !canRelocate:
+		return machine.NewError(CodeImportConflict, "the version needs a position other than that of its date, and so cluster_version=%d",
+			rpc.GateSiteHistories)
+	case !version.IsNull:
+		source.ID = version.FormatID()
+	}
+	version.Timestamp = position
+	return nil
+}
+
+// findTrashedVersion returns the latest entry of the trash with the source digest digest, or nil.
+func (k *KeyImport) findTrashedVersion(digest uint64) (latest *machine.Descriptor, _ error) {
+	trash, err := k.request.readAllVersions(k.value.Trash, k.value.TrashPages)
+	for index := range trash {
+		if entry := &trash[index]; !entry.WasAdded && entry.ComputeSourceDigest() == digest && (latest == nil || entry.TrashedAt > latest.TrashedAt) {
+			latest = entry
+		}
+	}
+	return latest, err
+}
+
+// findTrashedTimestamp returns ImportCondition.TrashedTimestamp for version.
+func (k *KeyImport) findTrashedTimestamp(version *machine.Descriptor) (int64, error) {
+	if version.GetSourceTimestamp() > k.value.LastTimestamp && k.value.CountRelocations() == 0 {
+		return 0, nil
+	}
+	trashed, err := k.findTrashedVersion(version.ComputeSourceDigest())
+	if trashed == nil {
+		return 0, err
+	}
+	return trashed.Timestamp, err
+}

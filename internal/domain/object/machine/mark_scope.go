@@ -1,0 +1,73 @@
+package machine
+
+import (
+	"cmp"
+	"slices"
+
+	"ringstore/internal/cluster/catalog"
+)
+
+func getMarkID(link *catalog.Link) catalog.Revision { return cmp.Or(link, &catalog.Link{}).MarkID }
+
+// DropVoidMark drops what the mark of v has recorded under a link other than link, which may be nil.
+func (v *Value) DropVoidMark(link *catalog.Link) {
+	if mark := v.ImportMark; mark != nil && link != nil && mark.MarkID != link.MarkID {
+		v.ImportMark = &ImportMark{MarkID: link.MarkID, RelocationCount: mark.RelocationCount}
+	}
+}
+
+// closeImportMark keeps only what the lookup of a relocated version needs after its import has ended.
+func (v *Value) closeImportMark() {
+	count := v.CountRelocations()
+	v.ImportMark = nil
+	if count > 0 && !v.isEmpty() {
+		v.ImportMark = &ImportMark{RelocationCount: count}
+	}
+}
+
+// findRemoved returns the first entry for digest, or nil.
+func (mark *ImportMark) findRemoved(digest uint64) *removedSource {
+	if index := slices.IndexFunc(mark.Removed, func(removed removedSource) bool { return removed.Digest == digest }); index >= 0 {
+		return &mark.Removed[index]
+	}
+	return nil
+}
+
+// hasDeleted is hasRemoved without the expiries of this site, which are valid only in the history in which they were due.
+func (mark *ImportMark) hasDeleted(digest uint64) bool {
+	return slices.ContainsFunc(mark.Removed, func(removed removedSource) bool { return removed.Digest == digest && removed.Expiry == 0 })
+}
+
+func classifyExpired(version *Descriptor) expiryKind {
+	switch {
+	case version.IsExpiryMarker():
+		return expiredExpiryMarker
+	case version.Attributes.Source != nil:
+		return expiredImportedWrite
+	}
+	return expiredLocalWrite
+}
+
+// HasRemovedDigest reports whether the mark of v lists the version with the source digest digest.
+func (v *Value) HasRemovedDigest(digest uint64) bool {
+	return v.ImportMark != nil && v.ImportMark.hasRemoved(digest)
+}
+
+// ExpiredWrite is a client's PUT or DELETE that a lifecycle rule of this site has removed, and that no client has deleted.
+type ExpiredWrite struct {
+	Digest    uint64
+	Timestamp int64
+	// IsLocal means that the client has written it at this site.
+	IsLocal bool
+}
+
+// ListExpiredWrites includes those that a restore has returned since.
+func (v *Value) ListExpiredWrites() (writes []ExpiredWrite) {
+	mark := cmp.Or(v.ImportMark, &ImportMark{})
+	for _, removed := range mark.Removed {
+		if isLocal := removed.Expiry == expiredLocalWrite; (isLocal || removed.Expiry == expiredImportedWrite) && !mark.hasDeleted(removed.Digest) {
+			writes = append(writes, ExpiredWrite{removed.Digest, removed.Timestamp, isLocal})
+		}
+	}
+	return writes
+}
