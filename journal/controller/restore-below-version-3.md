@@ -30,5 +30,5 @@ all but the latest such restore, and any discarded epochs beyond the first 1,024
 that the nodes report: a move can start before their first heartbeats. Starting no move until the activation: that waits for the drain of a lost node, which needs moves.
 
 **Tests.** `TestActivationRecordsEpochsThatAnEarlierReleaseSkipped`, `TestActivationTakesNoDrainForARestore`, `TestMoveThatAnEarlierReleaseRestoredIsNotAbortedBeforeTheActivation`,
-`TestRestoreWithoutNodeCatalogsActivatesClusterVersion3`, `TestRestoreWithoutNodeCatalogsNamesOutdatedProcesses`,
+`TestRestoreWithoutNodeCatalogsActivatesTheHighestVersion`, `TestRestoreWithoutNodeCatalogsNamesOutdatedProcesses`,
 `TestRestoreWithNodeCatalogsActivatesTheCommonVersion`, `TestRestoreWithCatalogsOfStartingNodesNeedsClusterVersion3` and `TestSilentQuorumOfTheNextListMayHideAMove`.

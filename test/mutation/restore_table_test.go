@@ -40,6 +40,24 @@ var restoreGroups = []mutationGroup{
 		{"restore-epoch-follows-clock", "service/controller/state", "SkipIssuedIDs",
 			"min(clockEpoch, math.MaxInt32)", "min(clockEpoch, math.MaxInt32, 0)"},
 	}},
+	{[]string{"internal/service/controller"}, []mutation{
+		{"unconfirmed-restore-is-marked", "service/controller", "encodeState", "backup.MarkUnconfirmed()", ""},
+		{"fork-is-unconfirmed", "service/controller", "isConfirmedLocked", "len(r.listDivergentNodesLocked(selected)) == 0", "true"},
+		{"unconfirmed-restore-raises-version", "service/controller", "selectRestoredVersion", "if !isConfirmed {", "if false {"},
+		{"restore-records-foreign-time", "service/controller/state", "PrepareRestore", "backup.addMissingGap(snapshot)", ""},
+	}},
+	{[]string{"internal/service/controller/state"}, []mutation{
+		{"restored-import-is-paused", "service/controller/state", "suspendBucket", "= true, true, revision", "= true, false, revision"},
+		{"restored-import-needs-confirmation", "service/controller/state", "checkImportIsConfirmed", "!bucket.GetUnconfirmed().HasImport", "true"},
+		{"restored-purge-is-canceled", "service/controller/state", "suspendBucket", "true, catalog.BucketActive, 0", "true, bucket.State, 0"},
+		{"restored-device-counts-as-started", "service/controller/state", "mergeStarts", "merged.Incarnation = 1", ""},
+	}},
+	{[]string{"internal/domain/object"}, []mutation{
+		{"upload-lock-excludes-gaps", "domain/object/machine", "putVersion", "lockedAt = upload.findStart()", ""},
+		{"edited-lock-excludes-gaps", "domain/object/machine", "editVersion", "target.version.startLockBy(u.input.ClusterTime)", ""},
+		{"date-awaits-reference-time", "domain/object/machine", "getPassedTime", ", c.ReferenceTime}", "}"},
+		{"rule-date-excludes-gaps", "domain/object/machine", "CheckVersionAge", "check.IsRuleDate", "false"},
+	}},
 	{[]string{"internal/transport/rpc"}, []mutation{
 		{"request-needs-nonce", "transport/rpc", "admitRequest", "if s.isForeign {", "if false {"},
 		{"open-connection-needs-nonce", "transport/rpc", "advance", "!r.socket.isForeign", "false"},

@@ -55,6 +55,7 @@ func restoreControllers(in *invocation) error {
 	writePlan := func(writer io.Writer) {
 		fmt.Fprintf(writer, "The controllers load %s, adopt the newest catalog of the nodes, and pause removals.\n", file.Path)
 		fmt.Fprintln(writer, "Changes that neither the backup nor a reachable node holds are LOST.")
+		fmt.Fprintln(writer, "Unless the nodes confirm the catalog, lifecycle rules, imports and links wait for `ringstore controller confirm`.")
 	}
 	if err := in.requireConfirmation("restore", writePlan); err != nil {
 		return err

@@ -16,7 +16,7 @@ func listControllerSubcommands() []*cobra.Command {
 		newAdminCommand("add HOST:PORT", "Add a controller without a token; `join controller --address` does this itself", addController),
 		addConfirmationFlags(newAdminCommand("remove HOST:PORT", "Remove a controller permanently", removeController)),
 		newAdminCommand("set-address HOST:PORT NEW-HOST:PORT", "Change the address of a controller that keeps its files", moveController),
-		newBackupCommand(), newRestoreCommand(),
+		newBackupCommand(), newRestoreCommand(), newConfirmCommand(),
 	}
 }
 

@@ -21,9 +21,7 @@ func newRemovalsCommand() *cobra.Command {
 			return in.applyChange(controlapi.AdminChange{PauseRemovals: true},
 				"Removals are paused. No space is freed until `ringstore removals resume`.")
 		}),
-		newAdminCommand("resume", "Let daemons remove data again", func(in *invocation) error {
-			return in.applyChange(controlapi.AdminChange{ResumeRemovals: true}, "Removals are running.")
-		}),
+		newAdminCommand("resume", "Let daemons remove data again", resumeRemovals),
 	)
 }
 

@@ -65,6 +65,9 @@ type AdminChange struct {
 	ReplacedTarget *catalog.Target `msg:",omitempty"`
 
 	ChangeImport *ImportChange `msg:",omitempty"`
+
+	// ConfirmBuckets ends what a restore has suspended in these buckets. It needs rpc.GateRestoreConfirmation.
+	ConfirmBuckets []catalog.BucketID `msg:",omitempty"`
 }
 
 // TenantKeyChange holds one change that the root key RootKeyID requests through a gateway.

@@ -19,8 +19,8 @@ const (
 func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(28)
-	var zb0001Mask uint32 /* 28 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.AuthorityProof == nil {
 		zb0001Len--
@@ -121,6 +121,10 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ChangeImport == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
+	}
+	if z.ConfirmBuckets == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -474,6 +478,18 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.ChangeImport.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "ChangeImport")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "ConfirmBuckets"
+			o = append(o, 0xae, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ConfirmBuckets)))
+			for za0005 := range z.ConfirmBuckets {
+				o, err = z.ConfirmBuckets[za0005].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ConfirmBuckets", za0005)
 					return
 				}
 			}
@@ -1203,6 +1219,29 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "ConfirmBuckets":
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ConfirmBuckets")
+				return
+			}
+			if zb0015 > z10c84a7elimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.ConfirmBuckets) >= int(zb0015) {
+				z.ConfirmBuckets = (z.ConfirmBuckets)[:zb0015]
+			} else {
+				z.ConfirmBuckets = make([]catalog.BucketID, zb0015)
+			}
+			for za0005 := range z.ConfirmBuckets {
+				bts, err = z.ConfirmBuckets[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ConfirmBuckets", za0005)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1321,6 +1360,10 @@ func (z *AdminChange) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.ChangeImport.Msgsize()
+	}
+	s += 15 + msgp.ArrayHeaderSize
+	for za0005 := range z.ConfirmBuckets {
+		s += z.ConfirmBuckets[za0005].Msgsize()
 	}
 	return
 }

@@ -42,6 +42,7 @@ func (c *AdminChange) CheckGates(version rpc.ClusterVersion) error {
 		gatedUse{revoked.Role == rpc.RoleObserver, rpc.GateCredentials, "the revocation of an observer"},
 		gatedUse{c.DeclareLost != nil, rpc.GateTrustedQuorum, "the declaration of a lost device"},
 		gatedUse{c.PutTarget != nil || c.RemoveTarget != "", rpc.GateEvents, "a target"},
+		gatedUse{len(c.ConfirmBuckets) > 0, rpc.GateRestoreConfirmation, "the confirmation of a restore"},
 		gatedUse{c.ChangeImport != nil, rpc.GateImport, "an import or link"},
 		gatedUse{c.ReplacedQuota != nil || c.ReplacedTarget != nil, rpc.GateConditionalChange, "a conditional change"},
 	)

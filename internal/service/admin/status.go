@@ -137,6 +137,7 @@ func Assess(status *controlapi.Status, m *catalog.Map) *Report {
 	r.assessSurveys()
 	r.assessDaemons()
 	r.assessControls(m)
+	r.assessUnconfirmedBuckets(m)
 	r.assessEncryption()
 	r.sortFindings()
 	return r
@@ -270,6 +271,10 @@ func (r *Report) assessControls(m *catalog.Map) {
 		lag = lag.Round(time.Second)
 		r.addFinding(HealthAttention, "time_lag", fmt.Sprintf("cluster time is %v behind, which delays expiry", lag),
 			fmt.Sprintf("check the controllers' clocks, then run `ringstore time step %v`", lag))
+	}
+	if lead := time.Duration(r.ClusterTime-r.ReferenceTime) * time.Millisecond; lead > maxClusterTimeLag {
+		r.addFinding(HealthAttention, "time_ahead", fmt.Sprintf("cluster time is %v ahead of the controllers' clocks, and stands still: "+
+			"nothing ages, and earlier retention dates are refused", lead.Round(time.Second)), "correct the clocks if they are behind, or wait")
 	}
 	var purging []string
 	for bucket := range m.AllBucketsByName() {

@@ -115,20 +115,25 @@ func (l *leader) endRestoredOrders() error {
 
 // selectRestoredVersion returns the cluster version that a restore of selected activates. It waits for no absent process, and fails
 // for a connected server that would continue below that version.
-func (l *leader) selectRestoredVersion(selected *catalog.Map) (rpc.ClusterVersion, error) {
-	if selected.ClusterVersion >= rpc.MinClusterVersion {
+func (l *leader) selectRestoredVersion(selected *catalog.Map, isConfirmed bool) (rpc.ClusterVersion, error) {
+	required := rpc.MinClusterVersion
+	if !isConfirmed {
+		// The disks may hold data of any version that was activated after selected.
+		required = max(required, l.options.supportedVersion)
+	}
+	if selected.ClusterVersion >= required {
 		return selected.ClusterVersion, nil
 	}
 	var names []string
 	for peer, supported := range l.endpoint.ListPeerVersions() {
-		if supported < rpc.MinClusterVersion && peer.Role != rpc.RoleAdmin && !selected.IsRevoked(peer) {
+		if supported < required && peer.Role != rpc.RoleAdmin && !selected.IsRevoked(peer) {
 			names = append(names, l.formatPeer(selected, peer))
 		}
 	}
 	if len(names) > 0 {
 		slices.Sort(names)
 		return 0, rpc.Errorf(rpc.CodeConflict, "a restore activates cluster_version=%d: upgrade process_count=%d processes (%s), and try again",
-			rpc.MinClusterVersion, len(names), strings.Join(names[:min(len(names), maxReportedNames)], ", "))
+			required, len(names), strings.Join(names[:min(len(names), maxReportedNames)], ", "))
 	}
-	return rpc.MinClusterVersion, nil
+	return required, nil
 }

@@ -209,13 +209,13 @@ func (c *testCluster) sendPoll(endpoint *rpc.Endpoint, held *catalog.Map, cluste
 	})
 }
 
-func TestRestoreWithoutNodeCatalogsActivatesClusterVersion3(t *testing.T) {
+func TestRestoreWithoutNodeCatalogsActivatesTheHighestVersion(t *testing.T) {
 	t.Parallel()
 	c, backup, _ := startUpgradedEmptyController(t)
 	testutil.MustSucceed(c.admin.Restore(backup, true))
 	m := c.startFollower(rpc.Peer{Role: rpc.RoleAdmin}).Current()
-	if m.ClusterVersion != rpc.ClusterVersion3 || len(m.SkippedEpochs) != 1 || m.NodeIDFloor == 0 || m.LastDroppedBucket == 0 {
-		t.Errorf("cluster_version=%d skipped_epochs=%v node_id_floor=%d last_dropped_bucket=%d, expected version 3 and all gaps",
+	if m.ClusterVersion != rpc.SupportedClusterVersion || len(m.SkippedEpochs) != 1 || m.NodeIDFloor == 0 || m.LastDroppedBucket == 0 {
+		t.Errorf("cluster_version=%d skipped_epochs=%v node_id_floor=%d last_dropped_bucket=%d, expected the highest version and all gaps",
 			m.ClusterVersion, m.SkippedEpochs, m.NodeIDFloor, m.LastDroppedBucket)
 	}
 }

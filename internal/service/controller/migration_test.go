@@ -103,6 +103,7 @@ func TestBackupOfFormat1IsRestored(t *testing.T) {
 	expected := testutil.MustSucceed(state.Decode(backup))
 	r, restored := new(restoration), state.New()
 	testutil.RequireNoError(t, r.adoptBackupLocked(backup, "test"))
+	supplyCatalog(t, r, expected.Map(), len(expected.Map().Nodes))
 	_, _, err := restored.Apply(&state.Command{Restore: testutil.MustSucceed(encodeRestore(r, 1, true))})
 	testutil.RequireNoError(t, err)
 	requireSameTenants(t, restored.Map(), expected.Map())

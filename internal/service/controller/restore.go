@@ -201,7 +201,7 @@ func (r *restoration) checkCompleteLocked(selected *catalog.Map) error {
 		return rpc.Errorf(rpc.CodeConflict, "the catalog has forked: node_count=%d nodes (%s) hold changes that revision=%d of "+
 			"the others lacks; force the restore to discard those changes", len(nodes), formatNodes(selected, nodes), selected.Revision)
 	}
-	if nodes := r.listRequiredNodesLocked(selected); len(nodes) > 0 {
+	if nodes, _ := r.listRequiredNodesLocked(selected); len(nodes) > 0 {
 		return rpc.Errorf(rpc.CodeConflict,
 			"node_count=%d nodes have not reported their catalog (%s): start them, or force the restore",
 			len(nodes), formatNodes(selected, nodes))
@@ -209,9 +209,15 @@ func (r *restoration) checkCompleteLocked(selected *catalog.Map) error {
 	return nil
 }
 
+// isConfirmedLocked reports whether the nodes show that no acknowledged change has followed selected.
+func (r *restoration) isConfirmedLocked(selected *catalog.Map) bool {
+	required, areAllRequired := r.listRequiredNodesLocked(selected)
+	return r.nodeCatalog != nil && len(r.listDivergentNodesLocked(selected)) == 0 && (len(required) == 0 || !areAllRequired)
+}
+
 // listRequiredNodesLocked returns the silent nodes without which a restore may lose changes. A node that m lists as
 // down may have returned since, so it is dispensable only while the silent nodes hold no quorum.
-func (r *restoration) listRequiredNodesLocked(m *catalog.Map) []ring.NodeID {
+func (r *restoration) listRequiredNodesLocked(m *catalog.Map) (required []ring.NodeID, areAllRequired bool) {
 	isSilent := func(node *catalog.Node) bool {
 		return !node.IsRevoked && r.offers[node.ID].Fingerprint != m.Fingerprint()
 	}
@@ -221,15 +227,14 @@ func (r *restoration) listRequiredNodesLocked(m *catalog.Map) []ring.NodeID {
 			silentDevices = append(silentDevices, device.ID)
 		}
 	}
-	areAllRequired := !m.HasRing(ring.Hot) || state.IsWitnessMajority(m, isSilent) ||
+	areAllRequired = !m.HasRing(ring.Hot) || state.IsWitnessMajority(m, isSilent) ||
 		new(monitor.QuorumFinder).ContainsQuorum(m, silentDevices)
-	var required []ring.NodeID
 	for node := range m.AllNodes() {
 		if isSilent(node) && (areAllRequired || !node.IsDown) {
 			required = append(required, node.ID)
 		}
 	}
-	return required
+	return required, areAllRequired
 }
 
 func formatNodes(m *catalog.Map, ids []ring.NodeID) string {
@@ -244,9 +249,12 @@ func formatNodes(m *catalog.Map, ids []ring.NodeID) string {
 	return strings.Join(names, ", ")
 }
 
+// versionSelector returns the cluster version that a restore of selected activates.
+type versionSelector func(selected *catalog.Map, isConfirmed bool) (rpc.ClusterVersion, error)
+
 // encodeState checks the offers and selects the catalog in one critical section. backupCount is that at the start of the request.
 func (r *restoration) encodeState(
-	caller rpc.Peer, backupCount int, isForced bool, selectVersion func(*catalog.Map) (rpc.ClusterVersion, error), logger *slog.Logger,
+	caller rpc.Peer, backupCount int, isForced bool, selectVersion versionSelector, logger *slog.Logger,
 ) ([]byte, rpc.ClusterVersion, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -270,7 +278,8 @@ func (r *restoration) encodeState(
 	if err != nil {
 		return nil, 0, err
 	}
-	version, err := selectVersion(selected)
+	isConfirmed := r.isConfirmedLocked(selected)
+	version, err := selectVersion(selected, isConfirmed)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -278,12 +287,11 @@ func (r *restoration) encodeState(
 	if incompleteErr != nil || r.nodeCatalog == nil {
 		backup.SkipDeviceIDs(selected)
 	}
-	// With the backup's time, what is trashed next would age by the backup's age at the next step.
-	for _, offer := range r.offers {
-		if offer.Fingerprint == selected.Fingerprint() {
-			backup.RaiseClusterTime(offer.GetLatestClusterTime())
-		}
+	if !isConfirmed {
+		backup.MarkUnconfirmed()
 	}
+	// With the backup's time, what is trashed next would age by the backup's age at the next step.
+	backup.AdoptClusterTime(selected, maps.Values(r.offers))
 	encoded, err := state.PrepareRestore(backup, selected, r.branches...)
 	return encoded, version, err
 }

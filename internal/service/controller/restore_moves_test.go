@@ -39,6 +39,7 @@ func TestRestoredMoveIsRenewedOnceItsVotersConfirmIt(t *testing.T) {
 	testutil.RequireNoError(t, follower.Client().WithTimeout(testTimeout).Report(report))
 	for _, node := range []ring.NodeID{2, 4, 5} {
 		entry := controlapi.DeviceHeartbeat{Device: ring.DeviceID(node), ConfirmedMoves: []ring.PartitionID{moveID.Partition}}
+		entry.Position.Incarnation = follower.Current().FindDevice(entry.Device).Incarnation
 		heartbeat := &controlapi.Heartbeat{Devices: []controlapi.DeviceHeartbeat{entry}, RestoreEpoch: follower.Current().GetRestoreEpoch()}
 		endpoint, deadline := c.newEndpoint(rpc.NodePeer(node)), time.Now().Add(testTimeout)
 		testutil.MustSucceed(controlapi.HeartbeatMethod.Call(sched.System{}, endpoint, controlapi.ControllerPeer(1), heartbeat, deadline))

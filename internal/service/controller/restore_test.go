@@ -27,7 +27,7 @@ func offerCatalog(r *restoration, node ring.NodeID, m *catalog.Map) bool {
 }
 
 func encodeRestore(r *restoration, backupCount int, isForced bool) ([]byte, error) {
-	keepVersion := func(m *catalog.Map) (rpc.ClusterVersion, error) { return m.ClusterVersion, nil }
+	keepVersion := func(m *catalog.Map, _ bool) (rpc.ClusterVersion, error) { return m.ClusterVersion, nil }
 	encoded, _, err := r.encodeState(rpc.Peer{Role: rpc.RoleAdmin}, backupCount, isForced, keepVersion, slog.New(slog.DiscardHandler))
 	return encoded, err
 }

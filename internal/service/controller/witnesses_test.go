@@ -259,7 +259,7 @@ func TestRestoreWaitsForASilentMajorityOfWitnesses(t *testing.T) {
 		}
 	}
 	d.AdvanceTime(time.Second, silent...)
-	if required := r.listRequiredNodesLocked(d.Map()); len(silent) != 6 || !slices.Equal(required, silent) {
+	if required, _ := r.listRequiredNodesLocked(d.Map()); len(silent) != 6 || !slices.Equal(required, silent) {
 		t.Errorf("required_nodes=%v, expected %v", required, silent)
 	}
 }

@@ -66,6 +66,7 @@ func (t *transaction) administer(change *controlapi.AdminChange) error {
 		bindOperation(change.PutTarget, t.putTarget),
 		bindOperation(change.RemoveTarget, t.removeTarget),
 		bindOperation(change.ChangeImport, t.changeImport),
+		operation{len(change.ConfirmBuckets) > 0, func() error { return t.confirmBuckets(change.ConfirmBuckets) }},
 	)
 }
 

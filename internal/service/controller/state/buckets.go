@@ -82,6 +82,7 @@ func (t *transaction) isBucketListConfirmed() bool {
 func (t *transaction) putBucket(bucket *catalog.Bucket) {
 	delta := t.editCatalog()
 	bucket.Revision = delta.Revision
+	dropSupersededOrders(t.current.FindBucket(bucket.ID), bucket)
 	delta.Buckets = append(delta.Buckets, bucket)
 	t.result.Bucket = bucket.ID
 }
@@ -132,6 +133,7 @@ func (t *transaction) configureBucket(configuration *controlapi.BucketConfigurat
 	if len(configuration.Document) == 0 {
 		delete(updated.Configurations, configuration.Name)
 	}
+	confirmDocument(&updated, configuration.Name)
 	t.putBucket(&updated)
 	t.result.IsRestricting = true
 	return cmp.Or(checkConfigurations(updated.Configurations), t.checkCatalogLimits(&updated))

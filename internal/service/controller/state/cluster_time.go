@@ -42,12 +42,20 @@ func (t *transaction) recordTimeGap(stepSize int64) {
 		t.persistent.SkippedTime += size
 	}
 	for bucket := range t.current.AllBucketsByName() {
-		if bucket.State == catalog.BucketPurging && bucket.PurgeAfter > max(gap.Start, bucket.StateSince) {
-			extended := *bucket
-			extended.PurgeAfter += size
-			t.putBucket(&extended)
+		if extended := extendPurgeGrace(bucket, gap); extended != nil {
+			t.putBucket(extended)
 		}
 	}
+}
+
+// extendPurgeGrace returns a copy of bucket whose grace period excludes gap, or nil if none was running.
+func extendPurgeGrace(bucket *catalog.Bucket, gap catalog.TimeGap) *catalog.Bucket {
+	if bucket.State != catalog.BucketPurging || bucket.PurgeAfter <= max(gap.Start, bucket.StateSince) {
+		return nil
+	}
+	extended := *bucket
+	extended.PurgeAfter += gap.End - gap.Start
+	return &extended
 }
 
 // hasElapsed reports whether duration has passed since the cluster time start. From rpc.ClusterVersion3, time gaps do not count.

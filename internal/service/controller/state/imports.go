@@ -22,6 +22,9 @@ func (t *transaction) changeImport(change *controlapi.ImportChange) error {
 	if err != nil {
 		return err
 	}
+	if err := checkImportIsConfirmed(bucket, change); err != nil {
+		return err
+	}
 	existing := bucket.Import
 	switch {
 	case bucket.State != catalog.BucketActive:

@@ -26,6 +26,12 @@ const (
 func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map) ([]byte, error) {
 	snapshot, persistent := newest.Snapshot(), &backup.persistent
 	snapshot.Revision += revisionGap
+	if backup.isUnconfirmed {
+		// An earlier restore of this backup has issued the next revisions, which identify import runs and queues.
+		snapshot.Revision += catalog.Revision(min(backup.backupAge, maxBackupAge).Milliseconds())
+		backup.suspendOrders(snapshot)
+	}
+	backup.addMissingGap(snapshot)
 	snapshot.Epoch = backup.selectRestoreEpoch(newest.Epoch)
 	snapshot.SkippedEpochs = append(slices.Clip(snapshot.SkippedEpochs), catalog.EpochRange{After: newest.Epoch, Before: snapshot.Epoch})
 	snapshot.NodeIDFloor = max(snapshot.NodeIDFloor, uint32(backup.nodeIDFloor))

@@ -26,7 +26,7 @@ const (
 	nodeIDGap   = 1 << 10
 )
 
-// SkipIssuedIDs precedes RaiseClusterTime and PrepareRestore. It skips the ring epochs, tenant IDs and bucket IDs that
+// SkipIssuedIDs precedes AdoptClusterTime and PrepareRestore. It skips the ring epochs, tenant IDs and bucket IDs that
 // controllers may have issued between the backup s and now, also after an earlier restore of s that no catalog shows.
 func (s *State) SkipIssuedIDs(now time.Time) {
 	age := min(max(now.Sub(time.UnixMilli(s.persistent.ClusterTime)), 0), maxBackupAge)

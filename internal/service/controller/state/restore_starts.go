@@ -40,6 +40,10 @@ func (s *State) mergeStarts(device *catalog.Device, branches []*catalog.Map, rev
 		}
 	}
 	mergeDeclaredLoss(&merged, device, branches)
+	if mayLackStarts := s.isUnconfirmed || s.nodeIDFloor != 0; mayLackStarts && merged.Incarnation == 0 && !merged.IsDrained {
+		// The incarnation 0 would prove that the disk holds nothing, so no recovery or drain would wait for it.
+		merged.Incarnation = 1
+	}
 	if merged != *device {
 		merged.UncleanIncarnation, merged.UncleanRevision = merged.Incarnation, revision
 	}

@@ -36,6 +36,9 @@ type State struct {
 	backupAge    time.Duration
 	// nodeIDFloor is set only in a backup, by SkipDeviceIDs.
 	nodeIDFloor ring.NodeID
+	// isUnconfirmed and missingGap are set only in a backup, by MarkUnconfirmed and AdoptClusterTime.
+	isUnconfirmed bool
+	missingGap    catalog.TimeGap
 }
 
 // persistentState is the state outside the catalog. Its field names are part of the disk format.
