@@ -25,7 +25,7 @@ func TestBinary(t *testing.T) {
 		"usage": testUsage, "dev": testDev, "deployment": testDeployment, "membership": testMembership, "renewal": testRenewal,
 		"metrics_token": testMetricsToken, "client_renewal": testClientRenewal,
 		"administration": testAdministration, "copies": testCopies, "verify": testVerify, "console": testConsole,
-		"concurrent_changes": testConcurrentChanges, "dry_runs": testDryRuns,
+		"concurrent_changes": testConcurrentChanges, "dry_runs": testDryRuns, "import_differences": testImportDifferences,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

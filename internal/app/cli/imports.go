@@ -13,6 +13,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/importer"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/admin"
 	"ringstore/internal/service/s3source"
@@ -23,6 +24,8 @@ const (
 	importPollInterval      = 100 * time.Millisecond
 	sourceInspectionTimeout = time.Minute
 )
+
+const acceptDifferencesFlag = "accept-differences"
 
 // importFlags holds the flags of `import`.
 type importFlags struct {
@@ -44,6 +47,11 @@ func newImportCommand() *cobra.Command {
 	flags.IntVar(&f.run.Concurrency, "concurrency", 256, "most `keys` in transfer in the whole cluster")
 	flags.BoolVar(&f.run.IsDryRun, "verify", false, "only compare the buckets, and change nothing")
 	flags.Bool("wait", false, "show the progress, and fail unless every version has arrived")
+	return addAcceptanceFlag(command)
+}
+
+func addAcceptanceFlag(command *cobra.Command) *cobra.Command {
+	command.Flags().Bool(acceptDifferencesFlag, false, "succeed although the result lists differences from the source")
 	return command
 }
 
@@ -64,10 +72,11 @@ func newImportsCommand() *cobra.Command {
 			}
 			return printList(in.Command, "imports", imports, importHeader, listImportCells)
 		}),
-		newAdminCommand("wait BUCKET", "Show the progress of the latest run, and then its result", waitForImport),
+		addAcceptanceFlag(newAdminCommand("wait BUCKET", "Show the progress of the latest run, and then its result", waitForImport)),
 		newAdminCommand("pause BUCKET", "Stop the current run; none of its writes takes effect afterwards", setPaused(true, "Paused.")),
 		newAdminCommand("resume BUCKET", "Continue a paused run", setPaused(false, "Resumed.")),
-		addConfirmationFlags(newAdminCommand("finish BUCKET", "End an import for good, which puts the lifecycle rules in force", finishImport)),
+		addAcceptanceFlag(addConfirmationFlags(
+			newAdminCommand("finish BUCKET", "End an import for good, which puts the lifecycle rules in force", finishImport))),
 	)
 }
 
@@ -115,7 +124,7 @@ func (f *importFlags) startRun(in *invocation) error {
 	if err != nil {
 		return fmt.Errorf("inspect source_bucket=%q: %w", f.address.Bucket, err)
 	}
-	f.address.IsUnversioned = properties.IsUnversioned
+	f.address.IsUnversioned, f.address.LacksLock = properties.IsUnversioned, !properties.HasLock
 	f.run.Endpoint, f.run.SourceBucket, f.run.Credential = f.address.Endpoint, f.address.Bucket, f.address.MakeCredential()
 	change := controlapi.ImportChange{Start: &f.run}
 	if !f.run.IsDryRun {
@@ -204,17 +213,36 @@ func waitForImport(in *invocation) error {
 			fmt.Fprintf(writer, "\nLifecycle rules stay suspended until `ringstore imports finish %s`.\n", imported.Bucket)
 		}
 	})
-	switch count := imported.Report.Counts.CountProblems(); {
+	switch {
 	case err != nil:
 		return err
 	case imported.State == admin.ImportRunning && imported.IsBlocked:
 		return fmt.Errorf("the run is blocked, and keeps retrying: %s", imported.LastError)
 	case !imported.IsDone:
 		return fmt.Errorf("the run is incomplete, and has state=%s", imported.State)
-	case count > 0:
-		return fmt.Errorf("version_count=%d differ from the source; the nodes log each as an \"import finding\"", count)
 	}
-	return nil
+	return in.checkDifferences(&imported.Report.Counts)
+}
+
+func (in *invocation) checkDifferences(counts *importer.Counts) error {
+	count := counts.CountProblems() + counts.Extra + counts.Vanished
+	if count == 0 || in.isFlagTrue(acceptDifferencesFlag) {
+		return nil
+	}
+	return fmt.Errorf("version_count=%d differ from the source or have changed there; the nodes log each as an \"import finding\". "+
+		"Run the import again, delete what the source has deleted, or pass --%s", count, acceptDifferencesFlag)
+}
+
+// checkImportIsComplete requires that the latest run has covered the whole source, and has found no difference.
+func (in *invocation) checkImportIsComplete(imported admin.Import) error {
+	if imported.State == admin.ImportFinished || in.isFlagTrue(acceptDifferencesFlag) {
+		return nil
+	}
+	if !imported.IsDone {
+		return fmt.Errorf("the latest run is incomplete, and has state=%s last_error=%q: let it end, or pass --%s",
+			imported.State, imported.LastError, acceptDifferencesFlag)
+	}
+	return in.checkDifferences(&imported.Report.Counts)
 }
 
 func finishImport(in *invocation) error {
@@ -226,6 +254,9 @@ func finishImport(in *invocation) error {
 	writePlan := func(writer io.Writer) {
 		writeImportReport(writer, imported)
 		fmt.Fprintln(writer, "\nThe bucket takes no further import, and its lifecycle rules apply to the imported dates.")
+	}
+	if err := in.checkImportIsComplete(imported); err != nil {
+		return fmt.Errorf("%w; `ringstore imports wait %s` lists the result", err, imported.Bucket)
 	}
 	if err := in.requireConfirmation(imported.Bucket, writePlan); err != nil {
 		return err

@@ -57,8 +57,12 @@ func newDriver(server *Server, store progressStore, bucket *catalog.Bucket) *dri
 	}
 }
 
+// isActive stays false once it is false, because a task that sees a pause ends, and only a new driver replaces it.
 func (d *driver) isActive() bool {
-	return !d.stopped.IsSet() && d.store.coordinator.IsCurrent() && d.findRunningBucket(d.bucket.ID, d.bucket.Import.Run) != nil
+	if !d.store.coordinator.IsCurrent() || d.findRunningBucket(d.bucket.ID, d.bucket.Import.Run) == nil {
+		d.stopped.Set()
+	}
+	return !d.stopped.IsSet()
 }
 
 // run returns when the run is done or d is inactive. A supervision then starts another driver if necessary.

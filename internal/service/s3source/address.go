@@ -10,9 +10,12 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -25,6 +28,9 @@ const (
 	// readTimeout bounds the silence of a connection, not the duration of a transfer.
 	readTimeout            = time.Minute
 	maxIdleConnectionCount = 2048
+	// Without these retries, a version that takes many requests would never pass a rate limit.
+	maxThrottledAttemptCount = 6
+	maxThrottledDelay        = time.Second
 )
 
 // Address is the secret of catalog.Import.Credential.
@@ -41,6 +47,8 @@ type Address struct {
 	IsVirtualHosted bool `json:"virtual_hosted,omitempty"`
 	// IsUnversioned is Properties.IsUnversioned.
 	IsUnversioned bool `json:"unversioned,omitempty"`
+	// LacksLock is the opposite of Properties.HasLock. A link leaves it false, because it outlasts a change of that.
+	LacksLock bool `json:"lacks_lock,omitempty"`
 	// Identity, for the other site of a catalog.Link, is the result of catalog.Map.FormatBucketIdentity.
 	Identity string `json:"identity,omitempty"`
 }
@@ -79,10 +87,13 @@ type Source struct {
 	client        *s3.Client
 	bucket        *string
 	isUnversioned bool
+	lacksLock     bool
+	hasLock       *atomic.Bool
 	identity      string
 }
 
-// Open validates address, and sends no request. The client takes nothing from the configuration of its host, and repeats no request.
+// Open validates address, and sends no request. The client takes nothing from the configuration of its host, and repeats a request only
+// after status 429 or 503, with which a store limits the rate.
 func Open(address Address) (*Source, error) {
 	endpoint, err := url.Parse(address.Endpoint)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Hostname() == "" || endpoint.User != nil ||
@@ -100,10 +111,24 @@ func Open(address Address) (*Source, error) {
 		transport.TLSClientConfig, transport.DisableCompression, transport.MaxConnsPerHost = config, true, 0
 		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
 	})
-	return &Source{bucket: &address.Bucket, isUnversioned: address.IsUnversioned, identity: address.Identity, client: s3.New(s3.Options{
+	retryer := retry.NewStandard(func(options *retry.StandardOptions) {
+		options.MaxAttempts, options.MaxBackoff, options.RateLimiter = maxThrottledAttemptCount, maxThrottledDelay, ratelimit.None
+		options.Retryables = []retry.IsErrorRetryable{retry.IsErrorRetryableFunc(isThrottled)}
+	})
+	client := s3.New(s3.Options{
 		BaseEndpoint: &address.Endpoint, Region: address.Region, UsePathStyle: !address.IsVirtualHosted, HTTPClient: httpClient,
 		Credentials: credentials.NewStaticCredentialsProvider(address.AccessKey, address.SecretKey, address.SessionToken),
-		Retryer:     aws.NopRetryer{}, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
+		Retryer:     retryer, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 		DisableLogOutputChecksumValidationSkipped: true,
-	})}, nil
+	})
+	return &Source{
+		client: client, bucket: &address.Bucket, isUnversioned: address.IsUnversioned, lacksLock: address.LacksLock, hasLock: new(atomic.Bool),
+		identity: address.Identity,
+	}, nil
+}
+
+// isThrottled also takes the response to a HEAD, which has no error code.
+func isThrottled(err error) aws.Ternary {
+	status := getStatusCode(err)
+	return aws.BoolTernary(status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable)
 }

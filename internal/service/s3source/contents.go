@@ -17,7 +17,6 @@ import (
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
@@ -48,11 +47,7 @@ func (s *Source) formatVersionID(version object.SourceVersion) *string {
 // classifyError applies to the requests for one version. Only an S3 error code or header proves its absence, because a proxy without a
 // route answers 404 or 405 too. Other errors, such as those of expired credentials, count as transient.
 func (s *Source) classifyError(err error) error {
-	var code string
-	if failure, found := errors.AsType[smithy.APIError](err); found {
-		code = failure.ErrorCode()
-	}
-	switch status := getStatusCode(err); {
+	switch status, code := getStatusCode(err), getErrorCode(err); {
 	case code == "NoSuchKey", code == "NoSuchVersion", isDeleteMarkerResponse(err):
 		if s.identity != "" {
 			// Another cluster with a bucket of that name lacks the version too.
@@ -73,7 +68,7 @@ func isDeleteMarkerResponse(err error) bool {
 }
 
 // getHeaders fails unless the response describes version. Not every store evaluates If-Match.
-func getHeaders(metadata middleware.Metadata, version object.SourceVersion) (http.Header, error) {
+func (s *Source) getHeaders(metadata middleware.Metadata, name string, version object.SourceVersion) (http.Header, error) {
 	headers := awsmiddleware.GetRawResponse(metadata).(*smithyhttp.Response).Header
 	etag := strings.Trim(headers.Get("etag"), `"`)
 	if etag == version.ETag {
@@ -81,10 +76,18 @@ func getHeaders(metadata middleware.Metadata, version object.SourceVersion) (htt
 	}
 	err := fmt.Errorf("the response has etag=%.64q, and the listing has %.64q", etag, version.ETag)
 	// Only a null version can be replaced. Any other such response, like a proxy's own page, is a failure.
-	if etag != "" && version.ID == object.NullVersion {
+	if etag != "" && version.ID == object.NullVersion && s.isReplaced(name, version) {
 		err = fmt.Errorf("%w: %w", importer.ErrVanished, err)
 	}
 	return nil, err
+}
+
+// isReplaced reports whether a new listing lacks version.
+func (s *Source) isReplaced(name string, version object.SourceVersion) bool {
+	page, err := s.ListVersions(name, importer.Marker{})
+	return err == nil && !slices.ContainsFunc(page.Entries, func(entry importer.Entry) bool {
+		return entry.Name == name && entry.Version.ID == version.ID && entry.Version.ETag == version.ETag
+	})
 }
 
 // headVersion describes the whole version if partNumber is nil.
@@ -95,7 +98,7 @@ func (s *Source) headVersion(name string, version object.SourceVersion, partNumb
 	if err != nil {
 		return nil, s.classifyError(err)
 	}
-	return getHeaders(output.ResultMetadata, version)
+	return s.getHeaders(output.ResultMetadata, name, version)
 }
 
 // getRange omits the checksum unless the range is the whole version.
@@ -114,7 +117,7 @@ func (s *Source) getRange(name string, version object.SourceVersion, offset, len
 	if err != nil {
 		return nil, nil, s.classifyError(err)
 	}
-	headers, err := getHeaders(output.ResultMetadata, version)
+	headers, err := s.getHeaders(output.ResultMetadata, name, version)
 	if actual := aws.ToString(output.ContentRange); err == nil && expectedRange != "" && actual != expectedRange {
 		err = fmt.Errorf("the source returned content_range=%.64q, expected %q", actual, expectedRange)
 	}
@@ -138,11 +141,10 @@ func (s *Source) ReadMetadata(name string, version object.SourceVersion) (*objec
 	if err != nil {
 		return nil, err
 	}
-	// Amazon's GET states the number of tags, but the HEAD of older stores does not.
-	return s.parseMetadata(name, version, headers, headers.Get("x-amz-tagging-count") != "0")
+	return s.parseMetadata(name, version, headers)
 }
 
-// OpenVersion implements importer.Source. A version without parts and tags takes one request.
+// OpenVersion implements importer.Source.
 func (s *Source) OpenVersion(name string, version object.SourceVersion) (*object.SourceContents, func(), error) {
 	var partCount int
 	if match := etagPattern.FindStringSubmatch(version.ETag); match != nil {
@@ -156,7 +158,7 @@ func (s *Source) OpenVersion(name string, version object.SourceVersion) (*object
 	if err != nil {
 		return nil, nil, err
 	}
-	contents, err := s.parseMetadata(name, version, headers, cmp.Or(headers.Get("x-amz-tagging-count"), "0") != "0")
+	contents, err := s.parseMetadata(name, version, headers)
 	if err != nil {
 		body.Close()
 		return nil, nil, err
@@ -232,7 +234,7 @@ func splitEvenly(size int64) []int64 {
 	return append(slices.Repeat([]int64{partSize}, int(fullCount)), size-fullCount*partSize)
 }
 
-func (s *Source) parseMetadata(name string, version object.SourceVersion, headers http.Header, mayHaveTags bool) (*object.SourceContents, error) {
+func (s *Source) parseMetadata(name string, version object.SourceVersion, headers http.Header) (*object.SourceContents, error) {
 	// The ETag of an object under SSE-KMS is no MD5, and some stores treat SSE-S3 alike.
 	contents := &object.SourceContents{IsETagOpaque: !etagPattern.MatchString(version.ETag)}
 	if mode := headers.Get("x-amz-server-side-encryption"); mode != "" {
@@ -240,6 +242,12 @@ func (s *Source) parseMetadata(name string, version object.SourceVersion, header
 	}
 	attributes := &contents.Attributes
 	attributes.Headers, attributes.StorageClass = gateway.SelectStoredHeaders(headers), lifecycle.ParseStorageClass(headers.Get("x-amz-storage-class"))
+	isComplete, tagCount := headers.Get(gateway.CompleteAttributesHeader) == "true", headers.Get("x-amz-tagging-count")
+	if !isComplete {
+		if err := s.addOmittedLockHeaders(context.Background(), name, version, headers); err != nil {
+			return nil, err
+		}
+	}
 	var err error
 	if attributes.Lock, err = parseLock(headers); err != nil {
 		return nil, err
@@ -251,14 +259,15 @@ func (s *Source) parseMetadata(name string, version object.SourceVersion, header
 			}
 		}
 	}
-	if mayHaveTags {
+	// A store omits the count if the requester may not read the tags.
+	if tagCount != "0" && (tagCount != "" || !isComplete) {
 		attributes.Tags, err = s.readTags(name, version)
 	}
 	return contents, err
 }
 
 func parseLock(headers http.Header) (lock object.Lock, _ error) {
-	switch status := headers.Get("x-amz-object-lock-legal-hold"); status {
+	switch status := headers.Get(legalHoldHeader); status {
 	case "":
 	case "ON":
 		lock.LegalHold = object.LegalHoldOn
@@ -267,7 +276,7 @@ func parseLock(headers http.Header) (lock object.Lock, _ error) {
 	default:
 		return lock, fmt.Errorf("legal_hold=%.32q is unknown", status)
 	}
-	switch mode := headers.Get("x-amz-object-lock-mode"); mode {
+	switch mode := headers.Get(lockModeHeader); mode {
 	case "":
 		return lock, nil
 	case "GOVERNANCE":
@@ -277,7 +286,7 @@ func parseLock(headers http.Header) (lock object.Lock, _ error) {
 	default:
 		return lock, fmt.Errorf("lock_mode=%.32q is unknown", mode)
 	}
-	until, err := time.Parse(time.RFC3339, headers.Get("x-amz-object-lock-retain-until-date"))
+	until, err := time.Parse(time.RFC3339, headers.Get(retainUntilHeader))
 	lock.Retention.RetainUntil = until.UnixMilli()
 	return lock, err
 }
@@ -286,12 +295,12 @@ func parseLock(headers http.Header) (lock object.Lock, _ error) {
 func (s *Source) readTags(name string, version object.SourceVersion) (tags []object.Tag, _ error) {
 	output, err := s.client.GetObjectTagging(context.Background(), &s3.GetObjectTaggingInput{
 		Bucket: s.bucket, Key: &name, VersionId: s.formatVersionID(version),
-	})
-	if getStatusCode(err) == http.StatusNotImplemented {
+	}, expectDocument("Tagging"))
+	if isAbsence(err) {
 		return nil, nil
 	}
 	if err != nil {
-		return nil, s.classifyError(err)
+		return nil, fmt.Errorf("read the tags: %w", s.classifyError(err))
 	}
 	for _, tag := range output.TagSet {
 		tags = append(tags, object.Tag{Key: aws.ToString(tag.Key), Value: aws.ToString(tag.Value)})

@@ -1,13 +1,10 @@
 package s3source
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/xml"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -23,11 +20,7 @@ import (
 	"ringstore/internal/domain/object"
 )
 
-const (
-	pageSize = 1000
-	// maxListingSize is several times the size of a page with the longest names and IDs.
-	maxListingSize = 32 << 20
-)
+const pageSize = 1000
 
 // ListVersions implements importer.Source.
 func (s *Source) ListVersions(prefix string, marker importer.Marker) (importer.Page, error) {
@@ -49,7 +42,7 @@ func isRefusal(status int) bool {
 }
 
 func (s *Source) listPage(ctx context.Context, prefix string, marker importer.Marker) (page importer.Page, err error) {
-	var isTruncated bool
+	var isTruncated *bool
 	if s.isUnversioned {
 		page, isTruncated, err = s.listObjects(ctx, prefix, marker)
 	} else {
@@ -58,7 +51,9 @@ func (s *Source) listPage(ctx context.Context, prefix string, marker importer.Ma
 	switch {
 	case err != nil:
 		return importer.Page{}, err
-	case !isTruncated:
+	case isTruncated == nil:
+		return importer.Page{}, errors.New("the listing lacks IsTruncated")
+	case !*isTruncated:
 		page.Next = importer.Marker{}
 	case page.Next == importer.Marker{} || page.Next == marker:
 		return importer.Page{}, errors.New("the listing is truncated, and has no new marker")
@@ -88,43 +83,23 @@ func makeVersion(id *string, modifiedAt *time.Time, size *int64, etag *string) o
 	}
 }
 
-func (s *Source) listObjects(ctx context.Context, prefix string, marker importer.Marker) (page importer.Page, isTruncated bool, _ error) {
+func (s *Source) listObjects(ctx context.Context, prefix string, marker importer.Marker) (page importer.Page, isTruncated *bool, _ error) {
 	output, err := s.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{
 		Bucket: s.bucket, Prefix: omitEmpty(prefix), StartAfter: omitEmpty(marker.Name), ContinuationToken: omitEmpty(marker.Token),
 		EncodingType: types.EncodingTypeUrl, MaxKeys: aws.Int32(pageSize),
-	})
+	}, expectDocument("ListBucketResult"))
 	if err != nil {
-		return page, false, err
+		return page, nil, err
 	}
 	for _, listed := range output.Contents {
 		name, err := decodeName(listed.Key, output.EncodingType)
 		if err != nil {
-			return page, false, err
+			return page, nil, err
 		}
 		page.Entries = append(page.Entries, importer.Entry{Name: name, Version: makeVersion(nil, listed.LastModified, listed.Size, listed.ETag)})
 	}
 	page.Next.Token = aws.ToString(output.NextContinuationToken)
-	return page, aws.ToBool(output.IsTruncated), nil
-}
-
-// recordingClient keeps the body of the response.
-type recordingClient struct {
-	s3.HTTPClient
-	body []byte
-}
-
-func (c *recordingClient) Do(request *http.Request) (*http.Response, error) {
-	response, err := c.HTTPClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if c.body, err = io.ReadAll(io.LimitReader(response.Body, maxListingSize)); err != nil {
-		return nil, err
-	}
-	recorded := *response
-	recorded.Body = io.NopCloser(bytes.NewReader(c.body))
-	return &recorded, nil
+	return page, output.IsTruncated, nil
 }
 
 // listedEntry is a version or a delete marker of a page.
@@ -136,23 +111,17 @@ type listedEntry struct {
 }
 
 // listVersions also reads the XML itself, because the SDK separates versions from delete markers, and dates do not always order them.
-func (s *Source) listVersions(ctx context.Context, prefix string, marker importer.Marker) (page importer.Page, isTruncated bool, _ error) {
-	var recorder recordingClient
+func (s *Source) listVersions(ctx context.Context, prefix string, marker importer.Marker) (page importer.Page, isTruncated *bool, _ error) {
+	recorder := documentClient{rootSuffix: "VersionsResult"}
 	output, err := s.client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{
 		Bucket: s.bucket, Prefix: omitEmpty(prefix), KeyMarker: omitEmpty(marker.Name), VersionIdMarker: omitEmpty(marker.Token),
 		EncodingType: types.EncodingTypeUrl, MaxKeys: aws.Int32(pageSize),
-	}, func(options *s3.Options) { recorder.HTTPClient, options.HTTPClient = options.HTTPClient, &recorder })
+	}, recorder.install)
 	if err != nil {
-		return page, false, err
-	}
-	var document struct {
-		Elements []struct{ XMLName xml.Name } `xml:",any"`
-	}
-	if err := xml.Unmarshal(recorder.body, &document); err != nil {
-		return page, false, fmt.Errorf("parse the listing: %w", err)
+		return page, nil, err
 	}
 	var versions, markers []listedEntry
-	for position, element := range document.Elements {
+	for position, element := range recorder.document.Elements {
 		var name *string
 		entry := listedEntry{position: position}
 		switch kind := element.XMLName.Local; {
@@ -169,7 +138,7 @@ func (s *Source) listVersions(ctx context.Context, prefix string, marker importe
 			continue
 		}
 		if entry.Name, err = decodeName(name, output.EncodingType); err != nil {
-			return page, false, err
+			return page, nil, err
 		}
 		if entry.Version.IsDeleteMarker {
 			markers = append(markers, entry)
@@ -178,8 +147,26 @@ func (s *Source) listVersions(ctx context.Context, prefix string, marker importe
 		}
 	}
 	page.Entries, page.Next.Token = mergeEntries(versions, markers), aws.ToString(output.NextVersionIdMarker)
-	page.Next.Name, err = decodeName(output.NextKeyMarker, output.EncodingType)
-	return page, aws.ToBool(output.IsTruncated), err
+	if aws.ToBool(output.IsTruncated) {
+		page.Next.Name, err = decodeKeyMarker(aws.ToString(output.NextKeyMarker), output.EncodingType, page.Entries)
+	}
+	return page, output.IsTruncated, err
+}
+
+// decodeKeyMarker takes the spelling that continues the last of entries, because some stores encode the keys but not the marker.
+func decodeKeyMarker(marker string, encoding types.EncodingType, entries []importer.Entry) (string, error) {
+	decoded, err := decodeName(&marker, encoding)
+	// MinIO appends a suffix to the key.
+	continuesLastKey := func(name string) bool {
+		return len(entries) > 0 && strings.HasPrefix(name, entries[len(entries)-1].Name)
+	}
+	switch {
+	case err == nil && (decoded == marker || continuesLastKey(decoded)):
+		return decoded, nil
+	case continuesLastKey(marker):
+		return marker, nil
+	}
+	return "", fmt.Errorf("next_key_marker=%.128q is not the last key of its page, so its encoding is unknown", marker)
 }
 
 // mergeEntries follows the order of the document. If that has all entries of one kind first, it uses names and dates.

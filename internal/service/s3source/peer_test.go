@@ -14,7 +14,7 @@ import (
 
 func TestLinkListsOnlyItsOwnBucket(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		body := "<ListVersionsResult/>"
+		body := "<ListVersionsResult><IsTruncated>false</IsTruncated></ListVersionsResult>"
 		if request.Method == http.MethodPost {
 			body = "current"
 		}
@@ -39,7 +39,7 @@ func TestListingDistinguishesRefusalsFromOutages(t *testing.T) {
 		{http.MethodPost, "AccessDenied", 403, true}, {http.MethodGet, "SlowDown", 503, false}, {http.MethodPost, "SlowDown", 503, false},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			body := "<ListVersionsResult/>"
+			body := "<ListVersionsResult><IsTruncated>false</IsTruncated></ListVersionsResult>"
 			if request.Method == testCase.method {
 				writer.WriteHeader(testCase.status)
 				body = "<Error><Code>" + testCase.code + "</Code></Error>"

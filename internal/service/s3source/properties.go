@@ -28,18 +28,9 @@ func getStatusCode(err error) int {
 	return 0
 }
 
-// ignoreAbsence accepts the answers of a store that lacks a feature or its configuration.
-func ignoreAbsence(err error) error {
-	absent := []int{http.StatusBadRequest, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented}
-	if slices.Contains(absent, getStatusCode(err)) {
-		return nil
-	}
-	return err
-}
-
-// Inspect also fails if the credentials lack a permission whose absence would make the store omit tags or locks silently.
+// Inspect also fails if the credentials cannot list the bucket, or read the tags and the lock of its first version.
 func (s *Source) Inspect(ctx context.Context) (properties Properties, _ error) {
-	versioning, err := s.client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: s.bucket})
+	versioning, err := s.client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: s.bucket}, expectDocument("VersioningConfiguration"))
 	if err != nil && getStatusCode(err) != http.StatusNotImplemented {
 		return properties, err
 	}
@@ -48,26 +39,21 @@ func (s *Source) Inspect(ctx context.Context) (properties Properties, _ error) {
 	inspected := *s
 	inspected.isUnversioned = properties.IsUnversioned
 	if !properties.IsUnversioned {
-		lock, err := s.client.GetObjectLockConfiguration(ctx, &s3.GetObjectLockConfigurationInput{Bucket: s.bucket})
-		if ignoreAbsence(err) != nil {
+		if properties.HasLock, err = s.queryLockConfiguration(ctx); err != nil {
 			return properties, err
 		}
-		properties.HasLock = err == nil && lock.ObjectLockConfiguration != nil && lock.ObjectLockConfiguration.ObjectLockEnabled != ""
 	}
 	page, err := inspected.listPage(ctx, "", importer.Marker{})
 	index := slices.IndexFunc(page.Entries, func(entry importer.Entry) bool { return !entry.Version.IsDeleteMarker })
 	if index < 0 {
 		return properties, err
 	}
-	name, id := &page.Entries[index].Name, inspected.formatVersionID(page.Entries[index].Version)
-	_, tagsErr := s.client.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: s.bucket, Key: name, VersionId: id})
-	var retentionErr, holdErr error
-	if properties.HasLock {
-		_, retentionErr = s.client.GetObjectRetention(ctx, &s3.GetObjectRetentionInput{Bucket: s.bucket, Key: name, VersionId: id})
-		_, holdErr = s.client.GetObjectLegalHold(ctx, &s3.GetObjectLegalHoldInput{Bucket: s.bucket, Key: name, VersionId: id})
-	}
-	if err := errors.Join(ignoreAbsence(tagsErr), ignoreAbsence(retentionErr), ignoreAbsence(holdErr)); err != nil {
-		return properties, fmt.Errorf("read the tags and the lock of key=%q: %w", *name, err)
+	first := page.Entries[index]
+	_, tagsErr := inspected.readTags(first.Name, first.Version)
+	err = errors.Join(tagsErr, inspected.addOmittedLockHeaders(ctx, first.Name, first.Version, http.Header{}))
+	// The run reports any failure that concerns only this version.
+	if getStatusCode(err) == http.StatusForbidden {
+		return properties, fmt.Errorf("read the tags and the lock of key=%q: %w", first.Name, err)
 	}
 	return properties, nil
 }

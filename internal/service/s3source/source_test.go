@@ -36,7 +36,7 @@ func TestListingOrdersVersionsAndDeleteMarkers(t *testing.T) {
 					"<IsLatest>%t</IsLatest></%[1]s>", map[byte]string{'V': "Version", 'D': "DeleteMarker"}[entry[0]],
 					entry[1], entry[2], entry[3], entry[3] == '0')
 			}
-			fmt.Fprint(writer, "</ListVersionsResult>")
+			fmt.Fprint(writer, "<IsTruncated>false</IsTruncated></ListVersionsResult>")
 		})
 		var actual []string
 		for _, entry := range testutil.MustSucceed(source.ListVersions("", importer.Marker{})).Entries {
@@ -58,7 +58,10 @@ func TestTruncatedListingNeedsMarker(t *testing.T) {
 }
 
 func TestReplacedVersionIsNotRead(t *testing.T) {
-	source := startSource(t, func(writer http.ResponseWriter, _ *http.Request) { writer.Header().Set("etag", `"replaced"`) })
+	source := startSource(t, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("etag", `"replaced"`)
+		fmt.Fprint(writer, formatListing("key", "<IsTruncated>false</IsTruncated>"))
+	})
 	if _, _, err := source.OpenVersion("key", object.SourceVersion{ID: object.NullVersion, ETag: "listed"}); !errors.Is(err, importer.ErrVanished) {
 		t.Fatalf("error=%v, expected %v", err, importer.ErrVanished)
 	}
@@ -67,7 +70,7 @@ func TestReplacedVersionIsNotRead(t *testing.T) {
 func TestStoreWithoutPartNumbersAndRanges(t *testing.T) {
 	version := object.SourceVersion{ID: "id", ETag: exampleMD5 + "-2", Size: 8}
 	source := startSource(t, func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Query().Has("tagging") {
+		if query := request.URL.Query(); query.Has("tagging") || query.Has("object-lock") {
 			writer.WriteHeader(http.StatusNotImplemented)
 			return
 		}
@@ -87,14 +90,7 @@ func TestStoreWithoutPartNumbersAndRanges(t *testing.T) {
 }
 
 func TestInspectionNeedsPermissionForLocks(t *testing.T) {
-	source := startSource(t, func(writer http.ResponseWriter, request *http.Request) {
-		switch query := request.URL.Query(); {
-		case query.Has("legal-hold"):
-			writer.WriteHeader(http.StatusForbidden)
-		default:
-			fmt.Fprint(writer, "<R><Status>Enabled</Status><ObjectLockEnabled>Enabled</ObjectLockEnabled><Version><Key>a</Key></Version></R>")
-		}
-	})
+	source := startLockedSource(t, "legal-hold", http.StatusForbidden, "")
 	if _, err := source.Inspect(t.Context()); getStatusCode(err) != http.StatusForbidden {
 		t.Fatalf("error=%v, expected status=403", err)
 	}
