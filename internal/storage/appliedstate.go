@@ -59,6 +59,10 @@ func (a *applier) loadState() error {
 		return fmt.Errorf("%w: applied state of the index has length=%d, expected %d", ErrCorrupt, len(encoded), appliedStateBytes)
 	}
 	a.appliedState = decodeAppliedState(encoded)
+	if encoded, err = a.index.readTables([]byte(appliedHeaderKey)); err != nil {
+		return err
+	}
+	copy(a.appliedHeader[:], encoded)
 	a.stamps.floor = a.appliedState.maxStamp
 	a.segments.flushedID.Store(a.appliedState.flushedID)
 	a.space.blobFileBytes.Store(a.appliedState.blobFileBytes)
@@ -102,5 +106,6 @@ func (a *applier) writeAppliedState(buffer *writeBuffer) {
 	clear(a.changedSegments)
 	a.containers.writeStates(buffer)
 	a.appliedState.flushedID = a.segments.flushedID.Load()
+	buffer.addEntry([]byte(appliedHeaderKey), a.appliedHeader[:], false)
 	buffer.addEntry([]byte(appliedStateKey), appendAppliedState(nil, &a.appliedState), false)
 }

@@ -22,6 +22,8 @@ type applier struct {
 	// The remaining fields are guarded by index.applyMutex.
 	appliedState appliedState
 	stamps       stampFilter
+	// appliedHeader is the encoded header of the last applied frame, unless an earlier release has applied that.
+	appliedHeader [frameHeaderBytes]byte
 	// changedSegments holds the segments whose state differs from that of the last flush.
 	changedSegments map[uint64]struct{}
 	// views includes the entries of the current frame. iterator is opened on demand, and so is not older than the tables below views.
@@ -60,6 +62,7 @@ func (a *applier) applyFrame(header *frameHeader, frame []byte) error {
 	}
 	buffers.active.publishEntries()
 	a.appliedState.position, a.appliedState.checksum = header.position, header.checksum
+	a.appliedHeader = [frameHeaderBytes]byte(frame)
 	for _, change := range a.segmentChanges {
 		a.changedSegments[change.segmentID] = struct{}{}
 	}

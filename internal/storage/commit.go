@@ -4,6 +4,7 @@ import (
 	"errors"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringstore/internal/storage/directio"
@@ -37,6 +38,9 @@ type committer struct {
 	segments   *segmentTable
 	blobFiles  *blobFiles
 	containers *containerTable
+
+	// minSegmentID ends every earlier segment before the next frame.
+	minSegmentID atomic.Uint64
 
 	mutex       sync.Mutex
 	changed     sync.Cond
@@ -358,7 +362,7 @@ func (c *committer) appendEmptyFrame(kind frameKind, share int64) error {
 
 // writeGroup encodes group into buffer and makes it durable.
 func (c *committer) writeGroup(group []queuedBatch, buffer *frameBuffer, header *frameHeader, class frameClass) error {
-	if c.log.position.offset >= c.segments.getTargetBytes() {
+	if c.log.position.offset >= c.segments.getTargetBytes() || c.log.position.segmentID < c.minSegmentID.Load() {
 		if err := c.appendEmptyFrame(frameKindSegmentEnd, class.share); err != nil {
 			return err
 		}

@@ -31,6 +31,8 @@ type compactor struct {
 	handles   *handleCache
 	space     *spaceAccount
 	committer *committer
+	// logFlushSignal is that of the flusher.
+	logFlushSignal chan struct{}
 
 	relocations     []Operation
 	relocationBytes int
@@ -39,6 +41,7 @@ type compactor struct {
 	priority       Priority
 	window         pendingChunk
 	slicer         timeSlicer
+	rewrite        headerRewrite
 }
 
 func (c *compactor) runStep() (hasWorked bool, err error) {
@@ -61,7 +64,7 @@ func (c *compactor) runStep() (hasWorked bool, err error) {
 		}
 		return true, c.compactSegment(survey.sparsestID)
 	}
-	return false, nil
+	return c.runHeaderRewriteStep(space, survey.appliedID)
 }
 
 // removeSegments needs no sync: a segment that reappears after a crash is still empty.
@@ -195,7 +198,7 @@ func (c *compactor) relocateIndexedBlobs(segmentID uint64) error {
 func (c *compactor) relocateBlob(key, entry []byte) error {
 	address, value := decodeLocation(entry), entry[:locationBytes]
 	// The segment that has logged the header is about to be removed, and the index can be lost without the segments.
-	if c.hasFormat5() && c.space.hasSeparateIndex() {
+	if c.hasFormat5() {
 		value = entry
 	}
 	switch data, err := c.readRange(logPosition{segmentID: address.id, offset: int64(address.offset)}, int(address.size)); {

@@ -75,7 +75,9 @@ func newDevice(e *environment) *Device {
 		environment: e, index: d.index, segments: d.segments, space: d.space, blobFiles: d.blobFiles,
 		containers: d.containers, changedSegments: map[uint64]struct{}{},
 	}
-	d.flusher = &flusher{environment: e, index: d.index, applier: d.applier, segments: d.segments, space: d.space}
+	d.flusher = &flusher{
+		environment: e, index: d.index, applier: d.applier, segments: d.segments, space: d.space, logFlushSignal: make(chan struct{}, 1),
+	}
 	d.committer = &committer{
 		environment: e, log: d.log, applier: d.applier, index: d.index, space: d.space, segments: d.segments, blobFiles: d.blobFiles,
 		containers: d.containers,
@@ -90,7 +92,7 @@ func newDevice(e *environment) *Device {
 func (d *Device) newCompactor() *compactor {
 	return &compactor{
 		environment: d.environment, index: d.index, segments: d.segments, files: d.segmentFiles, handles: d.handles,
-		space: d.space, committer: d.committer,
+		space: d.space, committer: d.committer, logFlushSignal: d.flusher.logFlushSignal,
 	}
 }
 
@@ -169,10 +171,22 @@ func (d *Device) load() error {
 		d.workers.Go(d.committer.runWorkers)
 		d.workers.Go(func() { d.runMaintenance("flush index", d.segments.flushSignal, d.flusher.runStep) })
 	}
-	return (&blobCheck{
+	check := blobCheck{
 		environment: d.environment, index: d.index, applier: d.applier, segments: d.segments, committer: d.committer,
 		segmentBytes: recovery.presentBytes,
-	}).run()
+	}
+	if err := check.run(); err != nil {
+		return err
+	}
+	if recovery.hasDamagedFrame {
+		// Later starts then neither replay nor verify that segment.
+		d.committer.minSegmentID.Store(d.applier.appliedState.position.segmentID + 1)
+		ReportCorruption(d)
+	}
+	if check.lostCount > 0 {
+		return nil
+	}
+	return recovery.extendShortLog()
 }
 
 // writeInitialState makes the log and the index of a new device durable, and closes them.
@@ -217,6 +231,7 @@ func (d *Device) startMaintenance() {
 	d.workers.Go(d.runBlobMigration)
 	d.workers.Go(d.flusher.runReclamation)
 	d.workers.Go(d.runFormatUpgrade)
+	d.workers.Go(d.runLogFlushes)
 	if d.options.StallTimeout > 0 {
 		d.workers.Go(d.runProbes)
 	}
@@ -256,6 +271,7 @@ func (d *Device) WaitUntilClosed() { <-d.watchdog.finished }
 func (d *Device) releaseResources() {
 	d.workers.Wait()
 	d.life.waitUntilUnused()
+	d.flushBeforeClose()
 	d.handles.closeAll()
 	d.appender.closeFiles()
 	if err := errors.Join(d.log.close(d.life.isOpen.Load() && !d.options.ReadOnly), d.index.close()); err != nil {
@@ -307,9 +323,12 @@ func (d *Device) AcknowledgeLoss() error {
 	return d.wal.setDataLoss(0)
 }
 
-// VerifyIndex reads every table of the index from the disk and checks its block checksums.
+// VerifyIndex flushes the log, and then reads every table of the index from the disk and checks its block checksums.
 // Corruption takes the device offline. It calls throttle with the size of each table before it
 // reads the table, and returns early if throttle returns false.
 func (d *Device) VerifyIndex(throttle func(byteCount int) bool) error {
+	if err := d.verifyLog(); err != nil {
+		return err
+	}
 	return d.index.verifyTables(throttle)
 }

@@ -27,8 +27,12 @@ type flusher struct {
 	applier  *applier
 	segments *segmentTable
 	space    *spaceAccount
-	// mutex serializes flushes.
+	// mutex serializes flushes, and guards flushedPosition.
 	mutex sync.Mutex
+	// flushedPosition is that of the applied state of this process's latest flush.
+	flushedPosition logPosition
+	// logFlushSignal wakes runLogFlushes.
+	logFlushSignal chan struct{}
 	// isRequested means that a read waits for an entry to reach the tables.
 	isRequested atomic.Bool
 }
@@ -65,7 +69,24 @@ func (i *index) waitForBufferSpace() {
 func (f *flusher) flushBuffer() error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	buffer, appliedID, err := f.replaceActiveBuffer()
+	return f.flushBufferLocked()
+}
+
+// flushAppliedFrames is flushBuffer, unless no frame was applied since the latest flush.
+func (f *flusher) flushAppliedFrames() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.index.applyMutex.Lock()
+	isFlushed := f.applier.appliedState.position == f.flushedPosition
+	f.index.applyMutex.Unlock()
+	if isFlushed {
+		return nil
+	}
+	return f.flushBufferLocked()
+}
+
+func (f *flusher) flushBufferLocked() error {
+	buffer, applied, err := f.replaceActiveBuffer()
 	if err != nil {
 		return err
 	}
@@ -82,24 +103,25 @@ func (f *flusher) flushBuffer() error {
 	if f.life.getFailure() != nil {
 		return ErrOffline
 	}
-	f.segments.flushedID.Store(appliedID)
+	f.flushedPosition = applied
+	f.segments.flushedID.Store(applied.segmentID)
 	f.segments.notifyChange()
 	return nil
 }
 
-// replaceActiveBuffer returns the previous buffer, which ends with an applied state in the segment appliedID.
-func (f *flusher) replaceActiveBuffer() (buffer *writeBuffer, appliedID uint64, err error) {
+// replaceActiveBuffer returns the previous buffer, which ends with the applied state of the frame at applied.
+func (f *flusher) replaceActiveBuffer() (buffer *writeBuffer, applied logPosition, err error) {
 	f.index.applyMutex.Lock()
 	defer f.index.applyMutex.Unlock()
 	// A failed frame has left a part of its entries in the buffer.
 	if f.life.getFailure() != nil {
-		return nil, 0, ErrOffline
+		return nil, applied, ErrOffline
 	}
 	buffer = f.index.buffers.Load().active
 	f.applier.writeAppliedState(buffer)
 	buffer.publishEntries()
 	f.index.buffers.Store(&bufferSet{active: newWriteBuffer(), flushing: buffer})
-	return buffer, f.applier.appliedState.position.segmentID, nil
+	return buffer, f.applier.appliedState.position, nil
 }
 
 // writeTables gives buffer to Pebble as one sorted batch, which it flushes without copying it to a memtable.

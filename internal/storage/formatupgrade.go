@@ -15,6 +15,7 @@ func (d *Device) runFormatUpgrade() {
 				_ = d.life.fail(fmt.Errorf("upgrade to format_version=%d: %w", formatVersion, err))
 			}
 			d.isFormat5.Store(err == nil)
+			d.segments.notifyChange()
 		}
 		if !d.life.sleep(d.options.tuning.maintenanceInterval) {
 			return

@@ -118,12 +118,16 @@ func (l *directoryLock) lockAndFormat() error {
 }
 
 func (l *directoryLock) readIdentity() (identity, error) {
-	var stored identity
 	file, err := l.fs.Open(l.paths.getPath(identityName))
 	if err != nil {
-		return stored, err
+		return identity{}, err
 	}
 	defer file.Close()
+	return decodeIdentity(file)
+}
+
+func decodeIdentity(file io.Reader) (identity, error) {
+	var stored identity
 	if err := json.NewDecoder(io.LimitReader(file, maxIdentityBytes)).Decode(&stored); err != nil {
 		return stored, fmt.Errorf("%w: read %s: %w", ErrCorrupt, identityName, err)
 	}

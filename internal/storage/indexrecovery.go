@@ -17,7 +17,8 @@ import (
 const (
 	// pendingIndexName is the directory in which the empty index is created. RecoverIndex removes no other.
 	pendingIndexName = "index.pending"
-	// recoveryCursorKey leads to the encoded location of the last scanned file, until the recovery has finished.
+	// recoveryCursorKey leads to the encoded location of the last scanned file and to RecoveryProgress.UnidentifiedCount,
+	// until the recovery has finished.
 	recoveryCursorKey = "\x00r"
 	// lostSegmentCount exceeds the number of segments that the lost write-ahead log may have held alone.
 	lostSegmentCount = 1 << 16
@@ -31,6 +32,8 @@ var (
 	ErrIndexExists = errors.New("the device has an index")
 	// ErrUnfinishedRecovery means that RecoverIndex must be repeated.
 	ErrUnfinishedRecovery = errors.New("the recovery of the index has not finished")
+	// ErrUnidentifiedBlobs means that RecoverIndex has read all files, and finishes only with RecoveryOptions.DiscardsUnidentified.
+	ErrUnidentifiedBlobs = errors.New("only the lost index identifies some copies, because an earlier release wrote them")
 )
 
 // RecoveryProgress describes one call of RecoverIndex.
@@ -41,6 +44,10 @@ type RecoveryProgress struct {
 	VerifiedCount, VerifiedBytes int64
 	// RejectedCount counts the blobs that RecoveryOptions.VerifyBlob has refused.
 	RejectedCount int64
+	// DamagedFrameCount counts the runs of frames with a damaged header or damaged operations. A blob whose operation is lost is in no count.
+	DamagedFrameCount int64
+	// UnidentifiedCount counts the blob files and the relocations without a header, which include deleted blobs, in this and earlier calls.
+	UnidentifiedCount int64
 }
 
 // RecoveryOptions configures RecoverIndex.
@@ -49,6 +56,8 @@ type RecoveryOptions struct {
 	Options
 	// VerifyBlob reports whether the put of a blob is intact. It sets the fields of put.Blob as a writer does, and may replace put.Value.
 	VerifyBlob func(put *Operation) bool
+	// DiscardsUnidentified finishes a recovery despite RecoveryProgress.UnidentifiedCount. Open then frees the space of those blobs.
+	DiscardsUnidentified bool
 	// ReportProgress is called after each file.
 	ReportProgress func(RecoveryProgress)
 }
@@ -94,6 +103,9 @@ func (r *indexRecovery) run() error {
 	if err := r.scanFiles(files, cursor); err != nil {
 		return err
 	}
+	if err := r.checkUnidentifiedBlobs(); err != nil {
+		return err
+	}
 	// The lost index may reappear, and would name locations that this one frees and reuses.
 	stored.MinIndexSegmentID = firstNewID
 	if err := r.space.retryWithReserve(func() error { return r.paths.replaceFile(identityName, stored.encode()) }); err != nil {
@@ -104,6 +116,20 @@ func (r *indexRecovery) run() error {
 	}
 	r.applier.setRecoveryCursor(nil)
 	return r.flusher.flushBuffer()
+}
+
+// checkUnidentifiedBlobs follows the scan of the last file, and saves it from a repetition.
+func (r *indexRecovery) checkUnidentifiedBlobs() error {
+	directoryIDs, err := r.paths.listIDs(r.paths.getPath(blobDirectoryName), "")
+	for i := 0; i < len(directoryIDs) && err == nil; i++ {
+		var fileIDs []uint64
+		fileIDs, err = r.paths.listIDs(r.paths.getBlobDirectoryPath(directoryIDs[i]), "")
+		r.progress.UnidentifiedCount += int64(len(fileIDs))
+	}
+	if err != nil || r.progress.UnidentifiedCount == 0 || r.hooks.DiscardsUnidentified {
+		return err
+	}
+	return cmp.Or(r.flusher.flushBuffer(), fmt.Errorf("%w: unidentified_count=%d", ErrUnidentifiedBlobs, r.progress.UnidentifiedCount))
 }
 
 func (r *indexRecovery) lockDevice() (identity, error) {
@@ -210,10 +236,14 @@ func (r *indexRecovery) openIndex() (cursor fileName, _ error) {
 		return cursor, err
 	}
 	// This check finds the unfinished index of another device.
-	if _, err := (&logRecovery{files: r.segmentFiles, segments: r.segments, applier: r.applier}).readLastAppliedFrame(); err != nil {
+	recovery := logRecovery{environment: r.environment, files: r.segmentFiles, segments: r.segments, applier: r.applier}
+	if _, err := recovery.readLastAppliedFrame(); err != nil {
 		return cursor, err
 	}
 	r.index.scheduler.enableCompactions()
+	if len(encoded) > locationBytes {
+		r.progress.UnidentifiedCount = int64(byteOrder.Uint64(encoded[locationBytes:]))
+	}
 	return decodeLocation(encoded).fileName, nil
 }
 
@@ -229,7 +259,7 @@ func (r *indexRecovery) scanFiles(files []fileName, cursor fileName) error {
 		if err != nil {
 			return fmt.Errorf("scan path=%q: %w", r.paths.getFilePath(name), err)
 		}
-		r.applier.setRecoveryCursor(appendLocation(nil, location{fileName: name}))
+		r.applier.setRecoveryCursor(byteOrder.AppendUint64(appendLocation(nil, location{fileName: name}), uint64(r.progress.UnidentifiedCount)))
 		unflushedBytes += fileBytes
 		if unflushedBytes >= recoveryFlushBytes || r.index.isBufferAbove(1) {
 			if err := r.flusher.flushBuffer(); err != nil {
@@ -246,10 +276,13 @@ func (r *indexRecovery) scanFiles(files []fileName, cursor fileName) error {
 }
 
 // setRecoveryCursor takes effect with the next flush. A nil cursor ends the recovery.
-func (a *applier) setRecoveryCursor(cursor []byte) {
+func (a *applier) setRecoveryCursor(cursor []byte) { a.setUnloggedValue(recoveryCursorKey, cursor) }
+
+// setUnloggedValue takes effect with the next flush. A nil value deletes key.
+func (a *applier) setUnloggedValue(key string, value []byte) {
 	a.index.applyMutex.Lock()
 	defer a.index.applyMutex.Unlock()
-	a.index.buffers.Load().active.addEntry([]byte(recoveryCursorKey), cursor, cursor == nil)
+	a.index.buffers.Load().active.addEntry([]byte(key), value, value == nil)
 }
 
 // applyRecovered applies encoded operations as if they were a part of the last applied frame. They are not logged.
@@ -257,7 +290,7 @@ func (a *applier) applyRecovered(operations []byte) error {
 	a.index.applyMutex.Lock()
 	defer a.index.applyMutex.Unlock()
 	header := frameHeader{position: a.appliedState.position, checksum: a.appliedState.checksum}
-	return a.applyFrame(&header, append(make([]byte, frameHeaderBytes), operations...))
+	return a.applyFrame(&header, slices.Concat(a.appliedHeader[:], operations))
 }
 
 // checkIndexIsUsable precedes every change of an Open.

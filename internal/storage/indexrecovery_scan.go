@@ -1,29 +1,23 @@
 package storage
 
 import (
-	"fmt"
-	"io"
+	"errors"
 
 	"github.com/zeebo/xxh3"
 
 	"ringstore/internal/storage/directio"
 )
 
-const (
-	scanWindowBytes = 16 << 20
-	// More than maxUnreadableBlockCount read errors in one file suggest a failed disk or cable, and end the recovery.
-	maxUnreadableBlockCount = 256
-)
+const scanWindowBytes = 16 << 20
 
 // fileScanner reads a file sequentially, past the page cache. An unreadable block reads as zeros.
 type fileScanner struct {
+	tolerantReader
 	checkCanceled func() error
-	file          io.ReaderAt
 	size          int64
 	// window holds the bytes from windowOffset.
-	window          []byte
-	windowOffset    int64
-	unreadableCount int
+	window       []byte
+	windowOffset int64
 }
 
 // readRange returns the bytes of the file in [offset, offset+length), which are valid until the next call. offset must not decrease.
@@ -47,24 +41,6 @@ func (s *fileScanner) readRange(offset, length int64) ([]byte, error) {
 	return s.window[offset-s.windowOffset : end-s.windowOffset], nil
 }
 
-func (s *fileScanner) readBlocks(data []byte, offset int64) error {
-	if _, err := s.file.ReadAt(data, offset); err == nil {
-		return nil
-	}
-	for len(data) > 0 {
-		block := data[:min(int64(len(data)), directio.BlockBytes-offset%directio.BlockBytes)]
-		if _, err := s.file.ReadAt(block, offset); err != nil {
-			s.unreadableCount++
-			if s.unreadableCount > maxUnreadableBlockCount {
-				return fmt.Errorf("unreadable_block_count=%d exceeds the limit of %d: %w", s.unreadableCount, maxUnreadableBlockCount, err)
-			}
-			clear(block)
-		}
-		data, offset = data[len(block):], offset+int64(len(block))
-	}
-	return nil
-}
-
 // scanFile indexes the blobs of a segment or a container, and returns its size.
 func (r *indexRecovery) scanFile(name fileName) (int64, error) {
 	path := r.paths.getFilePath(name)
@@ -85,7 +61,7 @@ func (r *indexRecovery) scanFile(name fileName) (int64, error) {
 	if name.isContainer {
 		scan = r.scanContainer
 	}
-	operations, err := scan(&fileScanner{checkCanceled: r.checkCanceled, file: file, size: info.Size()}, name.id)
+	operations, err := scan(&fileScanner{checkCanceled: r.checkCanceled, tolerantReader: tolerantReader{file: file}, size: info.Size()}, name.id)
 	if err != nil {
 		return 0, err
 	}
@@ -135,33 +111,46 @@ func (r *indexRecovery) scanContainer(scanner *fileScanner, containerID uint64) 
 // scanSegment returns the encoded puts of the intact blobs in a segment, and its deletes. It searches past a damaged frame.
 func (r *indexRecovery) scanSegment(scanner *fileScanner, segmentID uint64) (operations []byte, _ error) {
 	for position := (logPosition{segmentID: segmentID}); position.offset < scanner.size; {
-		frame, err := scanner.readRange(position.offset, frameHeaderBytes)
-		if err != nil {
-			return nil, err
-		}
-		header, err := decodeFrameHeader(frame, r.salt, position)
-		if err != nil {
-			position.offset++
-			continue
-		}
-		if frame, err = scanner.readRange(position.offset, header.getSize()); err != nil || int64(len(frame)) < header.getSize() {
-			return operations, err
-		}
-		if _, logged := splitFrame(frame, &header); xxh3.Hash(logged) == header.operationChecksum {
+		frame, logged, err := r.readFrame(scanner, position)
+		scannedBytes := int64(len(frame))
+		if err == nil {
 			err = decodeOperations(logged, func(operation loggedOperation) error {
 				operations = r.appendRecovered(operations, operation, frame, position)
 				return nil
 			})
+		} else if errors.Is(err, errInvalidFrame) {
+			if frame, err = scanner.readRange(position.offset, scanner.size-position.offset); err == nil {
+				operations, scannedBytes = r.salvageFrames(operations, frame, position)
+			}
 		}
 		if err != nil {
 			return nil, err
 		}
-		position.offset += header.getSize()
+		position.offset += scannedBytes
 	}
 	return operations, nil
 }
 
-// appendRecovered omits an inline blob, and one whose relocation has not logged its header.
+// readFrame returns the frame at position and its operations, or errInvalidFrame if those or the header are damaged.
+func (r *indexRecovery) readFrame(scanner *fileScanner, position logPosition) (frame, operations []byte, err error) {
+	if frame, err = scanner.readRange(position.offset, frameHeaderBytes); err != nil {
+		return nil, nil, err
+	}
+	header, err := decodeFrameHeader(frame, r.salt, position)
+	if err != nil || position.offset+header.getSize() > scanner.size {
+		return nil, nil, errInvalidFrame
+	}
+	if frame, err = scanner.readRange(position.offset, header.getSize()); err != nil {
+		return nil, nil, err
+	}
+	_, operations = splitFrame(frame, &header)
+	if xxh3.Hash(operations) != header.operationChecksum {
+		return nil, nil, errInvalidFrame
+	}
+	return frame, operations, nil
+}
+
+// appendRecovered omits an inline blob, and only counts one whose relocation has not logged its header.
 func (r *indexRecovery) appendRecovered(operations []byte, logged loggedOperation, frame []byte, position logPosition) []byte {
 	if logged.kind == OperationDeleteBlob {
 		return appendOperation(operations, &Operation{Kind: OperationDeleteBlob, Key: logged.key}, location{})
@@ -170,7 +159,11 @@ func (r *indexRecovery) appendRecovered(operations []byte, logged loggedOperatio
 	if logged.kind == operationRelocateBlob {
 		put.Value = logged.relocatedHeader
 	}
-	if !hasLocation(logged.kind) || !address.isInSegment() || logged.kind == operationRelocateBlob && len(put.Value) == 0 {
+	if !hasLocation(logged.kind) || !address.isInSegment() {
+		return operations
+	}
+	if logged.lacksHeader() {
+		r.progress.UnidentifiedCount++
 		return operations
 	}
 	put.Blob.Data = frame[int64(address.offset)-position.offset:][:address.size]

@@ -202,7 +202,7 @@ func TestIndexRecoverySearchesPastDamagedFrames(t *testing.T) {
 		return bytes.Replace(data, []byte("record b"), []byte("record ?"), 1)
 	})
 	testutil.RequireNoError(t, runRecovery(filesystem, nil))
-	testutil.RequireNoError(t, verifyRecoveredDevice(filesystem.clone(), []string{"c", "large1", "large2"}))
+	testutil.RequireNoError(t, verifyRecoveredDevice(filesystem.clone(), []string{"a", "b", "c", "large1", "large2"}))
 	device = openDevice(t, buildRecoveryOptions(filesystem).Options)
 	defer device.Close()
 	if recovered := device.findRun(findLocation(device, "large2")); recovered != run {

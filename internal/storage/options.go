@@ -76,6 +76,8 @@ type tuning struct {
 	sealDelay           time.Duration
 	maintenanceInterval time.Duration
 	preparedFileTimeout time.Duration
+	// Without flushesOnClose, a closed device has frames to replay.
+	flushesOnClose bool
 }
 
 var defaultTuning = tuning{
@@ -94,6 +96,7 @@ var defaultTuning = tuning{
 	sealDelay:           time.Second,
 	maintenanceInterval: 100 * time.Millisecond,
 	preparedFileTimeout: time.Minute,
+	flushesOnClose:      true,
 }
 
 func newEnvironment(options Options) *environment {

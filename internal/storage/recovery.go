@@ -33,6 +33,10 @@ type logRecovery struct {
 	diskBytes, presentBytes map[uint64]int64
 	// damage describes why the log ends early, or is nil.
 	damage error
+	// isLogShort means that the segment of the applied state ends before that, so later frames may be lost too.
+	isLogShort bool
+	// hasDamagedFrame means that a damaged frame stays in the log.
+	hasDamagedFrame bool
 	// unrecordedCount is the number of replayed frames after the last one that the write-ahead log has recorded.
 	unrecordedCount int
 }
@@ -54,12 +58,18 @@ func (r *logRecovery) run(stored identity) error {
 	if err != nil {
 		return err
 	}
+	if err := r.verifyFlushedFrames(&start); err != nil {
+		return err
+	}
 	if err := r.prepareWAL(stored, hasWAL); err != nil {
 		return err
 	}
 	end, err := r.replayFrames(start.getNextPosition())
 	if err != nil {
 		return err
+	}
+	if r.damage == nil && r.isLogShort {
+		r.damage = fmt.Errorf("the log ends before the applied frame at %v", start.position)
 	}
 	if r.damage != nil {
 		if err := r.reportDamage(start.position); err != nil {
@@ -107,19 +117,6 @@ func (r *logRecovery) loadWAL() (isIntact bool, err error) {
 		}
 	}
 	return isIntact, err
-}
-
-func (r *logRecovery) readLastAppliedFrame() (frameHeader, error) {
-	start := r.applier.appliedState
-	header, err := r.files.readFrameHeader(start.position)
-	if errors.Is(err, errInvalidFrame) || errors.Is(err, fs.ErrNotExist) || err == nil && header.checksum != start.checksum {
-		return header, fmt.Errorf("%w: the log lacks the frame at %v that the index applied last", ErrCorrupt, start.position)
-	}
-	if err == nil {
-		r.applier.index.sequence.Store(header.sequence)
-		r.segments.recordFrame(&header, nil, nil)
-	}
-	return header, err
 }
 
 // prepareWAL creates a write-ahead log if there is none, and makes its last record durable before that is applied.
@@ -170,39 +167,48 @@ func (r *logRecovery) replayFrames(position logPosition) (logPosition, error) {
 	return position, err
 }
 
+// readFrame returns errInvalidFrame unless the header and the operations are intact. isWhole means that the blob bytes are too.
+func (r *logRecovery) readFrame(position logPosition) (_ *recoveredFrame, isWhole bool, _ error) {
+	r.options.ObserveProgress()
+	header, err := r.files.readFrameHeader(position)
+	if err != nil {
+		return nil, false, err
+	}
+	encoded := make([]byte, header.getSize())
+	if err := r.files.readDamagedLog(position, encoded); err != nil {
+		return nil, false, err
+	}
+	data, operations := splitFrame(encoded, &header)
+	if xxh3.Hash(operations) != header.operationChecksum {
+		return nil, false, errInvalidFrame
+	}
+	return &recoveredFrame{header: header, encoded: encoded}, xxh3.Hash(data) == header.dataChecksum, nil
+}
+
 // recoverFrame returns the frame at position, or nil if the log ends there.
 func (r *logRecovery) recoverFrame(position logPosition) (*recoveredFrame, error) {
-	r.options.ObserveProgress()
-	var encoded []byte
-	header, err := r.files.readFrameHeader(position)
-	if err == nil {
-		encoded = make([]byte, header.getSize())
-		err = r.files.readAt(position, encoded, PriorityUrgent)
-	}
+	frame, isWhole, err := r.readFrame(position)
 	isMissing := errors.Is(err, fs.ErrNotExist)
-	if err != nil && !isMissing && !errors.Is(err, errInvalidFrame) {
-		return nil, err
-	}
-	hasOperations := false
-	if err == nil {
-		data, operations := splitFrame(encoded, &header)
-		hasOperations = xxh3.Hash(operations) == header.operationChecksum
-		if hasOperations && xxh3.Hash(data) == header.dataChecksum {
-			return &recoveredFrame{header: header, encoded: encoded}, nil
-		}
+	if isWhole || err != nil && !isMissing && !errors.Is(err, errInvalidFrame) {
+		return frame, err
 	}
 	wasDurable, err := r.wasFrameDurable(position, isMissing)
 	if err != nil || !wasDurable {
 		return nil, err
 	}
-	if !hasOperations {
+	if frame == nil {
 		r.damage = fmt.Errorf("the durable frame at %v is missing or damaged", position)
 		return nil, nil
 	}
 	// Blobs carry block checksums of their own, so only the damaged blob is lost.
-	r.options.Logger.Warn("log frame holds a corrupt blob", "position", position)
-	_, operations := splitFrame(encoded, &header)
-	return &recoveredFrame{header: header, encoded: encoded}, r.suspects.addFrame(operations)
+	return frame, r.addFrameSuspects(frame)
+}
+
+func (r *logRecovery) addFrameSuspects(frame *recoveredFrame) error {
+	r.options.Logger.Warn("log frame holds a corrupt blob", "position", frame.header.position)
+	r.hasDamagedFrame = true
+	_, operations := splitFrame(frame.encoded, &frame.header)
+	return r.suspects.addFrame(operations)
 }
 
 // wasFrameDurable reports whether anything shows that the invalid frame at position is not a torn write.
@@ -228,7 +234,7 @@ func (r *logRecovery) hasFrameAfter(position logPosition) (bool, error) {
 	diskBytes := r.diskBytes[position.segmentID]
 	for start := position.add(1); start.offset < diskBytes; start = start.add(scanChunkBytes) {
 		chunk := make([]byte, min(scanChunkBytes+frameHeaderBytes, diskBytes-start.offset))
-		if err := r.files.readFile(start, chunk, PriorityUrgent); err != nil {
+		if err := r.files.repeatFailedRead(start, chunk, r.files.readFile(start, chunk, PriorityUrgent)); err != nil {
 			return false, err
 		}
 		for offset := 0; ; offset++ {
@@ -290,6 +296,9 @@ func (r *logRecovery) resumeLog(end logPosition) error {
 		r.segments.removeSegment(segmentID)
 	}
 	if err := r.paths.syncDirectory(r.paths.getPath(logDirectoryName)); err != nil {
+		return err
+	}
+	if err := errors.Join(r.files.overwriteBadBlock(r.wal.header.synced), r.files.overwriteBadBlock(end)); err != nil {
 		return err
 	}
 	if diskBytes, exists := r.diskBytes[end.segmentID]; exists {

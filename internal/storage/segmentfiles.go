@@ -260,9 +260,10 @@ func (s *segmentFiles) readFile(position logPosition, data []byte, priority Prio
 	return err
 }
 
+// readFrameHeader returns errInvalidFrame for an unreadable block. Only recovery calls it.
 func (s *segmentFiles) readFrameHeader(position logPosition) (frameHeader, error) {
 	encoded := make([]byte, frameHeaderBytes)
-	if err := s.readAt(position, encoded, PriorityUrgent); err != nil {
+	if err := s.readDamagedLog(position, encoded); err != nil {
 		return frameHeader{}, err
 	}
 	return decodeFrameHeader(encoded, s.salt, position)

@@ -82,7 +82,7 @@ func (w *writeAheadLog) appendRecord(frame frameBuffer, position logPosition) er
 
 func (w *writeAheadLog) writeAndSync(writer *directio.AsyncWriter, blocks []byte, offset int64) error {
 	file := w.file
-	err := w.watchdog.runWrite(w.options.Directory, func() error { return writer.WriteDurably(file, blocks, offset) })
+	err := w.watchdog.runWrite(w.getPath(), func() error { return writer.WriteDurably(file, blocks, offset) })
 	if !errors.Is(err, directio.ErrNotWritten) {
 		return err
 	}
@@ -185,7 +185,10 @@ func (w *writeAheadLog) loadRecords() (records []walRecord, isIntact bool, err e
 		return nil, false, err
 	}
 	image := directio.AllocateBlocks(fileBytes)
-	if _, err := w.file.ReadAt(image, 0); err != nil {
+	if _, err = w.file.ReadAt(image, 0); isMediumError(err) {
+		_, err = w.readAroundBadBlocks(w.getPath(), image, 0)
+	}
+	if err != nil {
 		return nil, false, fmt.Errorf("read %q: %w", w.getPath(), err)
 	}
 	for slot := range uint64(2) {

@@ -14,7 +14,7 @@ var hangGroups = []mutationGroup{
 		{"hang-bounds-commits", "storage", "enqueueLocked", "len(c.batches) >= maxDelayedRequestCount", "false"},
 		{"hang-bounds-large-blobs", "storage", "writeLargeBlobs", "writingBytes > maxDelayedBytes", "false"},
 		{"hang-is-no-corruption", "storage", "wrapBlobReadError", "errors.Is(err, ErrOffline)", "false"},
-		{"hang-is-probed", "storage", "runProbes", "d.probeFile(d.paths.getPath(identityName))", ""},
+		{"hang-is-probed", "storage", "runProbes", "d.checkProbe(d.probeIdentity())", ""},
 		{"hang-of-statfs-is-bypassed", "storage", "refreshSampleLocked", "s.totalBytes > 0", "false"},
 		{"hang-spares-other-locks", "storage", "systemFS", "descriptionLockFS{vfs.Default}", "vfs.Default"},
 		{"interrupted-call-is-repeated", "storage", "runCall", "for errors.Is(err, syscall.EINTR) {", "if errors.Is(err, syscall.EINTR) {"},

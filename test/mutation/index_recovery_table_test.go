@@ -12,7 +12,11 @@ var indexRecoveryGroups = []mutationGroup{
 		{"recovered-blob-is-verified", "storage", "verifyBlob", "!r.hooks.VerifyBlob(put)", "r.hooks.VerifyBlob(put) && false"},
 		{"recovery-applies-deletes", "storage", "appendRecovered", "logged.kind == OperationDeleteBlob", "false"},
 		{"recovery-stops-at-failed-disk", "storage", "readBlocks", "s.unreadableCount > maxUnreadableBlockCount", "false"},
-		{"relocation-logs-header", "storage", "relocateBlob", "c.hasFormat5() && ", "false && "},
+		{"relocation-logs-header", "storage", "relocateBlob", "c.hasFormat5()", "false"},
+		{"unidentified-blobs-need-consent", "storage", "checkUnidentifiedBlobs", "r.hooks.DiscardsUnidentified", "true"},
+		{"headerless-relocation-is-counted", "storage", "appendRecovered", "r.progress.UnidentifiedCount++", ""},
+		{"headerless-relocation-is-rewritten", "storage", "runHeaderRewriteStep", "!c.hasFormat5()", "true"},
+		{"damaged-frame-is-salvaged", "storage", "salvageFrames", "operations = r.appendRecovered(operations, logged, rest, start)", ""},
 		{"relocated-header-is-live", "storage", "getLiveBytes", " + int64(address.loggedHeaderBytes)", ""},
 	}},
 	{[]string{"internal/replication/blob"}, []mutation{

@@ -61,6 +61,7 @@ func (d *Device) isKnownCorrupt(key []byte) (bool, error) {
 func (d *Device) reportCorruption(key []byte, cause error) {
 	// After a failed lookup, the copy is added again.
 	if isKnown, _ := d.isKnownCorrupt(key); !isKnown && d.changeQuarantine(string(key), true) {
+		storage.ReportCorruption(d.Store)
 		d.OnCorruptCopy(parseStorageKey(key), cause)
 	}
 }

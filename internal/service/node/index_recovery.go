@@ -15,7 +15,7 @@ import (
 
 // RecoverIndex is storage.RecoverIndex for a configured device that no node has open.
 func RecoverIndex(
-	ctx context.Context, setting config.Device, reportProgress func(storage.RecoveryProgress),
+	ctx context.Context, setting config.Device, discardsUnidentified bool, reportProgress func(storage.RecoveryProgress),
 ) (storage.RecoveryProgress, error) {
 	if err := checkMayRecover(setting); err != nil {
 		return storage.RecoveryProgress{}, err
@@ -25,7 +25,7 @@ func RecoverIndex(
 			Directory: setting.Directory, IndexDirectory: setting.IndexDirectory, CapacityBytes: uint64(setting.CapacityBytes),
 			CacheBytes: setting.CacheBytes,
 		},
-		VerifyBlob: blob.VerifyRecoveredCopy, ReportProgress: reportProgress,
+		VerifyBlob: blob.VerifyRecoveredCopy, DiscardsUnidentified: discardsUnidentified, ReportProgress: reportProgress,
 	})
 }
 
