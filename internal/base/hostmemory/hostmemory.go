@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -23,8 +22,8 @@ type Value [ValueBytes]byte
 // Directory holds the records of one owner.
 type Directory struct{ path, ownerPath string }
 
-// OpenDirectory creates the directory at path, or one in /dev/shm if path is empty. ownerPath names a file that exists for as long
-// as the records are needed, such as the credentials of the process. OpenDirectory removes the unused records whose owners are gone.
+// OpenDirectory creates the directory at path, or one in /dev/shm if path is empty. ownerPath identifies the owner, as the path of
+// its credentials does. OpenDirectory removes no record: another owner may have crashed, and its path may be in another mount namespace.
 func OpenDirectory(path, ownerPath string) (*Directory, error) {
 	path = resolvePath(path)
 	ownerPath, err := filepath.Abs(ownerPath)
@@ -33,12 +32,6 @@ func OpenDirectory(path, ownerPath string) (*Directory, error) {
 	}
 	if err == nil {
 		err = errors.Join(checkExclusiveAccess(path), checkVolatile(path))
-	}
-	if err == nil {
-		err = removeRecords(path, func(ownerPath string) bool {
-			_, err := os.Stat(ownerPath)
-			return errors.Is(err, fs.ErrNotExist)
-		})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open memory_directory=%q: %w", path, err)
@@ -69,10 +62,7 @@ func RemoveRecords(path, ownerPath string) error {
 	if !mayHoldRecords {
 		return nil
 	}
-	return removeRecords(resolvePath(path), func(other string) bool { return other == ownerPath })
-}
-
-func removeRecords(directory string, isSelected func(ownerPath string) bool) error {
+	directory := resolvePath(path)
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
 		path := filepath.Join(directory, entry.Name())
@@ -81,7 +71,7 @@ func removeRecords(directory string, isSelected func(ownerPath string) bool) err
 		}
 		// Another process may be creating, using or removing the file.
 		contents, _ := os.ReadFile(path)
-		if len(contents) <= ValueBytes || !isSelected(string(contents[ValueBytes:])) {
+		if len(contents) <= ValueBytes || string(contents[ValueBytes:]) != ownerPath {
 			continue
 		}
 		if file, lockErr := openLockedFile(path, 0); lockErr == nil {

@@ -42,25 +42,15 @@ func TestRecordOpensOnlyAfterItsWriterHasClosedIt(t *testing.T) {
 	requireStoredValue(t, path, ownerPath, Value{})
 }
 
-func TestOpenDirectoryRemovesOnlyClosedRecordsWithoutOwner(t *testing.T) {
-	for _, testCase := range []struct {
-		isClosed, hasOwner bool
-		expectedFileCount  int
-	}{{isClosed: true, hasOwner: true, expectedFileCount: 1}, {expectedFileCount: 1}, {isClosed: true}} {
-		path, ownerPath := createMemoryDirectory(t), t.TempDir()
-		record := openRecord(path, ownerPath)
-		t.Cleanup(func() { _ = record.Close() })
-		if testCase.isClosed {
-			testutil.RequireNoError(t, record.Close())
-		}
-		if !testCase.hasOwner {
-			testutil.RequireNoError(t, os.Remove(ownerPath))
-		}
-		testutil.MustSucceed(OpenDirectory(path, t.TempDir()))
-		if fileCount := len(testutil.MustSucceed(os.ReadDir(path))); fileCount != testCase.expectedFileCount {
-			t.Errorf("%+v: file_count=%d", testCase, fileCount)
-		}
-	}
+// The path of an owner in another container does not exist for the caller.
+func TestRecordOfCrashedOwnerSurvivesOtherOwners(t *testing.T) {
+	path, ownerPath, otherPath := createMemoryDirectory(t), filepath.Join(t.TempDir(), "absent"), t.TempDir()
+	record := openRecord(path, ownerPath)
+	testutil.RequireNoError(t, record.Store(Value{7}))
+	testutil.RequireNoError(t, record.Close())
+	requireStoredValue(t, path, otherPath, Value{})
+	testutil.RequireNoError(t, RemoveRecords(path, otherPath))
+	requireStoredValue(t, path, ownerPath, Value{7})
 }
 
 func TestOpenDirectoryRefusesUnsafeDirectories(t *testing.T) {
