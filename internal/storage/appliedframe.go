@@ -53,7 +53,7 @@ func (r *logRecovery) readCopiedHeader(position logPosition) (frameHeader, error
 // suspects. After a damaged header or damaged operations, those are all later blobs of the segment.
 func (r *logRecovery) verifyFlushedFrames(applied *frameHeader) error {
 	for position := (logPosition{segmentID: applied.position.segmentID}); position.compare(applied.position) <= 0; {
-		frame, isWhole, err := r.readFrame(position)
+		frame, isWhole, err := r.readIntactFrame(position)
 		if errors.Is(err, errInvalidFrame) {
 			return r.addIndexedSuspects(position)
 		}

@@ -167,8 +167,8 @@ func (r *logRecovery) replayFrames(position logPosition) (logPosition, error) {
 	return position, err
 }
 
-// readFrame returns errInvalidFrame unless the header and the operations are intact. isWhole means that the blob bytes are too.
-func (r *logRecovery) readFrame(position logPosition) (_ *recoveredFrame, isWhole bool, _ error) {
+// readIntactFrame returns errInvalidFrame unless the header and the operations are intact. isWhole means that the blob bytes are too.
+func (r *logRecovery) readIntactFrame(position logPosition) (_ *recoveredFrame, isWhole bool, _ error) {
 	r.options.ObserveProgress()
 	header, err := r.files.readFrameHeader(position)
 	if err != nil {
@@ -187,7 +187,7 @@ func (r *logRecovery) readFrame(position logPosition) (_ *recoveredFrame, isWhol
 
 // recoverFrame returns the frame at position, or nil if the log ends there.
 func (r *logRecovery) recoverFrame(position logPosition) (*recoveredFrame, error) {
-	frame, isWhole, err := r.readFrame(position)
+	frame, isWhole, err := r.readIntactFrame(position)
 	isMissing := errors.Is(err, fs.ErrNotExist)
 	if isWhole || err != nil && !isMissing && !errors.Is(err, errInvalidFrame) {
 		return frame, err

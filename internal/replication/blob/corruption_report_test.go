@@ -20,7 +20,9 @@ func TestCorruptCopyFlushesTheIndex(t *testing.T) {
 	batch.PutBlob(address.StorageKey(), EncodeHeader(address.StorageKey(), &Header{ExtentSize: 1000, Digests: []uint64{0}}),
 		storage.PreparedBlob{Data: make([]byte, 1000+checksumSize)})
 	testutil.RequireNoError(t, storage.CommitAndWait(sched.System{}, store, batch))
-	listTables := func() []string { return testutil.MustSucceed(filepath.Glob(filepath.Join(directory, "index", "*.sst"))) }
+	listTables := func() []string {
+		return testutil.MustSucceed(filepath.Glob(filepath.Join(directory, "index", "*.sst")))
+	}
 	oldTables := listTables()
 	if err := NewDevice(1, 1, store).VerifyCopy(address); err == nil {
 		t.Fatal("a copy without checksums has passed the verification")
