@@ -19,11 +19,11 @@ writer, reader, late_reader, unused_reader, without_vault = (
 )
 
 
-def call_vault(path: str, **parameters: object) -> None:
+def call_vault(path: str, method: str = "POST", **parameters: object) -> None:
     # The retries wait for the start of the server.
     retries = urllib3.Retry(total=8, backoff_factor=0.2, status_forcelist=[403, 500, 503], allowed_methods=None)
     response = urllib3.request(
-        "POST", f"{VAULT_URL}/v1/{path}", json=parameters, headers={"X-Vault-Token": TOKEN}, retries=retries
+        method, f"{VAULT_URL}/v1/{path}", json=parameters, headers={"X-Vault-Token": TOKEN}, retries=retries
     )
     assert response.status < 300, response.data
 
@@ -77,6 +77,15 @@ reader.put_object(Bucket=BUCKET, Key="default", Body=b"default")
 reader.put_object(Bucket=BUCKET, Key="explicit", Body=b"explicit", ServerSideEncryption="AES256")
 check_object(late_reader, "default", b"default", "dailies")
 expect_error("NotImplemented", without_vault.put_object, Key="default")
+
+upload = {"Key": "open", "UploadId": reader.create_multipart_upload(Bucket=BUCKET, Key="open")["UploadId"]}
+call_vault(f"transit/keys/tenant-{tenant_id}-dailies/config", deletion_allowed=True)
+call_vault(f"transit/keys/tenant-{tenant_id}-dailies", method="DELETE")
+call_vault(f"transit/keys/tenant-{tenant_id}-dailies")
+expect_error("SlowDown", reader.put_object, Key="default")
+expect_error("KMS.InvalidStateException", reader.upload_part, PartNumber=1, **upload)
+reader.put_object(Bucket=BUCKET, Key="default", Body=b"recreated")
+check_object(late_reader, "default", b"recreated", "dailies")
 
 condition = {"StringNotEquals": {"s3:x-amz-server-side-encryption-aws-kms-key-id": "reels"}}
 statement = {

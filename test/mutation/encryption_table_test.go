@@ -2,6 +2,13 @@ package mutation_test
 
 // encryptionGroups holds the rules that keep plaintext off the disks, and a wrong key from returning bytes.
 var encryptionGroups = []mutationGroup{
+	{[]string{"internal/cluster/vault", "internal/service/s3"}, []mutation{
+		{"service-key-is-verified", "domain/object", "sendCommand", "h.verifyServiceKey(m)", "error(nil)"},
+		{"service-key-verification-is-new", "cluster/vault", "VerifyKey", "t.waiters.requests.Forget(name)", ""},
+		{"service-key-is-evicted", "cluster/vault", "VerifyKey", "t.keys.Remove(formatCacheKey(serviceKey, \"\"))", ""},
+		{"service-key-wait-holds-no-slots", "domain/object", "callKeyService", "isSuspendable && ", "!isSuspendable && request != nil && "},
+		{"service-key-waiters-are-bounded", "cluster/vault", "waitForRequest", " && s.isSilent.Load()", " && false"},
+	}},
 	{[]string{"internal/base/encryption"}, []mutation{
 		{"chunk-nonce-has-index", "base/encryption", "encodePosition", "uint64(index)", "0"},
 		{"chunk-nonce-marks-end", "base/encryption", "encodePosition", "if isLast {", "if false {"},

@@ -24,10 +24,17 @@ type KeyService interface {
 	GenerateKey(serviceKey ServiceKey) (wrappingKey Key, ciphertext string, err error)
 	// DecryptKey takes a ciphertext of GenerateKey.
 	DecryptKey(serviceKey ServiceKey, ciphertext string) (Key, error)
+	// VerifyKey succeeds if the service could decrypt ciphertext at some time during the call.
+	VerifyKey(serviceKey ServiceKey, ciphertext string) error
+	// WithWaitCallback returns the same service, whose methods call onWait, in their own task, before they block.
+	WithWaitCallback(onWait func()) KeyService
 }
 
-// ErrNoSuchKey is an error of KeyService.GenerateKey.
-var ErrNoSuchKey = errors.New("the key service has no such key")
+// The errors of a KeyService that a retry with the same arguments does not resolve.
+var (
+	ErrNoSuchKey   = errors.New("the key service has no such key")
+	ErrKeyReplaced = errors.New("the key service no longer has the version of the key that encrypted the data")
+)
 
 // Description is what a response says about the encryption of an object.
 type Description struct {
@@ -58,13 +65,26 @@ func GenerateWithService(service KeyService, serviceKey ServiceKey) (*DataKey, E
 func (e Envelope) OpenWithService(service KeyService) (*DataKey, error) {
 	serviceKey, ciphertext, isValid := e.parseServiceReference()
 	if !isValid {
-		return nil, fmt.Errorf("unknown envelope format: mode=%d size=%d", e.Mode(), len(e))
+		return nil, e.makeFormatError()
 	}
 	wrappingKey, err := service.DecryptKey(serviceKey, ciphertext)
 	if err != nil {
 		return nil, err
 	}
 	return e.unwrapKey(NewWrappingKey(&wrappingKey))
+}
+
+// VerifyWithService succeeds if a process without a cache could open an Envelope of ModeService.
+func (e Envelope) VerifyWithService(service KeyService) error {
+	serviceKey, ciphertext, isValid := e.parseServiceReference()
+	if !isValid {
+		return e.makeFormatError()
+	}
+	return service.VerifyKey(serviceKey, ciphertext)
+}
+
+func (e Envelope) makeFormatError() error {
+	return fmt.Errorf("unknown envelope format: mode=%d size=%d", e.Mode(), len(e))
 }
 
 func (e Envelope) parseServiceReference() (serviceKey ServiceKey, ciphertext string, isValid bool) {

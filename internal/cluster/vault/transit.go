@@ -3,10 +3,12 @@ package vault
 
 import (
 	"cmp"
+	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -14,7 +16,6 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/expirable"
 	"github.com/openbao/openbao/api/v2"
-	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"ringstore/internal/base/encryption"
@@ -22,21 +23,27 @@ import (
 )
 
 const (
-	// cacheLifetime bounds the time for which a key stays usable after Vault has begun to refuse it.
+	// cacheLifetime bounds the time for which a key stays readable after Vault has begun to refuse it.
 	cacheLifetime     = 5 * time.Minute
 	maxCachedKeyCount = 65536
 	requestTimeout    = 5 * time.Second
 	logInterval       = 10 * time.Second
+	// maxVerificationCount bounds the verifications in progress. Those of one key that wait for their turn share a request.
+	maxVerificationCount = 16
 )
 
 // Transit caches the wrapping keys that Vault has generated or decrypted.
 type Transit struct {
 	client           *api.Client
 	mount, tokenPath string
-	// keys and requests are indexed by formatCacheKey.
-	keys     *expirable.LRU[string, wrappingKey]
-	requests singleflight.Group
-	logLimit rate.Sometimes
+	// keys is indexed by formatCacheKey.
+	keys    *expirable.LRU[string, wrappingKey]
+	waiters *waiterSet
+	// verifications has an element for each verification in progress.
+	verifications chan struct{}
+	logLimit      *rate.Sometimes
+	// onWait may be nil. It is the only field that WithWaitCallback does not share.
+	onWait func()
 }
 
 type wrappingKey struct {
@@ -57,8 +64,16 @@ func NewTransit(settings config.S3) (*Transit, error) {
 	}
 	return &Transit{
 		client: client, mount: cmp.Or(settings.VaultMount, "transit"), tokenPath: settings.VaultTokenPath,
-		keys: expirable.NewLRU[string, wrappingKey](maxCachedKeyCount, nil, cacheLifetime), logLimit: rate.Sometimes{Interval: logInterval},
+		keys: expirable.NewLRU[string, wrappingKey](maxCachedKeyCount, nil, cacheLifetime), logLimit: &rate.Sometimes{Interval: logInterval},
+		waiters: &waiterSet{timeout: requestTimeout}, verifications: make(chan struct{}, maxVerificationCount),
 	}, nil
+}
+
+// WithWaitCallback implements encryption.KeyService.
+func (t *Transit) WithWaitCallback(onWait func()) encryption.KeyService {
+	copied := *t
+	copied.onWait = onWait
+	return &copied
 }
 
 // formatKeyName is injective, because the tenant has only digits.
@@ -82,7 +97,11 @@ func (t *Transit) GenerateKey(serviceKey encryption.ServiceKey) (encryption.Key,
 			return generated, errors.New("the key service has returned no ciphertext")
 		}
 		// A token that may only generate keys would otherwise store objects that nobody can read.
-		generated.plaintext, err = t.DecryptKey(serviceKey, generated.ciphertext)
+		decrypted, err := t.requestPlaintext(serviceKey, generated.ciphertext)
+		if err == nil {
+			generated.plaintext = decrypted.plaintext
+			t.keys.Add(formatCacheKey(serviceKey, generated.ciphertext), decrypted)
+		}
 		return generated, err
 	})
 	return key.plaintext, key.ciphertext, err
@@ -91,23 +110,48 @@ func (t *Transit) GenerateKey(serviceKey encryption.ServiceKey) (encryption.Key,
 // DecryptKey implements encryption.KeyService.
 func (t *Transit) DecryptKey(serviceKey encryption.ServiceKey, ciphertext string) (encryption.Key, error) {
 	key, err := t.loadKey(formatCacheKey(serviceKey, ciphertext), func() (wrappingKey, error) {
-		return t.requestKey("decrypt", serviceKey, map[string]any{"ciphertext": ciphertext})
+		return t.requestPlaintext(serviceKey, ciphertext)
 	})
 	return key.plaintext, err
+}
+
+// VerifyKey implements encryption.KeyService.
+func (t *Transit) VerifyKey(serviceKey encryption.ServiceKey, ciphertext string) error {
+	name := "verify/" + formatCacheKey(serviceKey, ciphertext)
+	_, err := t.waiters.waitForRequest(name, t.onWait, func() (wrappingKey, error) {
+		select {
+		case t.verifications <- struct{}{}:
+			defer func() { <-t.verifications }()
+		case <-time.After(t.waiters.timeout):
+			return wrappingKey{}, errTimeout
+		}
+		// Vault may answer this request before the key of a later caller is deleted.
+		t.waiters.requests.Forget(name)
+		key, err := t.requestPlaintext(serviceKey, ciphertext)
+		if errors.Is(err, encryption.ErrNoSuchKey) || errors.Is(err, encryption.ErrKeyReplaced) {
+			t.keys.Remove(formatCacheKey(serviceKey, ciphertext))
+			t.keys.Remove(formatCacheKey(serviceKey, ""))
+		}
+		return key, err
+	})
+	return err
 }
 
 func (t *Transit) loadKey(cacheKey string, request func() (wrappingKey, error)) (wrappingKey, error) {
 	if key, found := t.keys.Get(cacheKey); found {
 		return key, nil
 	}
-	key, err, _ := t.requests.Do(cacheKey, func() (any, error) {
+	return t.waiters.waitForRequest(cacheKey, t.onWait, func() (wrappingKey, error) {
 		key, err := request()
 		if err == nil {
 			t.keys.Add(cacheKey, key)
 		}
 		return key, err
 	})
-	return key.(wrappingKey), err
+}
+
+func (t *Transit) requestPlaintext(serviceKey encryption.ServiceKey, ciphertext string) (wrappingKey, error) {
+	return t.requestKey("decrypt", serviceKey, map[string]any{"ciphertext": ciphertext})
 }
 
 // requestKey logs the cause of a failure. Its error reaches tenants, and so omits the address and the answer of Vault.
@@ -116,10 +160,17 @@ func (t *Transit) requestKey(operation string, serviceKey encryption.ServiceKey,
 	if err == nil {
 		return key, nil
 	}
-	if refusal, isRefusal := errors.AsType[*api.ResponseError](err); isRefusal && slices.Contains(refusal.Errors, "encryption key not found") {
+	refusal, isRefusal := errors.AsType[*api.ResponseError](err)
+	if isRefusal && slices.Contains(refusal.Errors, "encryption key not found") {
 		return key, fmt.Errorf("key_id=%s: %w", serviceKey.Name, encryption.ErrNoSuchKey)
 	}
 	t.logLimit.Do(func() { slog.Error("a request to Vault failed", "error", err) })
+	switch {
+	case isRefusal && refusal.StatusCode == http.StatusBadRequest && operation == "decrypt":
+		return key, fmt.Errorf("key_id=%s: %w", serviceKey.Name, encryption.ErrKeyReplaced)
+	case errors.Is(err, context.DeadlineExceeded):
+		return key, errTimeout
+	}
 	return key, fmt.Errorf("the key service is unavailable or refuses key_id=%s; the gateway's log has the cause", serviceKey.Name)
 }
 

@@ -279,7 +279,7 @@ func (h *objectRequest) commitManifest(put *machine.PutCommand, upload *machine.
 		parts[index].CRCs = nil
 	}
 	m := &mutation{key: h.key, command: machine.Command{Put: put}, blobRef: &put.Version.Blob, data: machine.Encode(&machine.Manifest{Parts: parts})}
-	m.referenced = listPartBlobs(parts)
+	m.referenced, m.envelope = listPartBlobs(parts), upload.Attributes.Envelope
 	applied, err := h.commitWithPaging(m)
 	if err != nil {
 		return PutOutput{}, err

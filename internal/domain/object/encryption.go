@@ -34,35 +34,37 @@ func (s *Service) checkEncryptionGate() error {
 // SetKeyService enables SSE-KMS. It must precede all requests.
 func (s *Service) SetKeyService(service encryption.KeyService) { s.keyService = service }
 
-// CheckEncryption returns the error that request causes in a write by tenant.
-func (s *Service) CheckEncryption(tenant catalog.TenantID, request Encryption) error {
-	_, _, err := s.generateDataKey(tenant, request)
+// CheckEncryption returns the error that request causes in a write by tenant. authorizer may be nil.
+func (s *Service) CheckEncryption(tenant catalog.TenantID, request Encryption, authorizer register.Authorizer) error {
+	h := objectRequest{Service: s, authorizer: authorizer}
+	_, _, err := h.generateDataKey(tenant, request)
 	return err
 }
 
 // generateDataKey returns the key of a new version or upload, or nil if it is stored as plaintext.
-func (s *Service) generateDataKey(
+func (h *objectRequest) generateDataKey(
 	tenant catalog.TenantID, request Encryption,
 ) (key *encryption.DataKey, envelope encryption.Envelope, err error) {
 	switch {
 	case request.CustomerKey != nil:
 		key, envelope = encryption.GenerateWithCustomerKey(request.CustomerKey)
-	case request.KeyName != "" && s.keyService == nil:
-		return nil, nil, machine.NewError(CodeNotImplemented, "SSE-KMS is not enabled: this gateway has no vault_url")
+	case request.KeyName != "" && h.keyService == nil:
+		return nil, nil, errNoKeyService
 	case request.KeyName != "":
-		key, envelope, err = encryption.GenerateWithService(s.keyService, encryption.ServiceKey{Tenant: uint64(tenant), Name: request.KeyName})
-	case s.keyring == nil:
+		err = h.callKeyService(func(service encryption.KeyService) (err error) {
+			key, envelope, err = encryption.GenerateWithService(service, encryption.ServiceKey{Tenant: uint64(tenant), Name: request.KeyName})
+			return err
+		})
+	case h.keyring == nil:
 		err = encryption.ErrNoKeys
 	default:
-		key, envelope, err = encryption.GenerateWithKeyring(s.keyring, uint64(tenant))
+		key, envelope, err = encryption.GenerateWithKeyring(h.keyring, uint64(tenant))
 	}
 	switch {
 	case err == nil:
-		return key, envelope, s.checkEncryptionGate()
-	case errors.Is(err, encryption.ErrNoSuchKey):
-		return nil, nil, machine.NewError("KMS.NotFoundException", "%v", err)
+		return key, envelope, h.checkEncryptionGate()
 	case !errors.Is(err, encryption.ErrNoKeys):
-		return nil, nil, machine.NewError(CodeSlowDown, "get the encryption key for new writes: %v", err)
+		return nil, nil, convertKeyError(err)
 	case request.IsRequired:
 		return nil, nil, machine.NewError(CodeNotImplemented, "SSE-S3 is not enabled: %v", err)
 	}
@@ -78,7 +80,7 @@ func (h *objectRequest) openDataKey(envelope encryption.Envelope) (key *encrypti
 	case envelope.Mode() == encryption.ModeService && h.keyService == nil:
 		err = errors.New("this gateway has no vault_url")
 	case envelope.Mode() == encryption.ModeService:
-		key, err = envelope.OpenWithService(h.keyService)
+		key, err = h.openServiceEnvelope(envelope)
 	case h.keyring == nil:
 		err = errors.New("this process has no encryption keys")
 	default:

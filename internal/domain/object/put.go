@@ -27,7 +27,7 @@ func (h *objectRequest) putVersion(put *machine.PutCommand, payload *Payload) (P
 		return PutOutput{}, err
 	}
 	put.Version.Attributes.Envelope = envelope
-	m := &mutation{key: h.key, command: machine.Command{Put: put}, blobRef: &put.Version.Blob, dataKey: dataKey}
+	m := &mutation{key: h.key, command: machine.Command{Put: put}, blobRef: &put.Version.Blob, dataKey: dataKey, envelope: envelope}
 	applied, err := h.commitPayload(m, payload)
 	if err != nil {
 		return PutOutput{}, err

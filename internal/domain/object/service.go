@@ -213,6 +213,8 @@ type mutation struct {
 	referenced []blob.Ref
 	// dataKey encrypts the blob, unless it is nil.
 	dataKey *encryption.DataKey
+	// envelope belongs to the version or upload that command creates or adds to.
+	envelope encryption.Envelope
 }
 
 // beginWrite marks the blob of a part with its upload.
@@ -278,14 +280,18 @@ func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *b
 	if upload != nil {
 		*m.blobRef = upload.Ref
 	}
-	if err := h.countPart(m); err != nil {
-		if GetCode(err) != CodeSlowDown || m.command.PutPart.Blob.Size >= minAbandonedPartSize {
+	err := h.verifyServiceKey(m)
+	if err == nil {
+		err = h.attachCopyCondition(&m.command)
+	}
+	if err != nil {
+		if upload != nil && len(upload.Receipts) > 0 {
 			h.records.Abandon(write)
 		}
 		return nil, err
 	}
-	if err := h.attachCopyCondition(&m.command); err != nil {
-		if upload != nil && len(upload.Receipts) > 0 {
+	if err := h.countPart(m); err != nil {
+		if GetCode(err) != CodeSlowDown || m.command.PutPart.Blob.Size >= minAbandonedPartSize {
 			h.records.Abandon(write)
 		}
 		return nil, err

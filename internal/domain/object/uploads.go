@@ -47,7 +47,7 @@ func checkChecksumType(algorithm checksum.Algorithm, checksumType checksum.Type)
 // createUpload sets the ID and Timestamp of upload.
 func (h *objectRequest) createUpload(upload *machine.OpenUpload) error {
 	upload.ID = makeUploadID(h.runtime)
-	applied, err := h.commitCreateUpload(&mutation{key: h.key, command: machine.Command{CreateUpload: upload}})
+	applied, err := h.commitCreateUpload(&mutation{key: h.key, command: machine.Command{CreateUpload: upload}, envelope: upload.Attributes.Envelope})
 	upload.Timestamp = applied.Timestamp
 	return err
 }
@@ -192,9 +192,9 @@ func (h *objectRequest) putPart(upload *machine.OpenUpload, partNumber int, payl
 		return nil, machine.NewError(CodeInvalidRequest, "the part has checksum_algorithm=%v, and the upload has %v", payload.Checksum.Algorithm,
 			upload.ChecksumAlgorithm)
 	}
-	dataKey, err := h.openDataKey(upload.Attributes.Envelope)
+	dataKey, err := h.openUploadKey(upload.Attributes.Envelope)
 	if err != nil {
-		return nil, convertUploadKeyError(err)
+		return nil, err
 	}
 	stored := &machine.Part{Number: partNumber, Blob: blob.Ref{IsAnchored: upload.Attributes.HasAnchoredBlobs(h.bucket)}}
 	if dataKey != nil {
@@ -209,6 +209,7 @@ func (h *objectRequest) putPart(upload *machine.OpenUpload, partNumber int, payl
 	}
 	key := catalog.MakePartKey(h.key, upload.ID, uint16(partNumber))
 	m := &mutation{key: key, command: machine.Command{PutPart: stored, KeepsPart: h.isAppendOnly()}, blobRef: &stored.Blob, dataKey: dataKey}
+	m.envelope = upload.Attributes.Envelope
 	applied, err := h.commitPayload(m, &payload)
 	if err != nil && m.isPartCounted {
 		// The usage has grown, so the code must not be one that rules out an effect.

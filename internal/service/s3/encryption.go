@@ -170,7 +170,7 @@ func (h configurationHandler) putBucketEncryption() error {
 	if algorithm == kmsAlgorithm {
 		selected.KeyName = cmp.Or(rule.FindChild(defaultName).GetToken(kmsKeyElement), defaultKeyName)
 	}
-	if err := h.objects.CheckEncryption(h.target.bucket.Tenant, selected); err != nil {
+	if err := h.objects.CheckEncryption(h.target.bucket.Tenant, selected, &h.target.authorizer); err != nil {
 		return err
 	}
 	writer := s3xml.NewResultWriter(rootName)
@@ -202,4 +202,15 @@ func checkEncryptionRule(rule, defaults *s3xml.Element) error {
 		return newError(object.CodeInvalidArgument, "KMSMasterKeyID applies only to SSE-KMS.")
 	}
 	return nil
+}
+
+// Suspend implements object.Suspendable.
+func (a *authorizer) Suspend() (resume func() error) {
+	resumeSlots := a.requester.request.permit.SuspendSlots()
+	return func() error {
+		if !resumeSlots() {
+			return errSlowDown
+		}
+		return nil
+	}
 }

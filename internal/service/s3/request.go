@@ -8,6 +8,7 @@ import (
 
 	"ringstore/internal/cluster/ratelimit"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/service/s3/http1"
 	"ringstore/internal/service/s3/sigv4"
 )
@@ -18,6 +19,7 @@ const maxKeyLength = 1024
 type request struct {
 	sigv4.Request
 	exchange        *http1.Exchange
+	permit          *admission.Permit
 	id              string
 	startedAt       time.Time
 	bucketName, key string

@@ -172,6 +172,10 @@ func (s *slotPool) finishClaim(entry *claim, isSample bool, now time.Time) {
 	}
 	s.limit.recordCompletion(history, entry.amount, now)
 	s.backlog.finishedAmount += entry.amount
+	s.freeClaim(entry, now)
+}
+
+func (s *slotPool) freeClaim(entry *claim, now time.Time) {
 	if entry.isHeld {
 		s.release(entry, now)
 	} else {
