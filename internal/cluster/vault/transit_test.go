@@ -44,7 +44,7 @@ func TestWaitersOfSilentVaultAreBounded(t *testing.T) {
 	set, released := &waiterSet{timeout: time.Millisecond}, make(chan struct{})
 	request := func() (wrappingKey, error) {
 		<-released
-		return wrappingKey{}, nil
+		return wrappingKey{ciphertext: "ciphertext"}, nil
 	}
 	if _, err := set.waitForRequest("key", nil, request); !errors.Is(err, errTimeout) {
 		t.Fatalf("error=%v, expected %v", err, errTimeout)

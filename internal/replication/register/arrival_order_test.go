@@ -119,6 +119,8 @@ func TestStepOfReferenceTimeHidesNoReclaimedTombstone(t *testing.T) {
 	for name, restartedNodes := range map[string][]ring.NodeID{"same processes": nil, "restart": {1, 2, 3}} {
 		t.Run(name, func(t *testing.T) {
 			c := newScriptedCluster(t, swapMachine{})
+			c.setReferenceOffset(-5 * time.Second)
+			c.World.RunFor(2 * time.Minute)
 			abandoned := c.receiveRequest()
 			c.World.RunFor(time.Second)
 			c.requireCommitCode(c.receiveRequest(), 0, 0)
@@ -128,7 +130,7 @@ func TestStepOfReferenceTimeHidesNoReclaimedTombstone(t *testing.T) {
 			}
 			c.World.RunFor(5 * time.Second)
 			c.restartProcesses(restartedNodes...)
-			c.setReferenceOffset(5 * time.Second)
+			c.setReferenceOffset(0)
 			c.World.RunFor(5 * time.Second)
 			c.requireCommitCode(abandoned, 1, rpc.CodeOverloaded)
 			c.requireValue(firstKey, 0)
@@ -161,6 +163,20 @@ func TestWritesThatWaitInOrderAreAccepted(t *testing.T) {
 			c.Nodes[0].Process.Kill()
 		}
 	}
+}
+
+func TestWritesThatWaitInOrderInTheNetworkAreAccepted(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		if method.Name == "register.update" {
+			return 2 * time.Second, false
+		}
+		return 0, false
+	}
+	c.gateway.Process.Run(100*time.Millisecond, func() { _ = c.receiveRequest().commitValue(c.gateway, 2) })
+	c.requireCommitCode(c.receiveRequest(), 3, 0)
+	c.requireValue(firstKey, 3)
 }
 
 func TestArrivalFromClockThatWasAheadRefusesNoPromptWrite(t *testing.T) {
