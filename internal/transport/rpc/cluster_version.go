@@ -110,6 +110,9 @@ const (
 	// GateWitnessSpread limits the witnesses in one rack, so that its outage leaves their majority.
 	GateWitnessSpread = Gate(ClusterVersion5)
 
+	// GateClockErrorBound makes a write state the error of its send time, which then counts as a delay.
+	GateClockErrorBound = Gate(ClusterVersion5)
+
 	// GateRestoreConfirmation suspends the orders of a restored catalog that the nodes have not confirmed, and adds `controller confirm`.
 	GateRestoreConfirmation = Gate(ClusterVersion5)
 
