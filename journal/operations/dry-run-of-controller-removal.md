@@ -16,5 +16,5 @@ None.
 
 ## Test
 
-`TestBinary/dry_runs` runs every command that has the flag, and compares the catalog before and after. It fails for a command without an entry. Three
+`TestBinary/dry_runs` runs every command that has the flag, and compares the catalog before and after. It fails for a command without an entry. Four
 commands exit with 1 there, because they need damage or empty controllers, so only their early steps are covered.

@@ -75,7 +75,7 @@ Then create a token, and run "ringstore join controller ID" with it on the other
 }
 
 func newClusterInitCommand() *cobra.Command {
-	spec := controlapi.ClusterSpec{NeedsNonce: true}
+	spec := controlapi.ClusterSpec{NeedsNonce: true, NeedsMasterKey: true}
 	var expectedCount int
 	command := newAdminCommand("init [NODE]...", "Build the rings from the nodes that have joined", func(in *invocation) (err error) {
 		if spec.Nodes, err = in.parseNodeSpecs(in.arguments); err != nil {

@@ -76,11 +76,12 @@ func testDryRuns(s *shell) {
 	// The exit code is 1 where the command needs damage, or a state that this cluster does not have.
 	exitCodes := map[string]int{
 		"controller remove " + controllerAddress: 0, "controller restore state.backup": 1, "credentials revoke gateway-1": 0,
-		"device add node-1 disk1": 0, "device declare-lost node-1": 1, "device remove node-1 disk0": 0,
+		"controller confirm --all": 0,
+		"device add node-1 disk1":  0, "device declare-lost node-1": 1, "device remove node-1 disk0": 0,
 		"device replace node-1 disk0 disk1": 0, "device reweight node-1 disk0 10": 0, "device set-class ssd node-1": 0,
 		"imports finish imported": 0, "key revoke " + description.AccessKey: 0, "node add new=127.0.0.1:1": 0, "node approve node-1": 0,
 		"node remove node-1": 0, "node replace node-1 new=127.0.0.1:1": 0, "node revoke node-1": 0, "node reweight node-1 50": 0,
-		"node set-zone node-1 rack": 0, "partition rebuild hot/1": 1, "purge order --bucket hot": 0, "removals drop-lost-pages hot key": 0,
+		"node set-zone node-1 rack": 0, "partition rebuild hot/1": 1, "purge order --bucket hot": 0, "removals drop-lost-pages hot key": 1,
 		"replication failback replica --peer-config " + description.AdminConfigPath: 0, "replication failover replica": 0,
 		"replication unlink primary": 0, "ring set-class hot=any": 0, "target remove receiver": 0, "time step 1h": 0, "trash restore hot key": 0,
 	}

@@ -13,6 +13,9 @@ import (
 // AdminChange holds exactly one administrative operation. A new field needs a row in CheckGates.
 type AdminChange struct {
 	ID RequestID
+	// Ticket is set by Client. Unless it is 0, the leader commits the change only if it is the latest ChangeReply.NextTicket, and no other
+	// change has used it. So a request that was delayed cannot undo a change that followed its timeout. It does not enter the log.
+	Ticket uint64 `msg:",omitempty"`
 	// AuthorityProof is set by Client, and needed only by controllers without a catalog.
 	AuthorityProof []byte `msg:",omitempty"`
 	// Initialize fails with rpc.CodeConflict if the cluster is initialized. Its reply follows the
@@ -91,6 +94,8 @@ type ClusterSpec struct {
 	ExcludedNodes []string
 	// NeedsNonce gives Nodes a catalog.Node.Nonce. Their certificates must then be issued after the initialization.
 	NeedsNonce bool `msg:",omitempty"`
+	// NeedsMasterKey makes the leader refuse the initialization unless a controller has one. The state machine ignores it.
+	NeedsMasterKey bool `msg:",omitempty"`
 }
 
 // NodeAdmission is the join of a host that has shown a valid token.

@@ -19,112 +19,116 @@ const (
 func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(29)
-	var zb0001Mask uint32 /* 29 bits */
+	zb0001Len := uint32(30)
+	var zb0001Mask uint32 /* 30 bits */
 	_ = zb0001Mask
-	if z.AuthorityProof == nil {
+	if z.Ticket == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.Initialize == nil {
+	if z.AuthorityProof == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.ChangeMembership == nil {
+	if z.Initialize == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.ChangeSettings == nil {
+	if z.ChangeMembership == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.RevokeIdentity == "" {
+	if z.ChangeSettings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.CreateTenant == nil {
+	if z.RevokeIdentity == "" {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.CreateAccessKey == nil {
+	if z.CreateTenant == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.RevokeAccessKey == "" {
+	if z.CreateAccessKey == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.SetQuota == nil {
+	if z.RevokeAccessKey == "" {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.RootKeyID == "" {
+	if z.SetQuota == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.AbortMoves == nil {
+	if z.RootKeyID == "" {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x800
 	}
-	if z.ResumeMoves == false {
+	if z.AbortMoves == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.PauseRemovals == false {
+	if z.ResumeMoves == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.ResumeRemovals == false {
+	if z.PauseRemovals == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.ResetBreaker == nil {
+	if z.ResumeRemovals == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.OrderPurge == nil {
+	if z.ResetBreaker == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.CancelPurge == nil {
+	if z.OrderPurge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.StepClusterTime == 0 {
+	if z.CancelPurge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.OrderRebuild == nil {
+	if z.StepClusterTime == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.DeclareLost == nil {
+	if z.OrderRebuild == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.PutTarget == nil {
+	if z.DeclareLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.RemoveTarget == "" {
+	if z.PutTarget == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.ReplacedQuota == nil {
+	if z.RemoveTarget == "" {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.ReplacedTarget == nil {
+	if z.ReplacedQuota == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.ChangeImport == nil {
+	if z.ReplacedTarget == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.ConfirmBuckets == nil {
+	if z.ChangeImport == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
+	}
+	if z.ConfirmBuckets == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -139,11 +143,16 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Ticket"
+			o = append(o, 0xa6, 0x54, 0x69, 0x63, 0x6b, 0x65, 0x74)
+			o = msgp.AppendUint64(o, z.Ticket)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
 			// string "AuthorityProof"
 			o = append(o, 0xae, 0x41, 0x75, 0x74, 0x68, 0x6f, 0x72, 0x69, 0x74, 0x79, 0x50, 0x72, 0x6f, 0x6f, 0x66)
 			o = msgp.AppendBytes(o, z.AuthorityProof)
 		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "Initialize"
 			o = append(o, 0xaa, 0x49, 0x6e, 0x69, 0x74, 0x69, 0x61, 0x6c, 0x69, 0x7a, 0x65)
 			if z.Initialize == nil {
@@ -156,7 +165,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "ChangeMembership"
 			o = append(o, 0xb0, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73, 0x68, 0x69, 0x70)
 			if z.ChangeMembership == nil {
@@ -169,7 +178,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "ChangeSettings"
 			o = append(o, 0xae, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ChangeSettings)))
@@ -177,12 +186,12 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.ChangeSettings[za0001])
 			}
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "RevokeIdentity"
 			o = append(o, 0xae, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x49, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x74, 0x79)
 			o = msgp.AppendString(o, z.RevokeIdentity)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "CreateTenant"
 			o = append(o, 0xac, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74)
 			if z.CreateTenant == nil {
@@ -201,7 +210,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "CreateAccessKey"
 			o = append(o, 0xaf, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79)
 			if z.CreateAccessKey == nil {
@@ -214,12 +223,12 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "RevokeAccessKey"
 			o = append(o, 0xaf, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x41, 0x63, 0x63, 0x65, 0x73, 0x73, 0x4b, 0x65, 0x79)
 			o = msgp.AppendString(o, z.RevokeAccessKey)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "SetQuota"
 			o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x51, 0x75, 0x6f, 0x74, 0x61)
 			if z.SetQuota == nil {
@@ -249,7 +258,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "RootKeyID"
 			o = append(o, 0xa9, 0x52, 0x6f, 0x6f, 0x74, 0x4b, 0x65, 0x79, 0x49, 0x44)
 			o = msgp.AppendString(o, z.RootKeyID)
@@ -268,7 +277,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ResumeTenant")
 			return
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "AbortMoves"
 			o = append(o, 0xaa, 0x41, 0x62, 0x6f, 0x72, 0x74, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 			if z.AbortMoves == nil {
@@ -290,22 +299,22 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "ResumeMoves"
 			o = append(o, 0xab, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.ResumeMoves)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "PauseRemovals"
 			o = append(o, 0xad, 0x50, 0x61, 0x75, 0x73, 0x65, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x73)
 			o = msgp.AppendBool(o, z.PauseRemovals)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "ResumeRemovals"
 			o = append(o, 0xae, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x73)
 			o = msgp.AppendBool(o, z.ResumeRemovals)
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "ResetBreaker"
 			o = append(o, 0xac, 0x52, 0x65, 0x73, 0x65, 0x74, 0x42, 0x72, 0x65, 0x61, 0x6b, 0x65, 0x72)
 			if z.ResetBreaker == nil {
@@ -324,7 +333,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.ResetBreaker.Allowance)
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "OrderPurge"
 			o = append(o, 0xaa, 0x4f, 0x72, 0x64, 0x65, 0x72, 0x50, 0x75, 0x72, 0x67, 0x65)
 			if z.OrderPurge == nil {
@@ -350,7 +359,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.OrderPurge.IsAllowed)
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "CancelPurge"
 			o = append(o, 0xab, 0x43, 0x61, 0x6e, 0x63, 0x65, 0x6c, 0x50, 0x75, 0x72, 0x67, 0x65)
 			if z.CancelPurge == nil {
@@ -376,12 +385,12 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.CancelPurge.IsAllowed)
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "StepClusterTime"
 			o = append(o, 0xaf, 0x53, 0x74, 0x65, 0x70, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
 			o = msgp.AppendDuration(o, z.StepClusterTime)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "OrderRebuild"
 			o = append(o, 0xac, 0x4f, 0x72, 0x64, 0x65, 0x72, 0x52, 0x65, 0x62, 0x75, 0x69, 0x6c, 0x64)
 			if z.OrderRebuild == nil {
@@ -403,7 +412,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.OrderRebuild.Reason)
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "DeclareLost"
 			o = append(o, 0xab, 0x44, 0x65, 0x63, 0x6c, 0x61, 0x72, 0x65, 0x4c, 0x6f, 0x73, 0x74)
 			if z.DeclareLost == nil {
@@ -425,7 +434,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.DeclareLost.LostIncarnationSum)
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "PutTarget"
 			o = append(o, 0xa9, 0x50, 0x75, 0x74, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
 			if z.PutTarget == nil {
@@ -438,12 +447,12 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "RemoveTarget"
 			o = append(o, 0xac, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
 			o = msgp.AppendString(o, z.RemoveTarget)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "ReplacedQuota"
 			o = append(o, 0xad, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64, 0x51, 0x75, 0x6f, 0x74, 0x61)
 			if z.ReplacedQuota == nil {
@@ -456,7 +465,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "ReplacedTarget"
 			o = append(o, 0xae, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
 			if z.ReplacedTarget == nil {
@@ -469,7 +478,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "ChangeImport"
 			o = append(o, 0xac, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74)
 			if z.ChangeImport == nil {
@@ -482,7 +491,7 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "ConfirmBuckets"
 			o = append(o, 0xae, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ConfirmBuckets)))
@@ -524,6 +533,12 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.ID.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Ticket":
+			z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ticket")
 				return
 			}
 		case "AuthorityProof":
@@ -1256,7 +1271,7 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AdminChange) Msgsize() (s int) {
-	s = 3 + 3 + z.ID.Msgsize() + 15 + msgp.BytesPrefixSize + len(z.AuthorityProof) + 11
+	s = 3 + 3 + z.ID.Msgsize() + 7 + msgp.Uint64Size + 15 + msgp.BytesPrefixSize + len(z.AuthorityProof) + 11
 	if z.Initialize == nil {
 		s += msgp.NilSize
 	} else {
@@ -1441,12 +1456,16 @@ func (z *BreakerReset) Msgsize() (s int) {
 func (z *ClusterSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.NeedsNonce == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.NeedsMasterKey == false {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1485,6 +1504,11 @@ func (z *ClusterSpec) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "NeedsNonce"
 			o = append(o, 0xaa, 0x4e, 0x65, 0x65, 0x64, 0x73, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
 			o = msgp.AppendBool(o, z.NeedsNonce)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "NeedsMasterKey"
+			o = append(o, 0xae, 0x4e, 0x65, 0x65, 0x64, 0x73, 0x4d, 0x61, 0x73, 0x74, 0x65, 0x72, 0x4b, 0x65, 0x79)
+			o = msgp.AppendBool(o, z.NeedsMasterKey)
 		}
 	}
 	return
@@ -1599,6 +1623,12 @@ func (z *ClusterSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "NeedsNonce")
 				return
 			}
+		case "NeedsMasterKey":
+			z.NeedsMasterKey, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NeedsMasterKey")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1625,7 +1655,7 @@ func (z *ClusterSpec) Msgsize() (s int) {
 	for za0003 := range z.ExcludedNodes {
 		s += msgp.StringPrefixSize + len(z.ExcludedNodes[za0003])
 	}
-	s += 11 + msgp.BoolSize
+	s += 11 + msgp.BoolSize + 15 + msgp.BoolSize
 	return
 }
 

@@ -71,6 +71,8 @@ type SnapshotReply struct {
 
 // ChangeReply is the result of a committed change.
 type ChangeReply struct {
+	// NextTicket, unless it is 0, means that the leader has done nothing, and expects the AdminChange again with this Ticket.
+	NextTicket uint64 `msg:",omitempty"`
 	// Revision is the first one that contains the change.
 	Revision catalog.Revision
 	// Tenant and Bucket identify what the change created.

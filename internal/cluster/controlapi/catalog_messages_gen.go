@@ -604,31 +604,49 @@ func (z *BucketTransition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChangeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Revision"
-	o = append(o, 0x84, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
-	o, err = z.Revision.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Revision")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.NextTicket == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1
 	}
-	// string "Tenant"
-	o = append(o, 0xa6, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74)
-	o, err = z.Tenant.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Tenant")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "NextTicket"
+			o = append(o, 0xaa, 0x4e, 0x65, 0x78, 0x74, 0x54, 0x69, 0x63, 0x6b, 0x65, 0x74)
+			o = msgp.AppendUint64(o, z.NextTicket)
+		}
+		// string "Revision"
+		o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+		o, err = z.Revision.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		// string "Tenant"
+		o = append(o, 0xa6, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74)
+		o, err = z.Tenant.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tenant")
+			return
+		}
+		// string "Bucket"
+		o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+		o, err = z.Bucket.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Bucket")
+			return
+		}
+		// string "IsPending"
+		o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
+		o = msgp.AppendBool(o, z.IsPending)
 	}
-	// string "Bucket"
-	o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
-	o, err = z.Bucket.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Bucket")
-		return
-	}
-	// string "IsPending"
-	o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.IsPending)
 	return
 }
 
@@ -654,6 +672,12 @@ func (z *ChangeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
+		case "NextTicket":
+			z.NextTicket, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NextTicket")
+				return
+			}
 		case "Revision":
 			bts, err = z.Revision.UnmarshalMsg(bts)
 			if err != nil {
@@ -692,7 +716,7 @@ func (z *ChangeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChangeReply) Msgsize() (s int) {
-	s = 1 + 9 + z.Revision.Msgsize() + 7 + z.Tenant.Msgsize() + 7 + z.Bucket.Msgsize() + 10 + msgp.BoolSize
+	s = 1 + 11 + msgp.Uint64Size + 9 + z.Revision.Msgsize() + 7 + z.Tenant.Msgsize() + 7 + z.Bucket.Msgsize() + 10 + msgp.BoolSize
 	return
 }
 

@@ -40,7 +40,7 @@ func (c *Client) Administer(change AdminChange) (*ChangeReply, error) {
 	} else if err := c.checkActiveVersion(change.CheckGates); err != nil {
 		return nil, err
 	}
-	reply, err := checkInForce(callLeader(c, AdministerMethod, &change, changeAttemptTimeout))
+	reply, err := checkInForce(c.sendWithTicket(change))
 	// The first version is known only afterwards.
 	if err == nil && change.Initialize != nil {
 		if err := c.checkActiveVersion(change.CheckGates); err != nil {
@@ -48,6 +48,26 @@ func (c *Client) Administer(change AdminChange) (*ChangeReply, error) {
 		}
 	}
 	return reply, err
+}
+
+// UnknownTicket is the AdminChange.Ticket of a first attempt.
+const UnknownTicket uint64 = 1
+
+// sendWithTicket omits the ticket for a creation, which can undo nothing.
+func (c *Client) sendWithTicket(change AdminChange) (*ChangeReply, error) {
+	if change.Initialize == nil && change.CreateTenant == nil && change.CreateAccessKey == nil {
+		change.Ticket = UnknownTicket
+	}
+	for deadline := c.runtime.Now().Add(c.timeout); ; {
+		reply, err := callLeader(c, AdministerMethod, new(change), changeAttemptTimeout)
+		if err != nil || reply.NextTicket == 0 {
+			return reply, err
+		}
+		if change.Ticket != UnknownTicket && c.runtime.Now().After(deadline) {
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "other administrative changes have preceded this one for timeout=%v", c.timeout)
+		}
+		change.Ticket = reply.NextTicket
+	}
 }
 
 // ChangeTenantKey commits change and waits until the nodes have applied it.

@@ -13,7 +13,8 @@ import (
 )
 
 func TestEachFieldThatAReleaseLacksIsGated(t *testing.T) {
-	const version3Fields = "ID AuthorityProof Initialize ChangeMembership ChangeSettings RevokeIdentity CreateTenant CreateAccessKey " +
+	// A leader that ignores Ticket commits the change as it is meant.
+	const version3Fields = "Ticket ID AuthorityProof Initialize ChangeMembership ChangeSettings RevokeIdentity CreateTenant CreateAccessKey " +
 		"RevokeAccessKey SetQuota AbortMoves ResumeMoves PauseRemovals ResumeRemovals ResetBreaker OrderPurge CancelPurge " +
 		"StepClusterTime OrderRebuild"
 	for version, knownFields := range map[rpc.ClusterVersion]string{

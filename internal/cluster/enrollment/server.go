@@ -107,8 +107,17 @@ func (s *Server) assignID(application Application, reserved *reservation) (_ uin
 		// The identity may have been revoked since an earlier join of the host.
 		return reserved.identity.ID, 0, s.CheckCreator(reserved.identity)
 	case application.ControllerAddress != "":
+		// The controller of an earlier join may have been removed since, and the token must not add a successor.
+		if reserved.identity != (rpc.Peer{}) {
+			id = s.Controllers.Current().FindID(application.ControllerAddress)
+			return id, 0, reserved.bindNode(controlapi.ControllerPeer(id))
+		}
 		set, err := s.AdmitController(application.ControllerAddress)
-		return set.FindID(application.ControllerAddress), 0, err
+		if err != nil {
+			return 0, 0, err
+		}
+		id = set.FindID(application.ControllerAddress)
+		return id, 0, reserved.bindNode(controlapi.ControllerPeer(id))
 	case s.Controllers.Current().FindAddress(id) == "":
 		return 0, 0, rpc.Errorf(rpc.CodeInvalid, "controller_id=%d is not one of %v; to add a controller, pass --address in place of the ID",
 			id, s.Controllers.Current().ListIDs())

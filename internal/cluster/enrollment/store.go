@@ -1,6 +1,7 @@
 package enrollment
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -34,16 +35,16 @@ type storedToken struct {
 	creator rpc.Peer
 	// attemptCounts holds, for each holder, the joins that are running or may have succeeded.
 	attemptCounts map[tokenHolder]int
-	// identities holds the identity of each holder that is a gateway, an administrator, an observer or an admitted node.
+	// identities holds the identity of each holder that is a gateway, an administrator, an observer, or an admitted node or controller.
 	identities map[tokenHolder]rpc.Peer
 }
 
 // reservation is one use of a token.
 type reservation struct {
 	admission controlapi.NodeAdmission
-	// identity is zero for a node or a controller. A repeated join receives that of the first.
+	// identity is zero in the first join of a node or a controller. A repeated join receives that of the first.
 	identity rpc.Peer
-	// bindNode records the node of the holder. It fails if an earlier join of the holder has obtained another.
+	// bindNode records the node or controller of the holder. It fails if an earlier join of the holder has obtained another.
 	bindNode func(node rpc.Peer) error
 	// release undoes the reservation.
 	release func()
@@ -185,7 +186,8 @@ func (s *TokenStore) reserveUse(secret []byte, application Application, now time
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if bound, found := token.identities[holder]; found && bound != node {
-			return rpc.Errorf(rpc.CodeForbidden, "the host has used the token for identity=%v, which node=%q no longer has", bound, holder.nodeName)
+			return rpc.Errorf(rpc.CodeForbidden, "the host has used the token for identity=%v, which %q no longer has", bound,
+				cmp.Or(holder.nodeName, holder.controllerAddress))
 		}
 		token.identities[holder] = node
 		return nil

@@ -29,9 +29,11 @@ func OpenFile(path, clusterID string) (*File, error) {
 func (f *File) Key() MasterKey { return *f.key.Load() }
 
 // Merge returns once the file durably holds added and Key. It also adopts a key that an operator has put there.
+// After an error, Key still includes added, so that a controller with a broken disk can use a key that the others have stored.
 func (f *File) Merge(added MasterKey) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
+	f.key.Store(new(f.Key().Merge(added)))
 	var stored MasterKey
 	content, err := pki.ReadSecretFile(f.path)
 	if err == nil {
@@ -40,7 +42,7 @@ func (f *File) Merge(added MasterKey) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("load master_key=%q: %w", f.path, err)
 	}
-	merged := f.Key().Merge(stored).Merge(added)
+	merged := f.Key().Merge(stored)
 	if !slices.Equal(merged.prefixes, stored.prefixes) {
 		if err := pki.WriteSecretFile(f.path, merged.Encode(f.clusterID)); err != nil {
 			return err

@@ -24,6 +24,8 @@ type Issuer struct {
 	// ControllerVersion is the catalog.ControllerSet.Version of Controllers.
 	ControllerVersion uint64
 	Directory         string
+	// masterKeyPath is where `cluster create` has written the master key, if this is its machine.
+	masterKeyPath string
 }
 
 // CreateAuthority creates the certificate authority of a new cluster in directory. It never replaces one.
@@ -57,12 +59,13 @@ func (c *Client) OpenIssuer(directory string) (*Issuer, error) {
 	// The administrator's certificate has the controllers' certificate_lifetime, because they issue and renew it.
 	authority.InheritLifetime(c.credentials)
 	set := c.Directory().Current()
-	return &Issuer{authority, set.Addresses, set.Version, directory}, os.MkdirAll(directory, 0o700)
+	masterKeyPath := filepath.Join(filepath.Dir(c.configuration.AuthorityPath), config.MasterKeyFileName)
+	return &Issuer{authority, set.Addresses, set.Version, directory, masterKeyPath}, os.MkdirAll(directory, 0o700)
 }
 
 // WithNonce returns a copy of i whose certificates hold the catalog.Node.Nonce nonce.
 func (i *Issuer) WithNonce(nonce uint64) *Issuer {
-	return &Issuer{i.Authority.WithNonce(nonce), i.Controllers, i.ControllerVersion, i.Directory}
+	return &Issuer{i.Authority.WithNonce(nonce), i.Controllers, i.ControllerVersion, i.Directory, i.masterKeyPath}
 }
 
 // WriteFiles writes new credentials of peer to NAME.pem, and file, completed with them, to NAME.toml,

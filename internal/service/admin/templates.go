@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"net"
 	"path/filepath"
 
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/keyring"
 	"ringstore/internal/transport/pki"
 	"ringstore/internal/transport/rpc"
 )
@@ -48,7 +50,7 @@ func makeTemplate(role rpc.Role) config.File {
 	}
 }
 
-// WriteControllerFiles writes controller-ID/controller.toml with its credentials and the authority, and
+// WriteControllerFiles writes controller-ID/controller.toml with its credentials, the authority and any master key, and
 // returns its path.
 func (i *Issuer) WriteControllerFiles(id int) (string, error) {
 	if id < 1 || id > len(i.Controllers) || i.Controllers[id-1] == "" {
@@ -60,7 +62,20 @@ func (i *Issuer) WriteControllerFiles(id int) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return path, i.Authority.Save(filepath.Join(filepath.Dir(path), AuthorityFileName))
+	directory := filepath.Dir(path)
+	return path, cmp.Or(i.Authority.Save(filepath.Join(directory, AuthorityFileName)), i.copyMasterKey(directory))
+}
+
+func (i *Issuer) copyMasterKey(directory string) error {
+	source, err := keyring.OpenFile(i.masterKeyPath, i.Authority.ClusterID())
+	if err != nil {
+		return err
+	}
+	destination, err := keyring.OpenFile(filepath.Join(directory, config.MasterKeyFileName), i.Authority.ClusterID())
+	if err != nil {
+		return err
+	}
+	return destination.Merge(source.Key())
 }
 
 // WriteGatewayFiles writes gateway/gateway.toml with its credentials, and returns its path.

@@ -36,7 +36,7 @@ func (c *controller) newMux() *rpc.Mux {
 	handleOnLeader(c, mux, controlapi.ChangeTenantKeyMethod, (*leader).changeTenantKey)
 
 	handleOnLeader(c, mux, controlapi.GetStatusMethod, (*leader).getStatus)
-	handleOnLeader(c, mux, controlapi.AdministerMethod, (*leader).administer)
+	handleOnLeader(c, mux, controlapi.AdministerMethod, (*leader).administerWithTicket)
 	handleOnLeader(c, mux, controlapi.AdmitNodeMethod, (*leader).admitNode)
 	handleOnLeader(c, mux, controlapi.PreviewMethod, (*leader).previewMembership)
 	handleOnLeader(c, mux, controlapi.FetchBackupMethod, (*leader).fetchBackup)

@@ -36,7 +36,9 @@ type leader struct {
 	// confirmations proves to concurrent callers that the state is current, and holds every entry that was appended before.
 	confirmations *controlapi.Coalescer
 	// reads shares confirmRead among concurrent callers.
-	reads        *controlapi.Coalescer
+	reads *controlapi.Coalescer
+	// ticket is the only controlapi.AdminChange.Ticket that is valid.
+	ticket       atomic.Uint64
 	progress     atomic.Pointer[rebalanceProgress]
 	polls        pollQueue
 	downloads    downloadCache
@@ -110,6 +112,7 @@ func (c *controller) runLeader(ctx context.Context) {
 	}
 	l.term, l.monitor = first.position.Term, monitor.New(time.Now())
 	l.progress.Store(new(rebalanceProgress))
+	l.ticket.Store(drawTicket())
 	l.confirmations = controlapi.NewCoalescer(minConfirmInterval, func() error {
 		_, err := l.appendEntry(nil)
 		return err
@@ -158,6 +161,9 @@ func (l *leader) appendEntry(data []byte) (*outcome, error) {
 
 func (l *leader) appendCommand(command state.Command) (*outcome, error) {
 	if err := l.checkGates(&command); err != nil {
+		return nil, err
+	}
+	if err := l.useTicket(&command); err != nil {
 		return nil, err
 	}
 	command.Term, command.ReferenceTime = l.term, l.getReferenceTime()

@@ -175,6 +175,10 @@ func (m *stateMachine) replaceState(encoded []byte) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	// The log and the older snapshots may predate the rotation: this controller has missed it, or has restarted before it erased them.
+	if restored.Map().MasterKey != m.state.Map().MasterKey {
+		m.dueSnapshotCount.Store(raftstore.RetainedSnapshotCount)
+	}
 	m.state, m.unmigrated = restored, nil
 	m.published.Store(restored.Map())
 	return nil

@@ -21,6 +21,8 @@ const (
 	maxRotationSecretCount = 1024
 )
 
+var errKeyNotStored = rpc.Errorf(rpc.CodeInvalid, "store the master key")
+
 // exchangeMasterKeyMethod returns the merge of both controllers' keys, once the receiver has stored it.
 var exchangeMasterKeyMethod = rpc.NewMethod[controlapi.EncodedMasterKey, controlapi.EncodedMasterKey](controlapi.FirstInternalMethod+8,
 	"controller.exchange_master_key", rpc.RoleController)
@@ -38,13 +40,14 @@ func (c *controller) encodeMasterKey(key keyring.MasterKey) *controlapi.EncodedM
 	return &controlapi.EncodedMasterKey{PEM: key.Encode(c.options.Credentials.ClusterID())}
 }
 
+// mergeMasterKey fails with errKeyNotStored if the key is valid, and only in memory.
 func (c *controller) mergeMasterKey(encoded *controlapi.EncodedMasterKey) error {
 	key, err := keyring.DecodeMasterKey(encoded.PEM, c.options.Credentials.ClusterID())
-	if err == nil {
-		err = c.masterKey.Merge(key)
-	}
 	if err != nil {
 		return rpc.Errorf(rpc.CodeInvalid, "store the master key: %v", err)
+	}
+	if err := c.masterKey.Merge(key); err != nil {
+		return fmt.Errorf("%w: %w", errKeyNotStored, err)
 	}
 	return nil
 }
@@ -59,7 +62,11 @@ func (l *leader) exchangeMasterKey(id uint32, request *controlapi.EncodedMasterK
 	if err != nil {
 		return err
 	}
-	return l.mergeMasterKey(reply)
+	// The leader's own exchange reports that it cannot store the key.
+	if err := l.mergeMasterKey(reply); id == l.id || !errors.Is(err, errKeyNotStored) {
+		return err
+	}
+	return nil
 }
 
 type keyExchangeError struct {
@@ -179,7 +186,7 @@ func (l *leader) installMasterKey(caller rpc.Peer, request *controlapi.EncodedMa
 		return nil, err
 	}
 	err := l.mergeMasterKey(request)
-	if err == nil {
+	if err == nil || errors.Is(err, errKeyNotStored) {
 		err = l.publishMasterKey()
 	}
 	l.logger.Info("master key installation", "caller", caller.String(), "master_key_id", l.masterKey.Key().ID().String(), "error", err)
@@ -223,6 +230,10 @@ func (l *leader) proposeAccessKey(command state.Command) (state.Result, error) {
 // proposeCatalog is propose for an initialization or a restore. If the controllers have a master key, the first revision names it.
 func (l *leader) proposeCatalog(command state.Command) (state.Result, error) {
 	key, err := l.collectMasterKey()
+	if err == nil && key.ID() == 0 && command.Initialize != nil && command.Initialize.Spec.NeedsMasterKey {
+		err = rpc.Errorf(rpc.CodeConflict, "no controller has the master key, so the cluster would store plaintext: "+
+			"copy master.key from `cluster create` to one, or run `ringstore encryption rotate recovery.key`")
+	}
 	if key.ID() != 0 {
 		command.ActivateVersion = max(command.ActivateVersion, uint8(rpc.GateEncryption))
 		if command.Initialize != nil {
