@@ -116,6 +116,21 @@ const (
 	// GateRestoreConfirmation suspends the orders of a restored catalog that the nodes have not confirmed, and adds `controller confirm`.
 	GateRestoreConfirmation = Gate(ClusterVersion5)
 
+	// GateCommitAnnouncement makes the witnesses store which moves the next ring epoch commits, so that a restore can abort the others.
+	GateCommitAnnouncement = Gate(ClusterVersion5)
+
+	// GateReplacedDiskList puts the replaced disks of a device into the catalog, so that a restore keeps them.
+	GateReplacedDiskList = Gate(ClusterVersion5)
+
+	// GatePromisedEpoch raises the ring epoch of a restored catalog above those that the disks have promised.
+	GatePromisedEpoch = Gate(ClusterVersion5)
+
+	// GateNonceReplacement lets `node reweight` cancel a revocation without accepting the earlier certificates.
+	GateNonceReplacement = Gate(ClusterVersion5)
+
+	// GateBucketRecovery returns a bucket that a restore has dropped to the catalog.
+	GateBucketRecovery = Gate(ClusterVersion5)
+
 	// GateConditionalChange makes the change of a quota or a target fail if another command has replaced the value that it edits.
 	GateConditionalChange = Gate(ClusterVersion5)
 
