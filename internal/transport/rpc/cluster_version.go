@@ -110,6 +110,12 @@ const (
 	// GateWitnessSpread limits the witnesses in one rack, so that its outage leaves their majority.
 	GateWitnessSpread = Gate(ClusterVersion5)
 
+	// GateTenantPurgeCancellation lets the cancellation for a tenant end the orders of its buckets, although the tenant has none.
+	GateTenantPurgeCancellation = Gate(ClusterVersion5)
+
+	// GateLinkAccess makes the commit of a change from another site check the access key that has sent it.
+	GateLinkAccess = Gate(ClusterVersion5)
+
 	// GateClockErrorBound makes a write state the error of its send time, which then counts as a delay.
 	GateClockErrorBound = Gate(ClusterVersion5)
 
