@@ -31,6 +31,7 @@ type applier struct {
 	iterator         *pebble.Iterator
 	segmentChanges   []segmentChange
 	deletedBlobFiles []uint64
+	hasAddedBlobFile bool
 	deadLocations    []location
 	containerChanges []containerChange
 	// key and entry are scratch space.
@@ -50,7 +51,7 @@ func (a *applier) applyFrame(header *frameHeader, frame []byte) error {
 		return err
 	}
 	a.segmentChanges, a.deletedBlobFiles, a.deadLocations = a.segmentChanges[:0], a.deletedBlobFiles[:0], a.deadLocations[:0]
-	a.containerChanges = a.containerChanges[:0]
+	a.containerChanges, a.hasAddedBlobFile = a.containerChanges[:0], false
 	buffers := a.index.buffers.Load()
 	a.views = bufferViews{{buffer: buffers.active, end: allEntries}, buffers.flushing.getView()}
 	data, operations := splitFrame(frame, header)
@@ -72,6 +73,10 @@ func (a *applier) applyFrame(header *frameHeader, frame []byte) error {
 	a.segments.recordFrame(header, a.segmentChanges, a.deadLocations)
 	a.containers.recordFrame(a.containerChanges)
 	a.blobFiles.queueRemovals(a.deletedBlobFiles)
+	if a.hasAddedBlobFile {
+		a.blobFiles.hasNewFiles.Store(true)
+		notify(a.blobFiles.commitSignal)
+	}
 	if a.index.isBufferAbove(1) {
 		notify(a.segments.flushSignal)
 	}
@@ -231,7 +236,7 @@ func (a *applier) countBlob(key, entry []byte, sign int64) {
 	if sign < 0 {
 		a.deletedBlobFiles = append(a.deletedBlobFiles, address.id)
 	} else {
-		a.appliedState.maxBlobFileID = max(a.appliedState.maxBlobFileID, address.id)
+		a.appliedState.maxBlobFileID, a.hasAddedBlobFile = max(a.appliedState.maxBlobFileID, address.id), true
 	}
 	a.addEntry(makeNumberKey(blobFileKeyPrefix, address.id), nil, sign < 0)
 }

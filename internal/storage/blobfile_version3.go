@@ -49,6 +49,9 @@ type blobFiles struct {
 	removals  []uint64
 	// changed wakes the collection of files.
 	changed chan struct{}
+	// hasNewFiles and commitSignal tell the migration that a frame has added a file.
+	hasNewFiles  atomic.Bool
+	commitSignal chan struct{}
 }
 
 func (f *blobFiles) load(maxFileID uint64) error {

@@ -18,10 +18,13 @@ type blobMigration struct {
 	*Device
 	// cursor is the index key at which the pass continues, or nil after its end.
 	cursor []byte
+	// hasFiles means that the pass has begun with blob files, and has not logged its end.
+	hasFiles bool
 }
 
 func (d *Device) runBlobMigration() {
-	d.runMaintenance("move blob files to containers", nil, (&blobMigration{Device: d, cursor: []byte(blobKeyPrefix)}).runStep)
+	migration := blobMigration{Device: d, cursor: []byte(blobKeyPrefix)}
+	d.runMaintenance("move blob files to containers", d.blobFiles.commitSignal, migration.runStep)
 }
 
 // runStep returns ErrOverloaded while it must wait for format 5 or for space.
@@ -29,9 +32,18 @@ func (m *blobMigration) runStep() (hasWorked bool, err error) {
 	if !m.hasFormat5() {
 		return false, ErrOverloaded
 	}
-	if m.cursor == nil || m.space.blobFileBytes.Load() == 0 {
+	// A file that was prepared in format 4 can be committed behind the cursor.
+	if m.blobFiles.hasNewFiles.Swap(false) {
+		m.cursor = []byte(blobKeyPrefix)
+	}
+	if remainingBytes := m.space.blobFileBytes.Load(); m.cursor == nil || remainingBytes == 0 {
+		if m.hasFiles {
+			m.options.Logger.Info("moved the blob files to containers", "remaining_bytes", remainingBytes)
+		}
+		m.hasFiles = false
 		return false, nil
 	}
+	m.hasFiles = true
 	if m.space.measure().getFreeBytes() <= 0 {
 		return false, ErrOverloaded
 	}
@@ -60,9 +72,6 @@ func (m *blobMigration) runStep() (hasWorked bool, err error) {
 		return false, err
 	}
 	m.cursor = nextCursor
-	if nextCursor == nil {
-		m.options.Logger.Info("moved the blob files to containers", "remaining_bytes", m.space.blobFileBytes.Load())
-	}
 	return true, nil
 }
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"math"
 
@@ -14,6 +15,9 @@ import (
 // caused a hole has at most that Status.Sequence. A hole changes no file size, so this is how Open notices that a cut log
 // or an old index names records that are gone.
 const holeSequenceName = "hole-sequence"
+
+// minLostHoleBytes exceeds any hole that a sparse copy can make in an intact blob, in which package blob puts a checksum after each 64 KiB.
+const minLostHoleBytes = 68 << 10
 
 // readHoleSequence returns the highest possible value if the file is missing or damaged.
 func (t *containerTable) readHoleSequence() uint64 {
@@ -55,7 +59,7 @@ type containerCheck struct {
 	isBehindHoles bool
 	// shortSizes has the size of each container that ends before a live blob does.
 	shortSizes map[uint64]int64
-	// holes has the live records that start with a hole.
+	// holes has the live records that start with a hole, or whose first hole has minLostHoleBytes.
 	holes map[location]bool
 }
 
@@ -65,7 +69,7 @@ func (t *containerTable) checkContainers() (*containerCheck, error) {
 	c.isBehindHoles = len(containerIDs) > 0 && t.readHoleSequence() > t.index.sequence.Load()
 	for _, containerID := range containerIDs {
 		if state := t.getState(containerID); state.liveBytes > 0 {
-			if err := c.checkContainer(containerID, state.requiredBytes); err != nil {
+			if err := c.checkContainer(containerID, state); err != nil {
 				return nil, err
 			}
 			t.options.ObserveProgress()
@@ -74,13 +78,17 @@ func (t *containerTable) checkContainers() (*containerCheck, error) {
 	return c, nil
 }
 
-func (c *containerCheck) checkContainer(containerID uint64, requiredBytes int64) error {
+func (c *containerCheck) checkContainer(containerID uint64, state container) error {
 	path, size := c.paths.getFilePath(makeContainerName(containerID)), int64(0)
+	mayHaveHoles := c.isBehindHoles
 	info, err := c.fs.Stat(path)
 	if err == nil {
 		size = info.Size()
+		// Dead records, or the blocks that a lane has allocated ahead, can hide missing ones.
+		excessBytes := getAllocatedBytes(info) - state.liveBytes
+		mayHaveHoles = mayHaveHoles || excessBytes < 0 || excessBytes >= int64(c.options.tuning.fileThresholdBytes)
 	}
-	if ignoreMissing(err) != nil || size >= requiredBytes && !c.isBehindHoles {
+	if ignoreMissing(err) != nil || size >= state.requiredBytes && !mayHaveHoles {
 		return err
 	}
 	if size == 0 {
@@ -99,14 +107,26 @@ func (c *containerCheck) checkContainer(containerID uint64, requiredBytes int64)
 			c.shortSizes[containerID] = size
 			return false
 		}
-		if start := address.getRecordRange().start; start >= nextHole {
-			if nextHole, err = directio.FindHole(file, start); nextHole == start {
-				c.holes[address] = true
-			}
+		start := address.getRecordRange().start
+		if start >= nextHole {
+			nextHole, err = directio.FindHole(file, start)
+		}
+		if err == nil && (nextHole == start || nextHole < address.getEnd() && hasLongHole(file, nextHole, address.getEnd())) {
+			c.holes[address] = true
 		}
 		return err == nil
 	})
 	return errors.Join(err, scanErr)
+}
+
+// hasLongHole reports whether file has minLostHoleBytes of zeros from offset, and before end. It leaves a read error to the audit.
+func hasLongHole(file vfs.File, offset, end int64) bool {
+	if end-offset < minLostHoleBytes {
+		return false
+	}
+	data := make([]byte, minLostHoleBytes)
+	_, err := file.ReadAt(data, offset)
+	return err == nil && len(bytes.TrimLeft(data, "\x00")) == 0
 }
 
 func (c *containerCheck) hasLostRecords() bool { return len(c.shortSizes) > 0 || len(c.holes) > 0 }

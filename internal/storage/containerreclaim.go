@@ -24,8 +24,8 @@ type reclamation struct {
 	needsSweep, isRemovable bool
 }
 
-// runReclamation returns when the device stops.
-func (t *containerTable) runReclamation() {
+// runReclamation returns when the device stops. closeContainer ends the appends to a container.
+func (t *containerTable) runReclamation(closeContainer func(containerID uint64)) {
 	for {
 		tasks, nextExpiry := t.takeReclamations()
 		for _, task := range tasks {
@@ -43,6 +43,8 @@ func (t *containerTable) runReclamation() {
 				t.postponeReclamation(task)
 			case errors.Is(err, errors.ErrUnsupported):
 				t.options.Logger.Warn("the filesystem cannot punch holes, so only an empty container frees space", "container_id", task.containerID)
+				// A full device would never write the record that ends the lane.
+				closeContainer(task.containerID)
 			case err != nil:
 				_ = t.life.fail(fmt.Errorf("reclaim the space of container_id=%d: %w", task.containerID, err))
 			}

@@ -233,6 +233,23 @@ func (w *containerWriter) closeLanes(lanes laneSet) {
 	}
 }
 
+// closeContainer closes the lane that appends to a container, if there is one, so that the container is removed once it is empty.
+// It waits for the groups that are being written. One goroutine may call it at a time.
+func (w *containerWriter) closeContainer(containerID uint64) {
+	if w.getState(containerID).pinCount == 0 {
+		return
+	}
+	for range w.policy.groupCount {
+		lanes := <-w.idleLanes
+		defer func() { w.idleLanes <- lanes }()
+		for i := range lanes {
+			if lanes[i].containerID == containerID {
+				w.closeLane(&lanes[i])
+			}
+		}
+	}
+}
+
 // closeFiles follows the last appendBlobs.
 func (w *containerWriter) closeFiles() {
 	for range w.policy.groupCount {

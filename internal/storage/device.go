@@ -62,7 +62,9 @@ func newDevice(e *environment) *Device {
 	d.space.countBufferBytes = d.index.countBufferBytes
 	d.index.limits = computeMemoryLimits(e.options)
 	d.index.cache.initialize(d.index.limits.cacheBytes)
-	d.blobFiles = &blobFiles{environment: e, space: d.space, index: d.index, handles: d.handles, changed: make(chan struct{}, 1)}
+	d.blobFiles = &blobFiles{
+		environment: e, space: d.space, index: d.index, handles: d.handles, changed: make(chan struct{}, 1), commitSignal: make(chan struct{}, 1),
+	}
 	d.containers = newContainerTable(d)
 	d.appender = newContainerWriter(d.containers)
 	d.segmentFiles = &segmentFiles{environment: e, space: d.space, handles: d.handles}
@@ -150,6 +152,9 @@ func (d *Device) load() error {
 	if err := d.index.open(false); err != nil {
 		return err
 	}
+	if err := d.space.joinIndexPool(); err != nil {
+		return err
+	}
 	if err := d.applier.loadState(); err != nil {
 		return err
 	}
@@ -226,7 +231,7 @@ func (d *Device) startMaintenance() {
 	d.workers.Go(d.log.runWriteBehind)
 	notify(d.segments.flushSignal)
 	d.workers.Go(func() { d.runMaintenance("compact log", d.segments.compactionSignal, d.newCompactor().runStep) })
-	d.workers.Go(d.containers.runReclamation)
+	d.workers.Go(func() { d.containers.runReclamation(d.appender.closeContainer) })
 	d.workers.Go(d.blobFiles.runCollection)
 	d.workers.Go(d.runBlobMigration)
 	d.workers.Go(d.flusher.runReclamation)
@@ -278,6 +283,7 @@ func (d *Device) releaseResources() {
 		_ = d.life.fail(err) // Close reports the cause.
 	}
 	d.space.reserve.close()
+	d.space.leaveIndexPool()
 	close(d.released)
 }
 
@@ -323,11 +329,14 @@ func (d *Device) AcknowledgeLoss() error {
 	return d.wal.setDataLoss(0)
 }
 
-// VerifyIndex flushes the log, and then reads every table of the index from the disk and checks its block checksums.
+// VerifyIndex flushes the log, and then reads the manifest and every table of the index from the disk and checks their checksums.
 // Corruption takes the device offline. It calls throttle with the size of each table before it
 // reads the table, and returns early if throttle returns false.
 func (d *Device) VerifyIndex(throttle func(byteCount int) bool) error {
 	if err := d.verifyLog(); err != nil {
+		return err
+	}
+	if err := d.index.verifyMetadata(); err != nil {
 		return err
 	}
 	return d.index.verifyTables(throttle)

@@ -70,3 +70,20 @@ func TestProbeToleratesFullDrive(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteOfRingCountsForItsDrive(t *testing.T) {
+	options := buildContainerOptions(newFaultFS())
+	options.tuning.sealDelay = time.Hour
+	device := openDevice(t, options)
+	defer device.Close()
+	// While the test holds the slots of the hard disk, a write that is attributed to it waits.
+	slots := device.watchdog.classes[writeCall].freeIndexes[device.watchdog.findDrive(walPath)]
+	for range maxCallCount {
+		defer func(index int) { slots <- index }(<-slots)
+	}
+	result := make(chan error, 1)
+	go func() { result <- device.log.recordEnd() }()
+	if err := waitUntil("the header is written to the flash", func() bool { return len(result) > 0 }); err != nil || <-result != nil {
+		t.Fatalf("wait_error=%v status=%+v, expected a write", err, device.Status())
+	}
+}

@@ -304,6 +304,7 @@ func (f *faultFile) WriteAt(data []byte, offset int64) (writtenBytes int, err er
 		writtenBytes = copy(f.node.data[offset:], data)
 		for sector := int(offset) / sectorBytes; sector*sectorBytes < end; sector++ {
 			f.node.dirtySectors = append(f.node.dirtySectors, sector)
+			delete(f.node.holes, sector)
 		}
 		return nil
 	}

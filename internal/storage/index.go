@@ -57,6 +57,7 @@ type index struct {
 	blocks        blockCache
 	records       recordFilter
 	deferred      deferredWrites
+	metadata      metadataTable
 	scheduler     *indexScheduler
 	// applyMutex is held while a frame is applied.
 	applyMutex sync.Mutex

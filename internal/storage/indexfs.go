@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 )
 
 const tableWriteBytes = 128 << 10
@@ -140,6 +141,9 @@ func (f indexFS) Stat(name string) (vfs.FileInfo, error) {
 
 func (f indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	result := &indexFile{File: vfs.NewMemFile(nil), index: f.index, name: name, kind: classifyIndexFile(name, category)}
+	if result.kind == metadataWrite {
+		result.hasher = xxh3.New()
+	}
 	result.runWrite(func() error {
 		// Pebble creates a manifest and the marker that names it with no directory sync in between.
 		if strings.HasPrefix(f.PathBase(name), "marker.") {
@@ -165,12 +169,22 @@ func (f indexFS) OpenDir(name string) (vfs.File, error) {
 }
 
 func (f indexFS) Remove(name string) error {
-	f.index.runWrite(metadataWrite, func() error { return ignoreMissing(f.FS.Remove(name)) })
+	f.index.runWrite(metadataWrite, func() error {
+		f.index.metadata.takeFile(name)
+		return ignoreMissing(f.FS.Remove(name))
+	})
 	return nil
 }
 
 func (f indexFS) Rename(oldName, newName string) error {
-	f.index.runWrite(metadataWrite, func() error { return f.FS.Rename(oldName, newName) })
+	f.index.runWrite(metadataWrite, func() error {
+		synced, isKnown := f.index.metadata.takeFile(oldName)
+		err := f.FS.Rename(oldName, newName)
+		if err == nil && isKnown {
+			f.index.metadata.recordSync(newName, synced)
+		}
+		return err
+	})
 	return nil
 }
 
@@ -191,6 +205,9 @@ type indexFile struct {
 	index *index
 	name  string
 	kind  indexWriteKind
+	// hasher is nil unless the file was created for a metadataWrite. It has taken hashedBytes.
+	hasher      *xxh3.Hasher
+	hashedBytes int64
 	// unwritten is the end of a table. Pebble syncs a table before it reads or names it.
 	unwritten []byte
 	slicer    timeSlicer
@@ -211,7 +228,8 @@ func (f *indexFile) runWrite(write func() error) {
 func (f *indexFile) Write(data []byte) (int, error) {
 	if f.kind == metadataWrite {
 		f.writeBytes(bytes.Clone(data))
-		return len(data), nil
+		f.hashedBytes += int64(len(data))
+		return f.hasher.Write(data)
 	}
 	f.unwritten = append(f.unwritten, data...)
 	if len(f.unwritten) >= tableWriteBytes {
@@ -239,11 +257,19 @@ func (f *indexFile) writeBytes(remaining []byte) {
 // runSync is where the bytes of a table reach the disk, so the ioScheduler paces a compaction here.
 func (f *indexFile) runSync(syncFile func(vfs.File) error) error {
 	f.writeUnwritten()
+	synced := syncedPrefix{size: f.hashedBytes}
+	if f.hasher != nil {
+		synced.checksum = f.hasher.Sum64()
+	}
 	f.runWrite(func() error {
 		if f.kind == compactionWrite {
 			defer f.index.disk.endOperation(f.index.disk.beginOperation(f.index.getCompactionPriority(), 0))
 		}
-		return wrapSyncError(syncFile(f.File), f.name)
+		err := syncFile(f.File)
+		if err == nil && f.hasher != nil {
+			f.index.metadata.recordSync(f.name, synced)
+		}
+		return wrapSyncError(err, f.name)
 	})
 	return f.cancelErr
 }

@@ -36,15 +36,15 @@ const (
 
 var errCompactionLacksSpace = fmt.Errorf("the filesystem of the index is full: %w", pebble.ErrCancelledCompaction)
 
-// getIndexHeadroomBytes returns the size of the index once for a compaction, and once for the deletion of all its entries.
-func (s *spaceAccount) getIndexHeadroomBytes() int64 {
-	return min(2*(s.tableBytes.Load()+s.countBufferBytes()), maxIndexHeadroomBytes)
+// getIndexHeadroomBytes returns the size of the indexes once for a compaction, and once for the deletion of all their entries.
+func (e spaceEstimate) getIndexHeadroomBytes() int64 {
+	return min(2*e.pooledIndexBytes, maxIndexHeadroomBytes)
 }
 
 // mustYieldToCompaction reports whether batches that use the reserve are refused for now. The reserve alone suffices for a small index.
 func (i *index) mustYieldToCompaction(estimate spaceEstimate) bool {
 	return i.compactionCount.Load() > 0 && i.space.tableBytes.Load() > estimate.indexReserveBytes/2 &&
-		estimate.indexFreeBytes < -i.space.getIndexHeadroomBytes()/2
+		estimate.indexFreeBytes < -estimate.getIndexHeadroomBytes()/2
 }
 
 // estimateIndexSpaceLocked completes estimate.
@@ -55,7 +55,8 @@ func (s *spaceAccount) estimateIndexSpaceLocked(estimate *spaceEstimate) {
 		availableBytes, reserveFileBytes, reserveBytes = int64(s.indexUsage.AvailBytes), 0, getReserveBytes(getUsableBytes(s.indexUsage))
 	}
 	estimate.indexReserveBytes = reserveBytes
-	estimate.indexFreeBytes = availableBytes + reserveFileBytes - reserveBytes - s.getIndexHeadroomBytes()
+	estimate.pooledIndexBytes = s.share.updateBytes(s.tableBytes.Load() + s.countBufferBytes())
+	estimate.indexFreeBytes = availableBytes + reserveFileBytes - reserveBytes - estimate.getIndexHeadroomBytes()
 	estimate.compactionBytes = availableBytes - max(reserveBytes/compactionFloorDivisor-reserveFileBytes, s.options.tuning.reserveStepBytes)
 }
 
@@ -115,7 +116,7 @@ func (f *flusher) reclaimIndexSpace(ctx context.Context) error {
 		return nil
 	}
 	// On a filesystem that another program has filled, a flush would only use up the reserve file.
-	if estimate.compactionBytes <= 0 || indexBytes < f.options.tuning.reserveStepBytes {
+	if estimate.compactionBytes <= 0 || estimate.pooledIndexBytes < f.options.tuning.reserveStepBytes {
 		return nil
 	}
 	levels, err := f.index.database.SSTables(pebble.WithProperties())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,17 +15,22 @@ import (
 // tableReadBytes is the size of one read of a table, which has no read-ahead without the page cache.
 const tableReadBytes = 1 << 20
 
-// verifyTables is Device.VerifyIndex.
-func (i *index) verifyTables(throttle func(byteCount int) bool) error {
+func (i *index) listTables() ([]pebble.SSTableInfo, error) {
 	if !i.life.beginUse() {
-		return ErrOffline
+		return nil, ErrOffline
 	}
+	defer i.life.endUse()
 	levels, err := i.database.SSTables()
-	i.life.endUse()
+	return slices.Concat(levels...), i.handleError(err)
+}
+
+// verifyTables is the last step of Device.VerifyIndex.
+func (i *index) verifyTables(throttle func(byteCount int) bool) error {
+	tables, err := i.listTables()
 	if err != nil {
-		return i.handleError(err)
+		return err
 	}
-	for _, table := range slices.Concat(levels...) {
+	for _, table := range tables {
 		if !throttle(int(table.Size)) {
 			return nil
 		}
@@ -32,12 +38,22 @@ func (i *index) verifyTables(throttle func(byteCount int) bool) error {
 			return ErrOffline
 		}
 		path := i.getTablePath(table)
+		err := i.verifyTable(path)
 		// Pebble may have compacted the table away since it was listed.
-		if err := ignoreMissing(i.verifyTable(path)); err != nil {
+		if errors.Is(err, fs.ErrNotExist) && !i.needsTable(table) {
+			continue
+		}
+		if err != nil {
 			return i.handleError(fmt.Errorf("verify %q: %w", path, err))
 		}
 	}
 	return nil
+}
+
+// needsTable returns false once the device has stopped.
+func (i *index) needsTable(table pebble.SSTableInfo) bool {
+	tables, _ := i.listTables()
+	return slices.ContainsFunc(tables, func(other pebble.SSTableInfo) bool { return other.BackingSSTNum == table.BackingSSTNum })
 }
 
 func (i *index) getTablePath(table pebble.SSTableInfo) string {

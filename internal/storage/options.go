@@ -36,6 +36,8 @@ type Options struct {
 	CacheBytes int64
 	// WALBytes, unless it is zero, replaces the 8 MiB of a new write-ahead log. A new device also reserves at most a quarter of it.
 	WALBytes int64
+	// IndexPool, if set, is shared by the devices whose indexes may be on one filesystem.
+	IndexPool *IndexPool
 	// FS defaults to the operating system's filesystem.
 	FS vfs.FS
 	// Logger defaults to slog.Default.

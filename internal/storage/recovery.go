@@ -132,7 +132,10 @@ func (r *logRecovery) prepareWAL(stored identity, hasWAL bool) error {
 	var err error
 	if !hasWAL {
 		err = r.wal.createFile()
-	} else if len(r.records) > 0 {
+	} else {
+		err = r.wal.fillHoles()
+	}
+	if err == nil && len(r.records) > 0 {
 		err = r.wal.rewriteRecord(r.records[len(r.records)-1])
 	}
 	if err == nil {

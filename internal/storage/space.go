@@ -52,6 +52,7 @@ type spaceAccount struct {
 	sampled chan struct{}
 	// idleSequence is the Status.Sequence of the latest sample for a Status, or 0 if the device has been full since.
 	idleSequence uint64
+	share        indexShare
 	// fullSignal follows each estimate without free space.
 	fullSignal chan struct{}
 }
@@ -63,6 +64,8 @@ type spaceEstimate struct {
 	reserveFileBytes           int64
 	// indexFreeBytes is free in the index's filesystem above indexReserveBytes and the headroom of the index.
 	indexFreeBytes, indexReserveBytes int64
+	// pooledIndexBytes is the size of the tables and write buffers of all indexes in that filesystem.
+	pooledIndexBytes int64
 	// compactionBytes is what compactions of the index may still write.
 	compactionBytes  int64
 	hasSeparateIndex bool

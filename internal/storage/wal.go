@@ -224,6 +224,21 @@ func (w *writeAheadLog) decodeRecords() (records []walRecord) {
 	return records
 }
 
+// fillHoles rewrites the loaded file if a sparse copy has taken blocks from it, which a commit on a full filesystem could not allocate.
+// No byte changes, so a torn write is harmless. Without space, the next Open tries again.
+func (w *writeAheadLog) fillHoles() error {
+	info, err := w.file.Stat()
+	if err != nil || getAllocatedBytes(info) >= info.Size() {
+		return err
+	}
+	if _, err = w.file.WriteAt(w.image, 0); isResourceExhausted(err) {
+		w.options.Logger.Warn("the write-ahead log has holes and its filesystem is full; free space and restart", "path", w.getPath())
+	} else if err != nil {
+		return fmt.Errorf("write %q: %w", w.getPath(), err)
+	}
+	return wrapSyncError(w.file.SyncData(), w.getPath())
+}
+
 // rewriteRecord makes a loaded record durable, which a killed process may have left in a cache.
 func (w *writeAheadLog) rewriteRecord(record walRecord) error {
 	return w.writeBlocks(record.blocks, w.getFileOffset(record.ringOffset))

@@ -8,7 +8,7 @@ var containerGroups = []mutationGroup{
 		{"sync-hole-sequence", "storage", "advanceHoleSequence", "file.SyncData()", "nil"},
 		{"hole-follows-its-sequence", "storage", "reclaimSpace", "t.advanceHoleSequence()", "error(nil)"},
 		{"hole-under-old-index-is-lost", "storage", "isLost", " || c.holes[address]", ""},
-		{"short-container-is-lost", "storage", "checkContainer", "size >= requiredBytes && ", ""},
+		{"short-container-is-lost", "storage", "checkContainer", "size >= state.requiredBytes && ", ""},
 		{"damaged-container-takes-no-record", "storage", "writeRecords", "w.closeDamagedLane(selected)", "error(nil)"},
 		{"hole-is-not-read", "storage", "confirmLocation", "!address.isContainer", "true"},
 		{"pinned-container-is-kept", "storage", "takeReclamations", "entry.pinCount == 0", "true"},

@@ -56,7 +56,7 @@ var storageGroups = []mutationGroup{
 			"!os.SameFile(pinned, current)", "pinned == nil && current == nil"},
 		{"directory-check-precedes-change", "storage", "runPinnedCall", "class == writeCall", "false"},
 		{"cancelled-compaction-is-discarded", "storage", "runWrite", "f.cancelErr = errCompactionLacksSpace", ""},
-		{"index-keeps-headroom", "storage", "estimateIndexSpaceLocked", " - s.getIndexHeadroomBytes()", ""},
+		{"index-keeps-headroom", "storage", "estimateIndexSpaceLocked", " - estimate.getIndexHeadroomBytes()", ""},
 		{"deletes-yield-to-compaction", "storage", "mustYieldToCompaction", "i.compactionCount.Load() > 0", "false"},
 		{"full-device-compacts-index", "storage", "startMaintenance", "d.workers.Go(d.flusher.runReclamation)", ""},
 		{"wal-keeps-share-for-elections", "storage", "reserveShare", "reserveShare     = 11", "reserveShare     = 15"},

@@ -33,6 +33,7 @@ type deviceOpener struct {
 	stallTimeout time.Duration
 	// memoryBytes is the storage.Options.MemoryBytes of each device. The rings balance the load, so the shares are equal.
 	memoryBytes int64
+	indexPool   *storage.IndexPool
 	// mountPoints maps each directory that has opened to its mount point at that time.
 	mountPoints *sync.Map
 	evidence    *evidenceSet
@@ -175,7 +176,7 @@ func (o deviceOpener) openEntry(m *catalog.Map, entry *catalog.Device, setting c
 		DeviceNonce: entry.Nonce, AllowEmpty: formatErr == nil || o.allowEmpty,
 		CapacityBytes: uint64(setting.CapacityBytes), CacheBytes: setting.CacheBytes, ObserveSequence: evidence.ObserveSequence,
 		ObserveCommit: newCommitObserver(setting.Name), ObserveProgress: observeProgress, StallTimeout: o.stallTimeout, MustWait: o.mustStayOpen,
-		PermitsFormat5: o.permitsFormat5, MemoryBytes: o.memoryBytes, WALBytes: setting.WALBytes,
+		PermitsFormat5: o.permitsFormat5, MemoryBytes: o.memoryBytes, WALBytes: setting.WALBytes, IndexPool: o.indexPool,
 	})
 	if errors.Is(err, storage.ErrEmptyDirectory) {
 		return nil, fmt.Errorf("%w; %w", err, formatErr)
