@@ -23,6 +23,7 @@ func testAdministration(s *shell) {
 		s.requireNoError(daemon.Stop())
 	}
 	checkTenantCommands(s, description.Endpoints[0])
+	checkKeyFiles(s, description.Endpoints[0])
 	checkRemovalCommands(s, devclustertest.NewS3Client(description.Endpoints[0], description.AccessKey, description.SecretKey))
 	checkMembershipCommands(s)
 }

@@ -95,6 +95,6 @@ func revokeIdentity(in *invocation) error {
 	if peer == in.client.Identity() {
 		return fmt.Errorf("identity=%v is this administrator's own; revoke it as another administrator", peer)
 	}
-	message := fmt.Sprintf("Revoked %v. If the host is compromised, replace all S3 keys and revoke all join tokens.", peer)
+	message := fmt.Sprintf("Revoked %v. If the host is compromised, replace every secret that it held: see \"A stolen host\" in the runbooks.", peer)
 	return in.applyChange(controlapi.AdminChange{RevokeIdentity: peer.String()}, message)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/base/textfile"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/importer"
@@ -102,7 +103,7 @@ func readAuthority(path string, address *s3source.Address) error {
 	if path == "" {
 		return nil
 	}
-	authority, err := os.ReadFile(path)
+	authority, err := textfile.Read(path)
 	if err == nil && len(authority) == 0 {
 		return newUsageError("--ca-file=%s is empty", path)
 	}

@@ -19,7 +19,7 @@ func requireBearerToken(path string, next http.Handler) (http.Handler, error) {
 	if err != nil {
 		return nil, err
 	}
-	token := strings.TrimSpace(strings.TrimPrefix(string(content), "\uFEFF"))
+	token := strings.TrimSpace(string(content))
 	if !bearerTokenPattern.MatchString(token) {
 		return nil, fmt.Errorf("path=%q does not hold one token of at least 16 hexadecimal or base64 characters", path)
 	}

@@ -81,7 +81,7 @@ func revokeNode(in *invocation) error {
 	if err != nil {
 		return err
 	}
-	return in.printOutcome(result, preview, writePlan, "Revoked. If the host is compromised, replace all S3 keys: it has a copy of them.")
+	return in.printOutcome(result, preview, writePlan, "Revoked. If the host is compromised, replace every secret that it held: see \"A stolen host\" in the runbooks.")
 }
 
 func addReweight(change *controlapi.MembershipChange, selector controlapi.DeviceSelector, weightText string) error {

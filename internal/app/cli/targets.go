@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"ringstore/internal/base/textfile"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/service/admin"
@@ -67,14 +67,14 @@ func (f *targetFlags) completeAddress() (signingSecret string, _ error) {
 		return "", newUsageError("pass either --webhook URL [--secret-file FILE], or --nats URL --subject SUBJECT")
 	}
 	if f.authorityPath != "" {
-		authority, err := os.ReadFile(f.authorityPath)
+		authority, err := textfile.Read(f.authorityPath)
 		if err != nil || len(authority) == 0 {
 			return "", cmp.Or(err, newUsageError("--ca-file=%s is empty", f.authorityPath))
 		}
 		f.address.AuthorityPEM = string(authority)
 	}
 	if f.secretPath != "" {
-		secret, err := os.ReadFile(f.secretPath)
+		secret, err := textfile.Read(f.secretPath)
 		return "", cmp.Or(err, f.address.SetSigningKey(strings.TrimSpace(string(secret))))
 	}
 	if isWebhook {

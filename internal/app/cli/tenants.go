@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"os"
+	"slices"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
+	"ringstore/internal/base/textfile"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/service/admin"
 	"ringstore/internal/transport/rpc"
@@ -105,8 +108,13 @@ func readExistingSecret(accessKey, path string) (string, error) {
 	if path == "" {
 		return "", nil
 	}
-	secret, err := os.ReadFile(path)
-	return strings.TrimRight(string(secret), "\r\n"), err
+	content, err := textfile.Read(path)
+	secret := strings.TrimSpace(string(content))
+	// The mistake would be permanent, because the ID of a revoked key cannot be created again.
+	if strings.ContainsFunc(secret, func(character rune) bool { return !unicode.IsPrint(character) || character == utf8.RuneError }) {
+		return "", newUsageError("--secret-file=%s has several lines or an invisible character: expected only the secret, as UTF-8", path)
+	}
+	return secret, err
 }
 
 func listKeyCells(key admin.Key) []any {
@@ -145,9 +153,26 @@ func revokeKey(in *invocation) error {
 	if err != nil {
 		return err
 	}
-	return in.printOutcome(result, key, func(writer io.Writer) {
+	plan := struct {
+		admin.Key
+		// RemainingKeys is read after the revocation, so that the root key can add no other.
+		RemainingKeys []admin.Key `json:"keys_created_by_root_keys,omitempty"`
+	}{Key: key}
+	if key.IsRoot {
+		if plan.RemainingKeys, err = in.client.ListKeys(in.Context(), key.TenantName); err != nil {
+			return fmt.Errorf("%s List the keys that it has created: %w", result.selectMessage("The key is revoked."), err)
+		}
+		plan.RemainingKeys = slices.DeleteFunc(plan.RemainingKeys, func(other admin.Key) bool { return !other.IsCreatedByRootKey })
+	}
+	return in.printOutcome(result, plan, func(writer io.Writer) {
 		fmt.Fprintln(writer, keyHeader)
 		writeRow(writer, listKeyCells(key)...)
+		if len(plan.RemainingKeys) > 0 {
+			fmt.Fprintln(writer, "\nRoot keys of this tenant have created these keys, which stay valid. After a leak, revoke them too.\n"+keyHeader)
+		}
+		for _, remaining := range plan.RemainingKeys {
+			writeRow(writer, listKeyCells(remaining)...)
+		}
 	}, "Revoked "+key.AccessKey+".")
 }
 

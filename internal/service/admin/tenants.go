@@ -33,6 +33,8 @@ type Key struct {
 	// LastUsedAt is rounded down to a minute. It is zero if no gateway has reported a use.
 	LastUsedAt  time.Time   `json:"last_used_at,omitzero"`
 	WebIdentity WebIdentity `json:"oidc,omitzero"`
+	// IsCreatedByRootKey means that the tenant has created the key, and no administrator.
+	IsCreatedByRootKey bool `json:"created_by_root_key,omitempty"`
 	// RoleARN is set in the result of the creation of a key with WebIdentity.
 	RoleARN string `json:"role_arn,omitempty"`
 	KeyScope
@@ -172,7 +174,7 @@ func describeKey(m *catalog.Map, key *catalog.AccessKey, uses map[string]int64) 
 	return Key{
 		TenantID: key.Tenant.String(), TenantName: m.FindTenant(key.Tenant).Name, AccessKey: key.ID, KeyScope: scope,
 		Label: key.Label, CreatedAt: convertOptionalTime(key.CreatedAt), ExpiresAt: convertOptionalTime(key.ExpiresAt), WebIdentity: webIdentity,
-		LastUsedAt: convertOptionalTime(uses[key.ID] * 1000),
+		LastUsedAt: convertOptionalTime(uses[key.ID] * 1000), IsCreatedByRootKey: m.IsTenantKeyID(key.ID),
 	}
 }
 

@@ -43,8 +43,8 @@ var (
 )
 
 func (r *request) isQueryCall() bool {
-	return r.Method == "POST" && r.RawPath == "/" && r.bucketName == "" &&
-		strings.HasPrefix(r.header("content-type"), "application/x-www-form-urlencoded")
+	hasForm := r.Method == "POST" && strings.HasPrefix(r.header("content-type"), "application/x-www-form-urlencoded")
+	return r.RawPath == "/" && r.bucketName == "" && (hasForm || (r.Method == "POST" || r.Method == "GET") && r.Query.Has("Action"))
 }
 
 // readQueryCall sets r.document and r.operation. It refuses every parameter that the action would ignore.

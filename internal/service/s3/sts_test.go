@@ -195,6 +195,10 @@ func testWebIdentity(f *fixture) {
 	client := f.withCredentials(assumeRole(role, signingKey, "jti", "1").expect("200", "render:7"))
 	client.send("GET", "", "").expect("200")
 	client.send("PUT", "/key", "content").expect(denied)
+	for _, method := range []string{"GET", "POST"} {
+		query := "?Action=AssumeRoleWithWebIdentity&RoleSessionName=job&WebIdentityToken=invalid&RoleArn=" + formatRoleARN(&role)
+		f.withKey(catalog.AccessKey{}).withBucket("").send(method, query, "").expect("400 InvalidIdentityToken")
+	}
 
 	assumeRole(role, otherKey, "jti", "1").expect("400 InvalidIdentityToken")
 	assumeRole(role, signingKey, "aud", "other").expect("400 InvalidIdentityToken")

@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"ringstore/internal/base/atomicfile"
+	"ringstore/internal/base/textfile"
 )
 
 // syncFile is replaced in tests.
@@ -34,7 +35,7 @@ func ReadSecretFile(path string) ([]byte, error) {
 	if mode := info.Mode().Perm(); mode&0o037 != 0 {
 		return nil, fmt.Errorf("path=%q holds a secret and has mode=%04o, expected 0600 or 0640", path, mode)
 	}
-	return os.ReadFile(path)
+	return textfile.Read(path)
 }
 
 func saveKeyPair(path string, keyPair tls.Certificate) error {

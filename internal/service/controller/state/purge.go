@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/transport/rpc"
@@ -61,7 +63,9 @@ func (t *transaction) setPurgeState(selector *controlapi.PurgeSelector, state ca
 	// An order that repeats an earlier one may add the allowance.
 	isAllowed := isPurging && selector.IsAllowed
 	if tenant != nil {
-		if tenant.IsPurging == isPurging && !isAllowed {
+		cancelsBucketOrder := !isPurging && t.current.ClusterVersion.Permits(rpc.GateTenantPurgeCancellation) &&
+			slices.ContainsFunc(buckets, func(bucket *catalog.Bucket) bool { return bucket.State == catalog.BucketPurging })
+		if tenant.IsPurging == isPurging && !isAllowed && !cancelsBucketOrder {
 			return rpc.Errorf(rpc.CodeConflict, "tenant=%q is already %v", tenant.Name, state)
 		}
 		tenant.IsPurging = isPurging

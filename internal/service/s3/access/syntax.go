@@ -11,6 +11,9 @@ import (
 // checkSyntax returns an error with the line and column of the first character at which text is not JSON,
 // or of its last character if it is truncated. Both count from 1.
 func checkSyntax(text []byte) error {
+	if bytes.HasPrefix(text, []byte("\uFEFF")) {
+		return errors.New("the text starts with a byte order mark: save it as UTF-8 without one")
+	}
 	err := json.Unmarshal(text, new(json.RawMessage))
 	syntaxErr, found := errors.AsType[*json.SyntaxError](err)
 	if !found {
