@@ -12,7 +12,7 @@ var replicationGroups = []mutationGroup{
 		{"future-version-deletes-are-bounded", "domain/object/machine", "checkAbsentDeletion", ".Add(MaxClockOffset)", ".AddDate(9, 0, 0)"},
 		{"mirrored-delete-marks-absent-version", "domain/object/machine", "mirrorDeletion", "mark.addRemoved(mirror.Removed)", ""},
 		{"mirrored-delete-applies-once", "domain/object/machine", "HasAppliedDeletion", "r.DeletedAt == mirror.Removed.DeletedAt", "false"},
-		{"mirrored-delete-needs-permit", "domain/importer", "applyDeletions", "needsPermit = class != 0 &&", "needsPermit = false &&"},
+		{"mirrored-delete-needs-permit", "domain/importer", "applyDeletion", "removal.ObjectCount > 0 && !budget", "false && !budget"},
 		{"failed-deletion-stays-queued", "domain/importer", "selectRemainingEvents", "isDeletion(e.Type) && o.isUndeleted[change{e.Name, e.Version.ID}]", "false"},
 		{"failed-version-stays-queued", "domain/importer", "selectRemainingEvents", "o.isIncomplete[e.Name] && !isSelected[described]", "false"},
 		{"failed-key-is-not-acknowledged", "domain/importer", "DeliverEvents", "!outcome.isIncomplete[name]", "name != \"\""},

@@ -176,7 +176,7 @@ type observedMachine struct {
 }
 
 func (m *observedMachine) Apply(input register.Input) (register.Outcome, error) {
-	outcome, err := m.Machine.Apply(input)
+	outcome, err := m.Machine.Apply(m.history.sites.shiftClock(input))
 	if isImported(input.Map, input.Key.Bucket()) {
 		return outcome, err
 	}

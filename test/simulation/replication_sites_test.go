@@ -28,6 +28,8 @@ type sitePair struct {
 	failureRate float64
 	maxDelay    time.Duration
 	isCut       bool
+	// clockOffsets holds the lead of each site's clock.
+	clockOffsets [2]time.Duration
 	// listingError, unless it is nil, is the result of each listing.
 	listingError error
 	// messages holds all that a Sender has sent, for a later repetition.

@@ -499,7 +499,7 @@ func TestRepeatedDeletionSparesRestoredVersion(t *testing.T) {
 	s.runTaskUntil(s.checkSitesAreEqual)
 	node := s.hosts[0].node
 	node.Run(time.Minute, func() {
-		testutil.MustSucceed(s.newUnobservedObjects(s.newClients(node)).Restore(catalog.MakeObjectKey(s.sites.buckets[1], siteKey), false,
+		testutil.MustSucceed(s.newUnobservedObjects(s.newClients(node)).Restore(catalog.MakeObjectKey(s.sites.buckets[1], siteKey), true,
 			object.RestoreCondition{}))
 	})
 	s.repeatAllMessages("")

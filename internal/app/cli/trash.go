@@ -28,7 +28,7 @@ func newTrashCommand() *cobra.Command {
 	})
 	restore.Flags().Bool("all", false, "restore every key of the bucket")
 	restore.Flags().StringVar(&prefix, "prefix", "", "restore the keys that start with this `text`")
-	restore.Flags().Bool("undelete", false, "also restore what clients have deleted since the removal")
+	restore.Flags().Bool("undelete", false, "also restore what clients have deleted since the removal, or at the other site")
 	return newGroupCommand("trash", "List and restore the objects that expiry or purge has removed", list, addConfirmationFlags(restore))
 }
 
@@ -102,7 +102,7 @@ func restoreTrash(in *invocation, selector admin.TrashSelector) error {
 	return errors.Join(err, printResult(in.Command, result, func(writer io.Writer) {
 		fmt.Fprintf(writer, "Restored %d versions.\n", result.RestoredCount)
 		if result.SkippedCount > 0 {
-			fmt.Fprintf(writer, "%d versions stay in the trash, because of later writes or deletes by clients.\n", result.SkippedCount)
+			fmt.Fprintf(writer, "%d versions stay in the trash, because of writes or deletes by clients; see --undelete.\n", result.SkippedCount)
 		}
 		for _, message := range result.Errors {
 			fmt.Fprintln(writer, message)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/transport/rpc"
@@ -26,6 +27,8 @@ var errRemovalsStopped = errors.New("mirrored deletes wait while removals are pa
 type deletionBudget struct {
 	// deadline is controlapi.Permit.Deadline.
 	deadline time.Time
+	// terms goes with each deletion to the coordinator, which checks it at the commit.
+	terms object.Permit
 
 	mutex  sync.Mutex
 	unused controlapi.BucketRemoval
@@ -55,40 +58,67 @@ func (b *deletionBudget) releaseVersion(size uint64) {
 type keyDeletions struct {
 	*keyTransfer
 	pending []Deletion
+	// expiredWrite is KeyChanges.ExpiredWrite.
+	expiredWrite uint64
 }
 
-// classifyDeletion returns class 0 if deletion counts against no breaker. d.key must not be nil.
-func (d *keyDeletions) classifyDeletion(deletion Deletion) (class controlapi.RemovalClass, size uint64) {
+// newKeyDeletions orders the deletions by ID. Those of this store then remove a version before the delete marker that hides it.
+func newKeyDeletions(t *keyTransfer, changes *KeyChanges) *keyDeletions {
+	pending := slices.SortedStableFunc(slices.Values(changes.Deleted), func(a, b Deletion) int { return cmp.Compare(a.ID, b.ID) })
+	return &keyDeletions{t, pending, changes.ExpiredWrite}
+}
+
+// classifyDeletion returns the zero value if deletion removes nothing. d.key must not be nil.
+func (d *keyDeletions) classifyDeletion(deletion Deletion) controlapi.BucketRemoval {
 	switch target := d.key.FindDeletionTarget(deletion.ID, deletion.Time); {
-	// As at the primary, the expiry of a delete marker does not count an object a second time.
-	case target == nil, deletion.IsExpiry && target.IsDeleteMarker:
-		return 0, 0
+	case target == nil, d.key.IgnoresDeletion(object.SiteDeletion(deletion), d.expiredWrite):
+		return controlapi.BucketRemoval{}
+	case deletion.IsExpiry && target.IsDeleteMarker:
+		// As at the primary, the expiry of a delete marker does not count an object a second time.
+		return controlapi.BucketRemoval{Class: controlapi.RemovalMirroredExpiry}
 	case deletion.IsExpiry:
-		return controlapi.RemovalMirroredExpiry, uint64(target.Size)
+		return controlapi.BucketRemoval{Class: controlapi.RemovalMirroredExpiry, ObjectCount: 1, ByteCount: uint64(target.Size)}
 	default:
-		return controlapi.RemovalMirroredDelete, uint64(target.Size)
+		return controlapi.BucketRemoval{Class: controlapi.RemovalMirroredDelete, ObjectCount: 1, ByteCount: uint64(target.Size)}
 	}
+}
+
+// checkDeletion returns the refusal of a deletion that must wait. It is repeated until then, and must not count against a breaker
+// each time.
+func (d *keyDeletions) checkDeletion(deletion Deletion) error {
+	return cmp.Or(d.key.CheckDeletionLock(deletion.ID, deletion.Time), d.key.CheckDeletionOrder(object.SiteDeletion(deletion), d.history))
+}
+
+// applyDeletion changes nothing unless budget covers deletion.
+func (d *keyDeletions) applyDeletion(deletion Deletion, budget *deletionBudget) (needsPermit bool, _ error) {
+	if d.key.IgnoresDeletion(object.SiteDeletion(deletion), d.expiredWrite) {
+		return false, nil
+	}
+	if err := d.checkDeletion(deletion); err != nil {
+		return false, err
+	}
+	removal, now := d.classifyDeletion(deletion), d.environment.Runtime.BootNow()
+	switch {
+	case removal.Class == 0:
+		return false, d.key.MirrorDeletion(object.SiteDeletion(deletion), nil)
+	case !now.Before(budget.deadline), removal.ObjectCount > 0 && !budget.reserveVersion(removal.Class, removal.ByteCount, now):
+		return true, nil
+	}
+	err := d.key.MirrorDeletion(object.SiteDeletion(deletion), &budget.terms)
+	// After any other error the outcome may be unknown, and the version stays charged.
+	refusals := []object.Code{object.CodeAccessDenied, object.CodeImportStale, object.CodePreconditionFailed}
+	if removal.ObjectCount > 0 && slices.Contains(refusals, object.GetCode(err)) {
+		budget.releaseVersion(removal.ByteCount)
+	}
+	return false, err
 }
 
 // applyDeletions stops at the first deletion that budget does not cover. d.key is then not nil. It reports and skips one that fails.
 func (d *keyDeletions) applyDeletions(budget *deletionBudget) {
 	for ; len(d.pending) > 0; d.pending = d.pending[1:] {
 		deletion, needsPermit := d.pending[0], false
-		err := d.retryStep(func() error {
-			// A locked version is repeated until its lock ends, and must not count against a breaker each time.
-			if err := d.key.CheckDeletionLock(deletion.ID, deletion.Time); err != nil {
-				return err
-			}
-			class, size := d.classifyDeletion(deletion)
-			needsPermit = class != 0 && !budget.reserveVersion(class, size, d.environment.Runtime.BootNow())
-			if needsPermit {
-				return nil
-			}
-			err := d.key.MirrorDeletion(deletion.ID, deletion.Time)
-			// After any other error the outcome may be unknown, and the version stays charged.
-			if code := object.GetCode(err); class != 0 && (code == object.CodeAccessDenied || code == object.CodeImportStale) {
-				budget.releaseVersion(size)
-			}
+		err := d.retryStep(func() (err error) {
+			needsPermit, err = d.applyDeletion(deletion, budget)
 			return err
 		})
 		if err != nil {
@@ -103,7 +133,8 @@ func (d *keyDeletions) applyDeletions(budget *deletionBudget) {
 func planPermit(keys []*keyDeletions) (planned controlapi.BucketRemoval, keyCount int) {
 	for index, key := range keys {
 		for deletionIndex, deletion := range key.pending {
-			class, size := key.classifyDeletion(deletion)
+			removal := key.classifyDeletion(deletion)
+			class, size := removal.Class, removal.ByteCount
 			// applyDeletions has checked the lock of the first.
 			if class == 0 || deletionIndex > 0 && key.key.CheckDeletionLock(deletion.ID, deletion.Time) != nil {
 				continue
@@ -115,7 +146,7 @@ func planPermit(keys []*keyDeletions) (planned controlapi.BucketRemoval, keyCoun
 			if class != planned.Class {
 				break
 			}
-			planned.ObjectCount, planned.ByteCount, keyCount = planned.ObjectCount+1, planned.ByteCount+size, index+1
+			planned.ObjectCount, planned.ByteCount, keyCount = planned.ObjectCount+removal.ObjectCount, planned.ByteCount+size, index+1
 		}
 	}
 	return planned, keyCount
@@ -130,7 +161,8 @@ func (w *worker) applyPermittedDeletions(keys []*keyDeletions) {
 		}
 		planned, keyCount := planPermit(keys)
 		planned.Bucket = w.bucket.ID
-		permit, err := w.requestPermit(planned)
+		m := w.environment.Maps.Current()
+		permit, err := w.requestPermit(m, planned)
 		if code := rpc.GetCode(err); failureCount < maxAttemptCount && (code == rpc.CodeStaleMap || code == rpc.CodeOverloaded) {
 			failureCount++
 			retryBackoff.Sleep(w.environment.Runtime, failureCount)
@@ -145,7 +177,8 @@ func (w *worker) applyPermittedDeletions(keys []*keyDeletions) {
 			}
 			return
 		}
-		budget := &deletionBudget{deadline: permit.Deadline, unused: planned}
+		terms := w.Objects.MakePermit(m.Epoch, m.FindBucket(w.bucket.ID).Revision, permit.Deadline)
+		budget := &deletionBudget{deadline: permit.Deadline, terms: terms, unused: planned}
 		sched.ForEach(w.environment.Runtime, keyCount, maxChangedKeyConcurrency, func(index int) { keys[index].applyDeletions(budget) })
 		w.Controller.ReturnPermit(permit)
 		w.refundPermit(permit, budget.unused)
@@ -153,9 +186,8 @@ func (w *worker) applyPermittedDeletions(keys []*keyDeletions) {
 }
 
 // requestPermit has no lease. The revision of a catalog in which the run of w is current fences it instead.
-func (w *worker) requestPermit(planned controlapi.BucketRemoval) (controlapi.Permit, error) {
+func (w *worker) requestPermit(m *catalog.Map, planned controlapi.BucketRemoval) (controlapi.Permit, error) {
 	maps := w.environment.Maps
-	m := maps.Current()
 	// checkActive follows the read of m, and a run that has ended never becomes current again.
 	if err := w.checkActive(); err != nil {
 		return controlapi.Permit{}, err

@@ -33,8 +33,9 @@ func TestDeletionsKeepTheirCauseAndLatestTime(t *testing.T) {
 		{Type: event.Expired, Time: 1, Version: event.Version{ID: "first"}},
 		{Type: event.Deleted, Time: 2, Version: event.Version{ID: "second"}},
 		{Type: event.Deleted, Time: 3, Version: event.Version{ID: "first"}},
+		{Type: event.Expired, Time: 4, Version: event.Version{ID: "third"}},
 	})
-	if expected := []Deletion{{"first", 3, true}, {"second", 2, false}}; len(keys) != 1 || !slices.Equal(keys[0].Deleted, expected) {
+	if expected := []Deletion{{"first", 3, false}, {"second", 2, false}, {"third", 4, true}}; len(keys) != 1 || !slices.Equal(keys[0].Deleted, expected) {
 		t.Errorf("keys=%+v, expected deletions=%+v", keys, expected)
 	}
 }

@@ -87,7 +87,7 @@ func (s *Server) handleApplyChanges(_ rpc.Peer, request *changesRequest) (*batch
 			t := &keyTransfer{worker: w, name: keys[index].Name, history: keys[index].Versions, attemptCount: changesAttemptCount}
 			// The versions precede the deletions, because a key with many deletions refuses every older version.
 			t.applyKeyChanges(index, &keys[index])
-			remaining[index] = &keyDeletions{t, keys[index].Deleted}
+			remaining[index] = newKeyDeletions(t, &keys[index])
 			remaining[index].applyDeletions(&deletionBudget{})
 			return w.checkActive()
 		})

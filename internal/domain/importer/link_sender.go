@@ -80,7 +80,8 @@ func groupEvents(events []event.Event) (keys []KeyChanges) {
 		case isDeletion(e.Type):
 			// A repeated DELETE has an event too, and must not count against the other site's breakers again.
 			if index := slices.IndexFunc(key.Deleted, func(deletion Deletion) bool { return deletion.ID == id }); index >= 0 {
-				key.Deleted[index].Time = max(key.Deleted[index].Time, e.Time)
+				earlier := key.Deleted[index]
+				key.Deleted[index] = Deletion{id, max(earlier.Time, e.Time), earlier.IsExpiry && e.Type == event.Expired}
 			} else {
 				key.Deleted = append(key.Deleted, Deletion{id, e.Time, e.Type == event.Expired})
 			}
@@ -108,7 +109,7 @@ func (s *Sender) DeliverEvents(m *catalog.Map, events []event.Event) error {
 		})
 		if bucket.Import.IsOpen() {
 			// Otherwise the bucket is being purged, and the other site can fetch nothing.
-			keys[index].Versions = histories[index].Versions
+			keys[index].Versions, keys[index].ExpiredWrite = histories[index].Versions, histories[index].ExpiredWrite
 		}
 		return err
 	})

@@ -69,6 +69,8 @@ type KeyChanges struct {
 	// Edited names the versions whose tags or lock have changed.
 	Edited  []machine.VersionID
 	Deleted []Deletion
+	// ExpiredWrite is object.History.ExpiredWrite.
+	ExpiredWrite uint64
 }
 
 // Deletion is the removal of one version by a client or a lifecycle rule.
@@ -76,7 +78,7 @@ type Deletion struct {
 	ID machine.VersionID
 	// Time is in Unix milliseconds.
 	Time int64
-	// IsExpiry means that a lifecycle rule has removed the version.
+	// IsExpiry means that a lifecycle rule has removed the version, and that no client has deleted it.
 	IsExpiry bool
 }
 

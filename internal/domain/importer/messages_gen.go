@@ -409,8 +409,8 @@ func (z *Finding) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *KeyChanges) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendBytes(o, z.Sequencer)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
@@ -433,6 +433,7 @@ func (z *KeyChanges) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.Deleted[za0003].Time)
 		o = msgp.AppendBool(o, z.Deleted[za0003].IsExpiry)
 	}
+	o = msgp.AppendUint64(o, z.ExpiredWrite)
 	return
 }
 
@@ -594,6 +595,14 @@ func (z *KeyChanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ExpiredWrite, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpiredWrite")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -620,6 +629,7 @@ func (z *KeyChanges) Msgsize() (s int) {
 	for za0003 := range z.Deleted {
 		s += 1 + msgp.StringPrefixSize + len(string(z.Deleted[za0003].ID)) + msgp.Int64Size + msgp.BoolSize
 	}
+	s += msgp.Uint64Size
 	return
 }
 

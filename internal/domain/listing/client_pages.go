@@ -58,6 +58,8 @@ type ObjectPage struct {
 type ObjectVersion struct {
 	Name                     string
 	IsLatest, IsDeleteMarker bool
+	// IsExpiry is object.Info.IsExpiry.
+	IsExpiry bool
 	object.CurrentVersion
 	// marker is empty for a version from the index.
 	marker object.VersionID
@@ -139,7 +141,7 @@ func (c *Client) appendVersions(
 				ObjectVersion{Name: target.Name, IsLatest: info.IsLatest, IsDeleteMarker: info.IsDeleteMarker, CurrentVersion: object.CurrentVersion{
 					VersionID: info.VersionID, Size: info.Size, ETag: info.ETag, LastModified: info.LastModified,
 					ChecksumAlgorithm: info.Checksum.Algorithm, ChecksumType: info.Checksum.Type(), StorageClass: info.StorageClass,
-				}, marker: marker})
+				}, IsExpiry: info.IsExpiry, marker: marker})
 		}
 		if !list.IsTruncated {
 			break

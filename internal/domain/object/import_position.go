@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -13,6 +14,8 @@ const (
 	maxRelocationStep = 16
 	// relocationRange is the distance from its successor at which the first of those lies.
 	relocationRange = 60_000_000
+	// minWriteDistance keeps room below a client's write for the versions that the source has added since.
+	minWriteDistance = 50_000
 )
 
 // PlanVersion positions history[index], which the key lacks. history is in the source's order, oldest first. The version lies between
@@ -30,35 +33,41 @@ func (k *KeyImport) PlanVersion(history []SourceVersion, index int) (PendingVers
 		return pending, k.checkDeclinedMarker(version)
 	}
 	hasExpired := k.value.HasRemovedDigest(version.ComputeSourceDigest())
-	gap := k.findGap(history, index, version, hasExpired)
+	gap, err := k.findGap(history, index, version, hasExpired)
+	if err != nil {
+		return pending, err
+	}
+	pending.condition.TrashedTimestamp = gap.trashedTimestamp
 	pending.condition.UndoesExpiry = hasExpired && (h.bucket.Import.IsReplica() || k.isExpiryInvalid(history, index, gap))
 	positionErr := k.assignPosition(version, gap, len(history)-index)
-	err := k.value.CheckImport(version, pending.condition.UndoesExpiry)
+	err = k.value.CheckImport(version, pending.condition.UndoesExpiry)
 	switch {
 	case err != nil:
 		return pending, err
-	case positionErr != nil:
-		return pending, positionErr
-	case gap.upper == math.MaxInt64 && k.hasExpiredUnreplicatedWrite(history[:index]):
+	case gap.presentUpper == math.MaxInt64 && k.hasExpiredUnreplicatedWrite(history[:index]):
 		return pending, machine.NewError(CodeImportConflict, "the version would become current, although a write here has replaced it and expired")
 	}
-	pending.condition.TrashedTimestamp, err = k.findTrashedTimestamp(version)
-	return pending, err
+	return pending, positionErr
 }
 
-// positionGap is the interval (lower, upper) between two adjacent versions of a key.
+// positionGap is the interval (lower, upper) between two adjacent versions of a key. Those in the trash count, because a restore
+// returns them to their positions.
 type positionGap struct {
 	lower, upper int64
 	// skippedCount counts the older versions of the source that are absent from it, and may still arrive.
 	skippedCount int
-	// hasUnreplicatedWrite means that a client's write lies above it.
+	// hasUnreplicatedWrite means that a client's write that is present lies above it.
 	hasUnreplicatedWrite bool
+	// presentLower and presentUpper are the bounds without the trash.
+	presentLower, presentUpper int64
+	// trashedTimestamp is machine.ImportCondition.TrashedTimestamp.
+	trashedTimestamp int64
 	// isOccupied means that a client has written a version with the ID of the arriving one.
 	isOccupied bool
 }
 
 // findGap returns the gap for version, which is history[index]. hasExpired means that the key has held it before.
-func (k *KeyImport) findGap(history []SourceVersion, index int, version *machine.Descriptor, hasExpired bool) positionGap {
+func (k *KeyImport) findGap(history []SourceVersion, index int, version *machine.Descriptor, hasExpired bool) (positionGap, error) {
 	gap := positionGap{upper: math.MaxInt64}
 	for other := index - 1; other >= 0 && gap.lower == 0; other-- {
 		if older := k.findDescriptor(history[other]); older != nil {
@@ -67,22 +76,24 @@ func (k *KeyImport) findGap(history []SourceVersion, index int, version *machine
 			gap.skippedCount++
 		}
 	}
-	above := k.versions[k.searchVersions(gap.lower+1):]
 	// A first import has no newer version, and must not search the rest of a long history for each.
 	for other := index + 1; other < len(history) && len(k.value.Versions) > 0 && gap.upper == math.MaxInt64; other++ {
 		if newer := k.findDescriptor(history[other]); newer != nil {
 			gap.upper = newer.Timestamp
 		}
 	}
+	above, err := k.listPositionsAbove(&gap, version)
+	gap.presentLower, gap.presentUpper = gap.lower, gap.upper
 	for _, stored := range above {
-		isLocal := stored.Attributes.Source == nil
+		isLocal, isPresent := stored.Attributes.Source == nil, stored.TrashedBy == 0
 		switch {
 		case isLocal && !version.IsNull && stored.FormatID() == version.FormatID():
 			gap.isOccupied = true
 		case isLocal && !stored.IsExpiryMarker() && k.isUnreplicated(stored.Timestamp, stored.ComputeSourceDigest(), history[:index]):
-			gap.upper, gap.hasUnreplicatedWrite = min(gap.upper, stored.Timestamp), true
-			return gap
-		case stored.Timestamp >= gap.upper, stored.IsNull && version.IsNull:
+			gap.upper, gap.hasUnreplicatedWrite = min(gap.upper, stored.Timestamp), isPresent
+		case stored.IsNull && version.IsNull:
+			continue
+		case stored.Timestamp >= gap.upper:
 		// One cluster has dated both: the source, or this site if the version returns.
 		case (!isLocal || hasExpired && !stored.IsExpiryMarker()) && stored.GetSourceTimestamp() > version.Timestamp:
 			gap.upper = stored.Timestamp
@@ -90,8 +101,39 @@ func (k *KeyImport) findGap(history []SourceVersion, index int, version *machine
 			// This includes the marker of an expiry here, which must stay directly above the version that was due.
 			gap.lower = stored.Timestamp
 		}
+		if isPresent && stored.Timestamp >= gap.upper {
+			gap.presentUpper = min(gap.presentUpper, stored.Timestamp)
+		} else if isPresent {
+			gap.presentLower = stored.Timestamp
+		}
+		if gap.hasUnreplicatedWrite {
+			break
+		}
 	}
-	return gap
+	return gap, err
+}
+
+// listPositionsAbove returns the present and the trashed versions above gap.lower, oldest first. It sets gap.trashedTimestamp
+// for an earlier copy of version, which it omits.
+func (k *KeyImport) listPositionsAbove(gap *positionGap, version *machine.Descriptor) ([]*machine.Descriptor, error) {
+	above := k.versions[k.searchVersions(gap.lower+1):]
+	if !k.value.HasTrash() || len(above) == 0 && version.Timestamp > k.value.LastTimestamp && k.value.CountRelocations() == 0 {
+		return above, nil
+	}
+	trash, err := k.request.readAllVersions(k.value.Trash, k.value.TrashPages)
+	above, digest := slices.Clone(above), version.ComputeSourceDigest()
+	slices.SortStableFunc(trash, func(a, b machine.Descriptor) int { return cmp.Compare(a.TrashedAt, b.TrashedAt) })
+	for index := range trash {
+		switch entry := &trash[index]; {
+		case entry.WasAdded:
+		case entry.ComputeSourceDigest() == digest:
+			gap.trashedTimestamp = entry.Timestamp
+		case entry.Timestamp > gap.lower && k.imported[entry.ComputeSourceDigest()] == nil:
+			above = append(above, entry)
+		}
+	}
+	slices.SortStableFunc(above, func(a, b *machine.Descriptor) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+	return above, err
 }
 
 // isUnreplicated reports whether the source may have lacked a write that a client has made here, when it wrote the version after
@@ -134,21 +176,20 @@ func (k *KeyImport) assignPosition(version *machine.Descriptor, gap positionGap,
 	if gap.isOccupied {
 		return machine.NewError(CodeImportConflict, "a client has written a version with the same ID here")
 	}
+	if gap.upper-gap.lower <= int64(remainingCount) {
+		gap.lower, gap.upper = gap.presentLower, gap.presentUpper
+	}
 	maps := k.request.maps
 	source, now := version.Attributes.Source, maps.ReferenceTime()
 	canRelocate := version.IsNull || source.ID != "" || maps.Current().ClusterVersion.Permits(rpc.GateSiteHistories)
-	isLast := gap.upper == math.MaxInt64
-	if isLast && k.value.CountRelocations() > 0 {
-		// A relocated version in the trash keeps its position.
-		gap.lower = max(gap.lower, k.value.LastTimestamp)
-	}
 	position := version.Timestamp
 	if canRelocate && position > now.Add(machine.MaxSourceClockOffset).UnixMicro() {
 		// The later writes of clients would otherwise get dates after that one.
 		position = now.UnixMicro()
 	}
-	if position <= gap.lower || position >= gap.upper {
-		if position >= gap.upper {
+	isTooHigh := position >= gap.upper || canRelocate && gap.hasUnreplicatedWrite && position >= gap.upper-minWriteDistance-int64(remainingCount)
+	if position <= gap.lower || isTooHigh {
+		if isTooHigh {
 			gap.lower = max(gap.lower, gap.upper-relocationRange)
 		}
 		step := max(min((gap.upper-gap.lower)/int64(gap.skippedCount+remainingCount+1), maxRelocationStep), 1)
@@ -167,27 +208,4 @@ func (k *KeyImport) assignPosition(version *machine.Descriptor, gap positionGap,
 	}
 	version.Timestamp = position
 	return nil
-}
-
-// findTrashedVersion returns the latest entry of the trash with the source digest digest, or nil.
-func (k *KeyImport) findTrashedVersion(digest uint64) (latest *machine.Descriptor, _ error) {
-	trash, err := k.request.readAllVersions(k.value.Trash, k.value.TrashPages)
-	for index := range trash {
-		if entry := &trash[index]; !entry.WasAdded && entry.ComputeSourceDigest() == digest && (latest == nil || entry.TrashedAt > latest.TrashedAt) {
-			latest = entry
-		}
-	}
-	return latest, err
-}
-
-// findTrashedTimestamp returns ImportCondition.TrashedTimestamp for version.
-func (k *KeyImport) findTrashedTimestamp(version *machine.Descriptor) (int64, error) {
-	if version.GetSourceTimestamp() > k.value.LastTimestamp && k.value.CountRelocations() == 0 {
-		return 0, nil
-	}
-	trashed, err := k.findTrashedVersion(version.ComputeSourceDigest())
-	if trashed == nil {
-		return 0, err
-	}
-	return trashed.Timestamp, err
 }

@@ -131,3 +131,16 @@ func TestNullDeleteMarkerOfSourceDeletesNothing(t *testing.T) {
 		checkEqual(t, "absent_count", len(f.openImport().ListOtherVersions([]SourceVersion{marker})), 1)
 	})
 }
+
+func TestVersionDatedJustBeforeClientWriteLeavesRoomForLaterOnes(t *testing.T) {
+	runWithImport(t, VersioningEnabled, func(f *fixture) {
+		f.putObject([]byte("local"))
+		written, timestamp := f.describeCurrentVersion(), f.readValue().LastTimestamp
+		var history []SourceVersion
+		for _, offset := range []int64{-1, 3, 5} {
+			history = append(history, makeSourceVersion(machine.FormatVersionID(timestamp+offset, 7), (timestamp+offset)/1000))
+			f.importHistory("", history...)
+		}
+		f.checkHistory(append(history, written)...)
+	})
+}

@@ -3,8 +3,10 @@ package object
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/register"
 )
@@ -125,6 +127,14 @@ func (p *removalPlanner) planVersion(version *machine.Descriptor, newerCount int
 		p.removals = append(p.removals, removal)
 		p.plannedCount++
 	}
+}
+
+// MakePermit returns the terms of a permit that the controllers have granted until deadline, a result of BootNow.
+func (s *Service) MakePermit(epoch ring.Epoch, bucketRevision catalog.Revision, deadline time.Time) Permit {
+	// The reference time is read first, so a pause between the two clocks shortens the permit.
+	referenceTime := s.maps.ReferenceTime()
+	expiresAt := referenceTime.Add(deadline.Sub(s.runtime.BootNow()))
+	return Permit{Epoch: epoch, Revision: bucketRevision, ExpiresAt: expiresAt.UnixMilli(), ClusterTime: s.maps.ClusterTime().UnixMilli()}
 }
 
 // ExecuteRemoval applies removal in one update, which checks the permit and evaluates the bucket

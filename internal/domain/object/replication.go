@@ -81,19 +81,75 @@ func (k *KeyImport) FindDeletionTarget(id VersionID, deletedAt int64) *Info {
 	return new(stored.MakeInfo())
 }
 
-// MirrorDeletion repeats the other site's removal of the version id at deletedAt, in Unix milliseconds. The version may be absent.
-// The error has CodeAccessDenied if it is locked.
-func (k *KeyImport) MirrorDeletion(id VersionID, deletedAt int64) error {
-	stored := k.findDeletedVersion(id)
-	request := &machine.DeleteCommand{Selector: absentSelector, Mirror: machine.MakeMirroredDeletion(k.condition, id, deletedAt, stored)}
+// SiteDeletion is the removal of one version at the other site.
+type SiteDeletion struct {
+	ID VersionID
+	// Time is in Unix milliseconds.
+	Time     int64
+	IsExpiry bool
+}
+
+// IgnoresDeletion reports whether deletion is an expiry that does not apply here, because the rules of this primary decide what
+// is due in its history. expiredWrite is the History.ExpiredWrite of the other site. If that write has never arrived, the expiries
+// apply, because they are all that remains of its effect.
+func (k *KeyImport) IgnoresDeletion(deletion SiteDeletion, expiredWrite uint64) bool {
+	hasMissedWrite := expiredWrite != 0 && k.imported[expiredWrite] == nil && !k.value.HasRemovedDigest(expiredWrite)
+	return deletion.IsExpiry && !k.request.bucket.Import.IsReplica() && !hasMissedWrite
+}
+
+// CheckDeletionOrder refuses a deletion at a replica that must wait for another change of its key. history is that of the primary.
+func (k *KeyImport) CheckDeletionOrder(deletion SiteDeletion, history []SourceVersion) error {
+	target, count := k.findDeletedVersion(deletion.ID), len(k.versions)
+	if !k.request.bucket.Import.IsReplica() || k.FindDeletionTarget(deletion.ID, deletion.Time) == nil || target != k.versions[count-1] {
+		return nil
+	}
+	if target.IsDeleteMarker && count > 1 {
+		exposedID := k.versions[count-2].FormatID()
+		if !slices.ContainsFunc(history, func(version SourceVersion) bool { return version.ID == exposedID }) {
+			return machine.NewError(CodeImportConflict, "the delete marker hides version_id=%s, which the primary has removed", exposedID)
+		}
+	}
+	if deletion.IsExpiry && !target.IsDeleteMarker && len(history) > 0 {
+		if current := history[len(history)-1]; k.findDescriptor(current) == nil {
+			return machine.NewError(CodeImportConflict, "the version is current here until version_id=%s has arrived", current.ID)
+		}
+	}
+	return nil
+}
+
+// MirrorDeletion repeats deletion. permit must cover the result of FindDeletionTarget, and is nil if that is. The error has
+// CodeAccessDenied if the version is locked, and CodePreconditionFailed if permit has lapsed.
+func (k *KeyImport) MirrorDeletion(deletion SiteDeletion, permit *Permit) error {
+	h, stored := k.request, k.findDeletedVersion(deletion.ID)
+	mirror := machine.MakeMirroredDeletion(k.condition, deletion.ID, deletion.Time, stored)
+	mirror.IsExpiry, mirror.Permit = deletion.IsExpiry, permit
+	request := &machine.DeleteCommand{Selector: absentSelector, Mirror: mirror}
 	if stored != nil {
-		request.Selector = machine.Selector{Timestamp: stored.Timestamp, Nonce: stored.Nonce}
+		request.Selector = stored.MakeSelector()
+	} else if !deletion.IsExpiry {
+		// A restore must leave it deleted.
+		trash, err := h.readAllVersions(k.value.Trash, k.value.TrashPages)
+		if err != nil {
+			return err
+		}
+		for index := range trash {
+			if entry := &trash[index]; entry.TrashedBy == machine.ExpireVersion && !entry.WasAdded && entry.FormatID() == deletion.ID {
+				request.Selector = entry.MakeSelector()
+			}
+		}
 	}
-	_, err := k.request.commitWithPaging(&mutation{key: k.request.key, command: machine.Command{Delete: request}})
-	if err == nil {
-		k.condition.Sequence++
+	if permit != nil {
+		// As an internal update it follows an intent, so a proposal that outlasts the permit on a minority has no effect.
+		h.authorizer = nil
 	}
-	return err
+	if _, err := h.commitWithPaging(&mutation{key: h.key, command: machine.Command{Delete: request}}); err != nil {
+		return err
+	}
+	k.condition.Sequence++
+	if permit != nil {
+		k.removeDescriptor(stored)
+	}
+	return nil
 }
 
 var errDeclinedMarker = machine.NewError(CodeImportDeleted, "the other site has expired the key, and only the rules of the primary apply")

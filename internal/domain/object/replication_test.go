@@ -2,9 +2,11 @@ package object
 
 import (
 	"testing"
+	"time"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object/machine"
+	"ringstore/internal/transport/rpc"
 )
 
 func TestVersionBelowFoldedDeletionsIsAConflict(t *testing.T) {
@@ -13,14 +15,14 @@ func TestVersionBelowFoldedDeletionsIsAConflict(t *testing.T) {
 		k := f.openImport()
 		for range machine.MaxRemovedSourceCount + 1 {
 			sequence := int64(k.condition.Sequence)
-			checkCode(t, k.MirrorDeletion(machine.FormatVersionID((sourceDate+1+sequence)*1000, 1), sourceDate+1000), "")
+			checkCode(t, k.MirrorDeletion(SiteDeletion{ID: machine.FormatVersionID((sourceDate+1+sequence)*1000, 1), Time: sourceDate + 1000}, nil), "")
 		}
 		f.importHistory(CodeImportConflict, makeSourceVersion("unreplicated", sourceDate))
 		f.importHistory(CodeImportDeleted, makeSourceVersion(machine.FormatVersionID((sourceDate+2)*1000, 1), sourceDate+2))
 	})
 }
 
-func TestMirroredDeletionWaitsWhileRemovalsArePaused(t *testing.T) {
+func TestMirroredDeletionNeedsLivePermit(t *testing.T) {
 	f := newMachineFixture(t, setVersioning(VersioningEnabled))
 	selected := f.putVersion(1)
 	f.updateBucket(func(bucket *catalog.Bucket) { bucket.Import = &catalog.Import{Run: importRun, Link: &catalog.Link{}} })
@@ -30,6 +32,24 @@ func TestMirroredDeletionWaitsWhileRemovalsArePaused(t *testing.T) {
 	f.input.Map.AreRemovalsPaused = true
 	f.applyCommand(deletion, CodeSlowDown)
 	f.input.Map.AreRemovalsPaused = false
+	f.input.Map.ClusterVersion = rpc.SupportedClusterVersion
+	f.applyCommand(deletion, CodePreconditionFailed)
+	now := f.input.ReferenceTime.UnixMilli()
+	mirror.Permit = &Permit{Epoch: f.input.Map.Epoch, Revision: f.input.Map.Revision, ExpiresAt: now}
+	f.applyCommand(deletion, CodePreconditionFailed)
+	mirror.Permit.ExpiresAt = now + 1000
 	f.applyCommand(deletion, "")
 	checkEqual(t, "trash_count", len(f.decodeValue().Trash), 1)
+}
+
+func TestMirroredDeletionOfNullVersionIgnoresDates(t *testing.T) {
+	runWithImport(t, VersioningEnabled, func(f *fixture) {
+		f.setImport(catalog.Import{Run: importRun, Link: &catalog.Link{}})
+		version, m := makeSourceVersion(NullVersion, sourceDate+600_000), f.node.maps.Current()
+		f.importHistory("", version)
+		permit := f.node.MakePermit(m.Epoch, m.Revision, f.node.runtime.BootNow().Add(time.Minute))
+		checkCode(t, f.openImport().MirrorDeletion(SiteDeletion{ID: NullVersion, Time: sourceDate}, &permit), "")
+		f.checkHistory()
+		f.importHistory(CodeImportDeleted, version)
+	})
 }

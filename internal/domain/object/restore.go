@@ -85,6 +85,9 @@ func (h *objectRequest) attemptRestore(undeletes bool, condition RestoreConditio
 		Value: &value, Undeletes: undeletes, UnverifiedThrough: value.GetUnverifiedThrough(read.Record), FindDueRule: h.findDueRule,
 		Link: h.configuration.Link,
 	}
+	// A failover while mirrored deletes are stopped is the operator's answer to unintended ones.
+	m := h.maps.Current()
+	planner.UndoesMirroredDeletes = !h.bucket.Import.IsReplica() && (m.IsTrashFrozen(h.bucket) || m.AreRemovalsPaused)
 	var trashErr error
 	planner.Versions, err = h.readAllVersions(value.Versions, value.Pages)
 	planner.Trash, trashErr = h.readAllVersions(value.Trash, value.TrashPages)

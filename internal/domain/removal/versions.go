@@ -152,11 +152,7 @@ func (r *removal) executeBatch(batch versionBatch, permit controlapi.Permit) {
 			runs, start = append(runs, batch.removals[start:end]), end
 		}
 	}
-	// The reference time is read first, so a pause between the two clocks shortens the permit.
-	referenceTime := r.Maps.ReferenceTime()
-	expiresAt := referenceTime.Add(permit.Deadline.Sub(r.Runtime.BootNow()))
-	terms := object.Permit{Epoch: r.request.Epoch, Revision: r.m.FindBucket(batch.bucket).Revision, ExpiresAt: expiresAt.UnixMilli()}
-	terms.ClusterTime = r.Maps.ClusterTime().UnixMilli()
+	terms := r.Objects.MakePermit(r.request.Epoch, r.m.FindBucket(batch.bucket).Revision, permit.Deadline)
 	err := sched.TryEach(r.Runtime, len(runs), commitConcurrency, func(index int) error {
 		for _, planned := range runs[index] {
 			if err := r.executeVersion(planned, permit, terms); err != nil {

@@ -198,6 +198,10 @@ func (h listingHandler) listVersions() error {
 		version := &page.Versions[index]
 		if version.IsDeleteMarker {
 			writer.OpenElement("DeleteMarker")
+			// Only the importer of another cluster asks for this element, which S3 lacks.
+			if h.request.header("x-ringstore-marker-origins") != "" {
+				writer.AddBoolean("IsExpiry", version.IsExpiry)
+			}
 		} else {
 			writer.OpenElement("Version")
 			writer.addVersionContents(&version.CurrentVersion)

@@ -15,6 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"ringstore/internal/domain/importer"
 	"ringstore/internal/domain/object"
@@ -116,7 +117,7 @@ func (s *Source) listVersions(ctx context.Context, prefix string, marker importe
 	output, err := s.client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{
 		Bucket: s.bucket, Prefix: omitEmpty(prefix), KeyMarker: omitEmpty(marker.Name), VersionIdMarker: omitEmpty(marker.Token),
 		EncodingType: types.EncodingTypeUrl, MaxKeys: aws.Int32(pageSize),
-	}, recorder.install)
+	}, recorder.install, s3.WithAPIOptions(smithyhttp.SetHeaderValue("x-ringstore-marker-origins", "true")))
 	if err != nil {
 		return page, nil, err
 	}
@@ -133,7 +134,7 @@ func (s *Source) listVersions(ctx context.Context, prefix string, marker importe
 			listed := &output.DeleteMarkers[len(markers)]
 			name, entry.isLatest = listed.Key, aws.ToBool(listed.IsLatest)
 			entry.Version = makeVersion(listed.VersionId, listed.LastModified, nil, nil)
-			entry.Version.IsDeleteMarker = true
+			entry.Version.IsDeleteMarker, entry.Version.IsExpiry = true, element.IsExpiry
 		default:
 			continue
 		}

@@ -24,7 +24,11 @@ type documentClient struct {
 	rootSuffix string
 	document   struct {
 		XMLName  xml.Name
-		Elements []struct{ XMLName xml.Name } `xml:",any"`
+		Elements []struct {
+			XMLName xml.Name
+			// IsExpiry is part of a DeleteMarker in the listing of a ringstore cluster.
+			IsExpiry bool
+		} `xml:",any"`
 	}
 }
 

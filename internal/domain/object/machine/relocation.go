@@ -2,8 +2,12 @@ package machine
 
 import "slices"
 
-// importGap is the number of microseconds that a client's write leaves free below it, for the versions that arrive later.
-const importGap = 100_000
+// These are the numbers of microseconds that a client's write leaves free below it, for the versions that arrive later.
+const (
+	importGap = 100_000
+	// acknowledgedGap is shorter than a replication takes, so that it lets no timestamps outrun the clock.
+	acknowledgedGap = 1000
+)
 
 // GetSourceTimestamp returns the Timestamp that d has by its ID or its date. It differs from d.Timestamp only after an import.
 func (d *Descriptor) GetSourceTimestamp() int64 {
@@ -50,8 +54,11 @@ func (u *update) checkResolution() error {
 // reserveImportGap precedes the timestamp of a new version. Above a date from a clock that is ahead, it would otherwise be the next
 // microsecond, and no version that arrives could lie between the two.
 func (u *update) reserveImportGap() {
-	current := u.value.FindCurrent()
-	if u.bucket.Import.IsOpen() && current != nil && (current.Attributes.Source != nil || current.IsExpiryMarker()) {
+	switch current, link := u.value.FindCurrent(), u.configuration.Link; {
+	case current == nil || !u.bucket.Import.IsOpen():
+	case current.Attributes.Source != nil || current.IsExpiryMarker():
 		u.value.LastTimestamp = max(u.value.LastTimestamp, current.Timestamp+importGap)
+	case link != nil && u.value.IsAcknowledged(Acknowledgment{LinkedAt: link.CreatedAt, Timestamp: current.Timestamp}):
+		u.value.LastTimestamp = max(u.value.LastTimestamp, current.Timestamp+acknowledgedGap)
 	}
 }

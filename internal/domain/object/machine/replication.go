@@ -6,6 +6,7 @@ import (
 	"ringstore/internal/base/encryption"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/event"
+	"ringstore/internal/transport/rpc"
 )
 
 func (c *Command) isMirrored() bool { return c.Delete != nil && c.Delete.Mirror != nil }
@@ -87,6 +88,8 @@ func (u *update) mirrorDeletion() error {
 		if err := u.checkPermit(*mirror.Permit); err != nil {
 			return err
 		}
+	case m.ClusterVersion.Permits(rpc.GateSiteHistories):
+		return NewError(CodePreconditionFailed, "the mirrored delete of key=%v has no permit", u.input.Key)
 	}
 	removed := *target.version
 	if err := u.removeVersion(target, false); err != nil {

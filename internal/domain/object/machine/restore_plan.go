@@ -14,6 +14,8 @@ type RestorePlanner struct {
 	// Versions and trash are complete, and ordered newest first.
 	Versions, Trash []Descriptor
 	Undeletes       bool
+	// UndoesMirroredDeletes is Undeletes for only what the clients of the other site have deleted.
+	UndoesMirroredDeletes bool
 	// Link is that of the bucket, or nil.
 	Link *catalog.Link
 	// UnverifiedThrough is the result of objectValue.getUnverifiedThrough.
@@ -71,7 +73,7 @@ func (p *RestorePlanner) planTrash() *RestorePlan {
 func (p *RestorePlanner) planBelow(upperBound int64) (plan *RestorePlan, excluded []Descriptor) {
 	plan = &RestorePlan{undoneMarkers: map[int64]bool{}}
 	var entries []Descriptor
-	isAdded, isOutdated := map[int64]bool{}, p.findOutdatedEntries()
+	isAdded, isOutdated := map[Selector]bool{}, p.findOutdatedEntries()
 	for index, entry := range p.Trash {
 		switch {
 		case isOutdated[index]:
@@ -79,7 +81,7 @@ func (p *RestorePlanner) planBelow(upperBound int64) (plan *RestorePlan, exclude
 		case entry.Timestamp >= upperBound:
 			excluded = append(excluded, entry)
 		case entry.WasAdded:
-			isAdded[entry.Timestamp], plan.Restored = true, append(plan.Restored, entry)
+			isAdded[entry.MakeSelector()], plan.Restored = true, append(plan.Restored, entry)
 		default:
 			entries = append(entries, entry)
 		}
@@ -90,11 +92,12 @@ func (p *RestorePlanner) planBelow(upperBound int64) (plan *RestorePlan, exclude
 		isTrashed := version.TrashedBy != 0
 		rangeIndex, isCovered := p.Value.FindDeletedRange(version.Timestamp)
 		isDeleted := isCovered && p.Value.DeletedRanges[rangeIndex].Oldest != 0
+		isDeleted = isDeleted || version.TrashedBy == MirrorDelete && !p.UndoesMirroredDeletes
 		if version.IsNull {
 			isDeleted = isDeleted || version.Timestamp < nullReplacedAt
 		}
 		switch {
-		case isAdded[version.Timestamp]:
+		case isAdded[version.MakeSelector()]:
 			plan.undoneMarkers[version.Timestamp] = true
 			if isTrashed {
 				plan.Restored = append(plan.Restored, version)

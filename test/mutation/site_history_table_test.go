@@ -1,0 +1,25 @@
+package mutation_test
+
+var siteHistoryGroups = []mutationGroup{
+	{[]string{"test/simulation"}, []mutation{
+		{"primary-ignores-mirrored-expiry", "domain/object", "IgnoresDeletion", "deletion.IsExpiry && ", "false && "},
+		{"expiry-after-missed-write-applies", "domain/object", "IgnoresDeletion", "expiredWrite != 0", "false"},
+		{"declined-marker-is-removed", "domain/object", "declineMarker", "request.Mirror.DeclinedID = marker.ID", ""},
+		{"version-lies-above-local-expiry", "domain/object", "findGap", "isLocal && !stored.IsExpiryMarker() && k", "isLocal && k"},
+		{"replica-fetches-its-expired-versions", "domain/object", "PlanVersion", "h.bucket.Import.IsReplica() || ", ""},
+		{"primary-fetches-expired-current-version", "domain/object", "isExpiryInvalid", "h.configuration.Link == nil", "true"},
+		{"expired-write-blocks-adoption", "domain/object", "hasExpiredUnreplicatedWrite", "write.IsLocal && ", "false && "},
+		{"marker-outlasts-deleted-version", "domain/object", "CheckDeletionOrder", "count > 1", "false"},
+		{"mark-is-void-under-another-link", "domain/object/machine", "DropVoidMark", "mark.MarkID != link.MarkID", "false"},
+		{"replica-can-undo-expiry", "domain/object/machine", "recordImportedMarkerOrigin", "u.addToTrash(entry)", ""},
+		{"undone-marker-stays-removed", "domain/object/machine", "noteRestore", "mark.addRemoved(marker)", "_ = marker"},
+		{"restore-skips-mirrored-delete", "domain/object/machine", "planBelow", "!p.UndoesMirroredDeletes", "false"},
+		{"restore-skips-earlier-copy", "domain/object/machine", "noteImportedVersion", "condition.TrashedTimestamp != 0", "false"},
+		{"restored-version-has-failed", "domain/object/machine", "appendVersion", "p.Link != nil", "false"},
+	}},
+	{[]string{"internal/domain/object"}, []mutation{
+		{"mirrored-delete-checks-permit", "domain/object/machine", "mirrorDeletion", "u.checkPermit(*mirror.Permit)", "error(nil)"},
+	}},
+}
+
+func init() { groups = append(groups, siteHistoryGroups...) }

@@ -1,0 +1,230 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"ringstore/internal/domain/object"
+)
+
+// historyScenario is a siteScenario whose writes the model orders.
+type historyScenario struct {
+	*historyModel
+	site siteScenario
+}
+
+func newHistoryScenario(t *testing.T) historyScenario {
+	s := newSiteScenario(t)
+	return historyScenario{newHistoryModel(s.siteModel), s}
+}
+
+func (s historyScenario) addVersion(site int) object.VersionID {
+	return s.addWrite(s.putVersion, site, siteKey)
+}
+
+// waitForVersions takes the IDs oldest first, and "expiry" for the marker of one.
+func (s historyScenario) waitForVersions(site int, expected ...object.VersionID) {
+	s.site.t.Helper()
+	s.runUntil(10*siteLifecycleDay, func() error {
+		var ids []object.VersionID
+		for _, info := range slices.Backward(s.listVersions(site, siteKey)) {
+			if info.IsExpiry {
+				info.VersionID = "expiry"
+			}
+			ids = append(ids, info.VersionID)
+		}
+		if !slices.Equal(ids, expected) {
+			return fmt.Errorf("site=%d has versions=%v, expected %v", site, ids, expected)
+		}
+		return nil
+	})
+	if s.violation != nil {
+		s.site.t.FailNow()
+	}
+}
+
+func (s historyScenario) waitForBothSites(expected ...object.VersionID) {
+	s.site.t.Helper()
+	s.waitForVersions(0, expected...)
+	s.waitForVersions(1, expected...)
+}
+
+// expireAt applies a rule at site until the key has the versions expected there.
+func (s historyScenario) expireAt(site int, expirationDayCount, noncurrentDayCount int32, expected ...object.VersionID) {
+	s.site.t.Helper()
+	s.setRule(site, expirationDayCount, noncurrentDayCount)
+	s.waitForVersions(site, expected...)
+	s.setRule(site, 0, 0)
+}
+
+func TestFailbackDeclinesExpiryOfFormerPrimary(t *testing.T) {
+	s := newHistoryScenario(t)
+	old := s.addVersion(0)
+	s.waitForSite(1)
+	s.failOver()
+	written := s.addVersion(1)
+	s.expireAt(0, 1, 0, old, "expiry")
+	s.failBack()
+	s.waitForBothSites(old, written)
+	s.restoreTrash(0)
+	s.waitForBothSites(old, written)
+}
+
+func TestAdoptedVersionLiesAboveExpiryOfNewPrimary(t *testing.T) {
+	s := newHistoryScenario(t)
+	old := s.addVersion(0)
+	s.waitForSite(1)
+	s.sites.isCut = true
+	unreplicated := s.addVersion(0)
+	s.failOver()
+	s.expireAt(1, 1, 0, old, "expiry")
+	s.failBack()
+	s.waitForBothSites(old, "expiry", unreplicated)
+}
+
+// One site expires a version as noncurrent, while a client of the other deletes its successor.
+func TestFailbackKeepsVersionThatIsCurrentAtEitherSite(t *testing.T) {
+	for expiringSite := range 2 {
+		t.Run(fmt.Sprint(expiringSite), func(t *testing.T) {
+			s := newHistoryScenario(t)
+			good, bad := s.addVersion(0), s.addVersion(0)
+			s.waitForSite(1)
+			s.failOver()
+			s.deleteWrite(1-expiringSite, siteKey, bad)
+			s.expireAt(expiringSite, 0, 1, bad)
+			s.failBack()
+			s.waitForBothSites(good)
+			// The copy in the trash neither doubles the version, nor outlasts its deletion.
+			s.restoreTrash(expiringSite)
+			s.waitForBothSites(good)
+			s.deleteWrite(1, siteKey, good)
+			s.waitForSite(0)
+			s.restoreTrash(expiringSite)
+			s.waitForBothSites()
+		})
+	}
+}
+
+// A client's DELETE and the version that it hides have both expired at one site before the other has learned of either.
+func TestFailbackKeepsDeleteWhoseMarkerHasExpired(t *testing.T) {
+	for deletingSite := range 2 {
+		t.Run(fmt.Sprint(deletingSite), func(t *testing.T) {
+			s := newHistoryScenario(t)
+			s.addVersion(0)
+			s.waitForSite(1)
+			s.failOver()
+			s.addWrite(s.putMarker, deletingSite, siteKey)
+			s.expireAt(deletingSite, 1, 1)
+			s.failBack()
+			s.waitForBothSites()
+		})
+	}
+}
+
+func TestAdoptionRevivesNothingBelowExpiredDelete(t *testing.T) {
+	s := newHistoryScenario(t)
+	s.sites.isCut = true
+	s.addVersion(0)
+	s.failOver()
+	s.addWrite(s.putMarker, 1, siteKey)
+	s.expireAt(1, 1, 1)
+	s.changeMode(0, modeFenced)
+	s.sites.isCut = false
+	s.changeMode(1, modeAdopting)
+	if counts := (&importModel{gateway: s.gateway, bucket: s.sites.buckets[1]}).waitForRun(); counts.Conflicting != 1 {
+		t.Fatalf("counts=%+v, expected one conflict", counts)
+	}
+	s.waitForVersions(1)
+}
+
+func TestFailbackKeepsLaterWritesAboveClockAhead(t *testing.T) {
+	s := newHistoryScenario(t)
+	s.sites.clockOffsets[0] = 10 * time.Minute
+	replicated := s.addVersion(0)
+	s.waitForSite(1)
+	s.sites.isCut = true
+	unreplicated := s.addVersion(0)
+	s.failOver()
+	written, marker := s.addVersion(1), s.addWrite(s.putMarker, 1, siteKey)
+	s.failBack()
+	s.waitForBothSites(replicated, unreplicated, written, marker)
+	s.deleteWrite(1, siteKey, marker)
+	s.deleteWrite(1, siteKey, unreplicated)
+	s.waitForBothSites(replicated, written)
+}
+
+func TestReplicaKeepsMarkerAboveLockedDeletedVersion(t *testing.T) {
+	s := newHistoryScenario(t)
+	id, marker := s.addVersion(0), s.addWrite(s.putMarker, 0, siteKey)
+	s.waitForSite(1)
+	retention := object.Retention{Mode: object.Governance, RetainUntil: s.world.Now().Add(time.Hour).UnixMilli()}
+	s.runRequest(func() error { return s.objects.PutRetention(s.makeTarget(1, siteKey), id, retention, false) })
+	s.expireAt(0, 1, 1)
+	s.world.RunFor(time.Minute)
+	s.waitForVersions(1, id, marker)
+	s.runRequest(func() error { return s.objects.PutRetention(s.makeTarget(1, siteKey), id, object.Retention{}, true) })
+	s.waitForVersions(1)
+}
+
+func TestRestoreUndoesExpiryAtBothSites(t *testing.T) {
+	s := newHistoryScenario(t)
+	deleted, kept := s.addVersion(0), s.addVersion(0)
+	s.waitForSite(1)
+	s.deleteWrite(0, siteKey, deleted)
+	s.expireAt(0, 1, 0, kept, "expiry")
+	s.waitForBothSites(kept, "expiry")
+	s.restoreTrash(0)
+	s.restoreTrash(1)
+	s.site.repeatAllMessages("")
+	s.waitForBothSites(kept)
+	s.switchRoles()
+	s.waitForBothSites(kept)
+}
+
+func TestRestoreAtReplicaSkipsExpiredVersionThatClientHasDeleted(t *testing.T) {
+	s := newHistoryScenario(t)
+	deleted, expired, current := s.addVersion(0), s.addVersion(0), s.addVersion(0)
+	s.expireAt(0, 0, 1, current)
+	s.waitForBothSites(current)
+	s.deleteWrite(0, siteKey, deleted)
+	s.waitForSite(1)
+	s.restoreTrash(1)
+	s.waitForVersions(1, expired, current)
+}
+
+func TestVersionRestoredFromTrashOlderThanLinkHasFailed(t *testing.T) {
+	s := newHistoryScenario(t)
+	expired, current := s.addVersion(0), s.addVersion(0)
+	s.expireAt(0, 0, 1, current)
+	s.replaceLink()
+	s.site.requireStatus(0, s.addVersion(0), "COMPLETED")
+	s.restoreTrash(0)
+	s.site.requireStatus(0, expired, "FAILED")
+}
+
+func TestMarksOfEarlierLinkAreVoid(t *testing.T) {
+	s := newHistoryScenario(t)
+	id := s.addVersion(0)
+	s.waitForSite(1)
+	s.replaceLink()
+	s.waitForBothSites(id)
+}
+
+func TestRestoreUndoesMirroredDeletesOnlyAfterTripAndFailover(t *testing.T) {
+	s := newHistoryScenario(t)
+	ids := s.site.replicateVersions(1, 2)
+	s.site.removeVersion(0, ids[0])
+	s.site.requireReplicaTrash(1, false)
+	s.changeMode(1, modePrimary)
+	s.restoreTrash(1)
+	s.changeMode(1, modeReplica)
+	s.site.removeVersion(0, ids[1])
+	s.site.requireReplicaTrash(1, true)
+	s.restoreTrash(1)
+	s.waitForVersions(1, ids[1])
+	s.changeMode(1, modePrimary)
+	s.restoreTrash(1)
+	s.waitForVersions(1, ids...)
+}
