@@ -1,0 +1,13 @@
+# The dates of two clocks decided whether a deleted null version returned
+
+**Found by** a model's review of the code.
+
+**Symptom.** With the source ahead, a run brought back an object that a client had deleted here. With the source behind, it skipped a newer one without a finding.
+
+**Cause.** The mark held the local time of the DELETE, which was compared with the source's date.
+
+**Fix.** No null version arrives after such a DELETE. It is `conflicting` if the source has replaced the one that was imported, or dates it over 15 minutes later, and otherwise `deleted_here`.
+
+**Cost.** An object that the source writes after a DELETE here must be copied by a client. If the key was never imported and the dates are within 15 minutes, no finding names it: the client's DELETE wins, as its PUT does.
+
+**Test.** `TestDeleteOfNullVersionCoversClockAhead` and `TestImportOfNullVersionYieldsToClients`.
