@@ -14,6 +14,6 @@ already contained that gap, so a later restore from an older catalog stayed belo
 
 **Limit.** The gaps still add up if the leader's clock has not passed the catalog's epoch, and in restores that stay below cluster version 3,
 whose activation infers a range of 1,024 epochs.
-`TestRestorePassesTheEpochsOfRestoresThatSkippedAFullGap` shows both in the state machine, and is expected to fail. No fix was tried.
+[The disks now report such an epoch](epoch-from-disks.md).
 
 **Tests.** `TestRestorePassesTheEpochsOfSuccessiveRestores` and `TestRestoreSkipsAFullGapWithALateClockOrBelowVersion3`.

@@ -35,12 +35,12 @@ makes its earlier certificate valid again. With five revoked nodes, those steps 
 A node now keeps the promises of a device that has stopped in memory, and confirms for it: that device has not voted since.
 With three stopped new disks on real processes, all 64 GETs got 503 after the abort before this change, and none after it.
 
-**Open.** If those nodes are down, or have restarted without the disks, no safe abort is possible. Take a move whose next list has a silent quorum Q, and two histories.
+**Limit.** If those nodes are down, or have restarted without the disks, no safe abort is possible. Take a move whose next list has a silent quorum Q, and two histories.
 In one, Q fails during the move. In the other, the lost controllers commit the move, only Q learns of that, and it acknowledges a write before it fails.
 The backup and every running process are the same in both, and an abort loses that write in the second: it is the case `stopped` of `TestAbortDoesNotUndoAMoveWhoseCommitARestoreHasDiscarded`.
 A mark on the current list before each commit would shorten the time in which both are possible, but not remove it, and adds a step to every move. It was not tried.
 The catalogs of restarted nodes are no substitute for their disks: a node with a reverted state directory that has followed rolled-back controllers offers one that predates
-them. `TestMoveIsAbortedAfterARestoreWithAllNodeCatalogs` is expected to fail.
+them. [Announced commits](announced-commits.md) later separated the two histories if most witnesses take part.
 
 **Rejected.** Refusing the abort only while heartbeats list the partition as discarded: those voters may be silent. Requiring a rebuild for every such abort:
 one dead target would block a healthy partition's moves.

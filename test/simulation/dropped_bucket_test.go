@@ -9,6 +9,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/testing/testutil"
@@ -35,6 +36,7 @@ func (c *cluster) restoreWithStoppedHosts(stopHost func(*host), backup *state.St
 func (c *cluster) startRestoredLeader(backup *state.State, clusterTime int64, branches ...*catalog.Map) {
 	c.controllers.state = state.New()
 	backup.RaiseClusterTime(clusterTime)
+	backup.MarkUnconfirmed()
 	encoded := testutil.MustSucceed(state.PrepareRestore(backup, backup.Map(), branches...))
 	testutil.MustSucceed(c.controllers.applyCommand(state.Command{Restore: encoded}))
 	c.applyChange(controlapi.AdminChange{ResumeRemovals: true})
@@ -75,5 +77,29 @@ func TestRecordsOfDroppedBucketStayAndBlockNothing(t *testing.T) {
 				s.disks.checkCopyCount(k.blobs[0])
 			}
 		}
+	})
+}
+
+func TestDroppedBucketStopsNoReclamation(t *testing.T) {
+	s := newScenario(t, ring.Hot)
+	s.applyChange(controlapi.AdminChange{PauseRemovals: true})
+	backup := testutil.MustSucceed(state.Decode(s.cluster.controllers.state.Snapshot().Encode()))
+	var keys []catalog.Key
+	for _, bucket := range []catalog.BucketID{s.createBucket("dropped", nil), s.key.Bucket()} {
+		for index := range 8 {
+			key := catalog.MakeObjectKey(bucket, fmt.Sprint("deleted-", index))
+			s.runTask(func() {
+				s.requireCode(s.putObject(key, 100, object.PutInput{}), "")
+				s.requireCode(s.deleteObject(key, ""), "")
+			})
+			keys = append(keys, key)
+		}
+	}
+	s.restoreWithoutNodeCatalogs(backup)
+	s.runUntil(5*time.Minute, func() error {
+		if slices.ContainsFunc(keys, func(key catalog.Key) bool { return s.disks.getKey(key).held != storedKey{}.held }) {
+			return errors.New("a tombstone is not reclaimed")
+		}
+		return nil
 	})
 }

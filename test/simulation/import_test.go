@@ -35,7 +35,7 @@ func TestSimulationWithImportReplaysExactly(t *testing.T) {
 // isImported accepts a bucket that a restore has dropped.
 func isImported(m *catalog.Map, id catalog.BucketID) bool {
 	bucket := m.FindBucket(id)
-	return bucket != nil && bucket.Import != nil
+	return bucket != nil && (bucket.Import != nil || bucket.Name == unobservedBucket)
 }
 
 // importModel is an imported bucket and a client that deletes its versions.

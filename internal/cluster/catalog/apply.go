@@ -68,6 +68,7 @@ func (m *Map) applyProperties(delta *Delta) {
 	m.LastDroppedBucket = max(m.LastDroppedBucket, BucketID(delta.LastDroppedBucket))
 	m.NodeIDFloor = max(m.NodeIDFloor, ring.NodeID(delta.NodeIDFloor))
 	m.SkippedEpochs = append(slices.Clip(m.SkippedEpochs), delta.SkippedEpochs...)
+	m.Announcement = cmp.Or(delta.Announcement, m.Announcement)
 	if delta.Controllers != nil {
 		m.Controllers = *delta.Controllers
 	}

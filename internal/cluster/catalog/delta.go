@@ -59,6 +59,8 @@ type Delta struct {
 	NodeIDFloor uint32 `msg:",omitempty"`
 	// SkippedEpochs adds ranges to those of the Map.
 	SkippedEpochs []EpochRange `msg:",omitempty"`
+	// Announcement needs rpc.GateCommitAnnouncement.
+	Announcement *CommitAnnouncement `msg:",omitempty"`
 
 	// RevokedIdentities adds gateways and administrators, in the form ROLE-ID, to those already revoked.
 	RevokedIdentities []string `msg:",omitempty"`
@@ -67,6 +69,12 @@ type Delta struct {
 // EpochRange is a range of ring epochs that excludes both ends.
 type EpochRange struct {
 	After, Before ring.Epoch
+}
+
+// CommitAnnouncement holds, in order, the only partitions whose moves the ring epoch Epoch may commit.
+type CommitAnnouncement struct {
+	Epoch      ring.Epoch
+	Partitions []ring.PartitionID
 }
 
 // RingChanges holds the new placements of one ring.
@@ -162,6 +170,7 @@ func (m *Map) Snapshot() *Delta {
 		LastDroppedBucket: uint64(m.LastDroppedBucket),
 		NodeIDFloor:       uint32(m.NodeIDFloor),
 		SkippedEpochs:     m.SkippedEpochs,
+		Announcement:      m.Announcement,
 		RevokedIdentities: m.listRevokedIdentities(),
 	}
 }

@@ -14,11 +14,103 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *CommitAnnouncement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Epoch"
+	o = append(o, 0x82, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	// string "Partitions"
+	o = append(o, 0xaa, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Partitions)))
+	for za0001 := range z.Partitions {
+		o, err = z.Partitions[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Partitions", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CommitAnnouncement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Epoch":
+			bts, err = z.Epoch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		case "Partitions":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Partitions")
+				return
+			}
+			if zb0002 > z84f24992limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Partitions) >= int(zb0002) {
+				z.Partitions = (z.Partitions)[:zb0002]
+			} else {
+				z.Partitions = make([]ring.PartitionID, zb0002)
+			}
+			for za0001 := range z.Partitions {
+				bts, err = z.Partitions[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Partitions", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CommitAnnouncement) Msgsize() (s int) {
+	s = 1 + 6 + z.Epoch.Msgsize() + 11 + msgp.ArrayHeaderSize
+	for za0001 := range z.Partitions {
+		s += z.Partitions[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(26)
-	var zb0001Mask uint32 /* 26 bits */
+	zb0001Len := uint32(27)
+	var zb0001Mask uint32 /* 27 bits */
 	_ = zb0001Mask
 	if z.Hashes == nil {
 		zb0001Len--
@@ -112,9 +204,13 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.RevokedIdentities == nil {
+	if z.Announcement == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
+	}
+	if z.RevokedIdentities == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -424,11 +520,37 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "Announcement"
+			o = append(o, 0xac, 0x41, 0x6e, 0x6e, 0x6f, 0x75, 0x6e, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74)
+			if z.Announcement == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Epoch"
+				o = append(o, 0x82, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+				o, err = z.Announcement.Epoch.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Announcement", "Epoch")
+					return
+				}
+				// string "Partitions"
+				o = append(o, 0xaa, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Announcement.Partitions)))
+				for za0016 := range z.Announcement.Partitions {
+					o, err = z.Announcement.Partitions[za0016].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Announcement", "Partitions", za0016)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "RevokedIdentities"
 			o = append(o, 0xb1, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x49, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x74, 0x69, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedIdentities)))
-			for za0016 := range z.RevokedIdentities {
-				o = msgp.AppendString(o, z.RevokedIdentities[za0016])
+			for za0017 := range z.RevokedIdentities {
+				o = msgp.AppendString(o, z.RevokedIdentities[za0017])
 			}
 		}
 	}
@@ -1048,26 +1170,89 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Announcement":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Announcement = nil
+			} else {
+				if z.Announcement == nil {
+					z.Announcement = new(CommitAnnouncement)
+				}
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Announcement")
+					return
+				}
+				for zb0019 > 0 {
+					zb0019--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Announcement")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Epoch":
+						bts, err = z.Announcement.Epoch.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Announcement", "Epoch")
+							return
+						}
+					case "Partitions":
+						var zb0020 uint32
+						zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Announcement", "Partitions")
+							return
+						}
+						if zb0020 > z84f24992limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.Announcement.Partitions) >= int(zb0020) {
+							z.Announcement.Partitions = (z.Announcement.Partitions)[:zb0020]
+						} else {
+							z.Announcement.Partitions = make([]ring.PartitionID, zb0020)
+						}
+						for za0016 := range z.Announcement.Partitions {
+							bts, err = z.Announcement.Partitions[za0016].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Announcement", "Partitions", za0016)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Announcement")
+							return
+						}
+					}
+				}
+			}
 		case "RevokedIdentities":
-			var zb0019 uint32
-			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RevokedIdentities")
 				return
 			}
-			if zb0019 > z84f24992limitArrays {
+			if zb0021 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokedIdentities) >= int(zb0019) {
-				z.RevokedIdentities = (z.RevokedIdentities)[:zb0019]
+			if cap(z.RevokedIdentities) >= int(zb0021) {
+				z.RevokedIdentities = (z.RevokedIdentities)[:zb0021]
 			} else {
-				z.RevokedIdentities = make([]string, zb0019)
+				z.RevokedIdentities = make([]string, zb0021)
 			}
-			for za0016 := range z.RevokedIdentities {
-				z.RevokedIdentities[za0016], bts, err = msgp.ReadStringBytes(bts)
+			for za0017 := range z.RevokedIdentities {
+				z.RevokedIdentities[za0017], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RevokedIdentities", za0016)
+					err = msgp.WrapError(err, "RevokedIdentities", za0017)
 					return
 				}
 			}
@@ -1196,9 +1381,18 @@ func (z *Delta) Msgsize() (s int) {
 	for za0015 := range z.SkippedEpochs {
 		s += 1 + 6 + z.SkippedEpochs[za0015].After.Msgsize() + 7 + z.SkippedEpochs[za0015].Before.Msgsize()
 	}
+	s += 13
+	if z.Announcement == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + z.Announcement.Epoch.Msgsize() + 11 + msgp.ArrayHeaderSize
+		for za0016 := range z.Announcement.Partitions {
+			s += z.Announcement.Partitions[za0016].Msgsize()
+		}
+	}
 	s += 18 + msgp.ArrayHeaderSize
-	for za0016 := range z.RevokedIdentities {
-		s += msgp.StringPrefixSize + len(z.RevokedIdentities[za0016])
+	for za0017 := range z.RevokedIdentities {
+		s += msgp.StringPrefixSize + len(z.RevokedIdentities[za0017])
 	}
 	return
 }

@@ -79,6 +79,18 @@ type Device struct {
 	// IsDeclaredLost means that an administrator has declared the disk lost, so no recovery waits for it. Incarnation is then
 	// LostIncarnation and belongs to no process, and IsOffline is set. The next start clears it. It needs rpc.GateTrustedQuorum.
 	IsDeclaredLost bool `msg:",omitempty"`
+	// Replaced is nil unless an empty or old disk has started in place of another. It needs rpc.GateReplacedDiskList.
+	Replaced *ReplacedDisks `msg:",omitempty"`
+}
+
+// ReplacedDisks holds, oldest first, the disks of a device whose return is recognized.
+type ReplacedDisks struct{ Disks []ReplacedDisk }
+
+// ReplacedDisk holds the last reported position of a disk, and the values for its ReturnedDisk.
+type ReplacedDisk struct {
+	Incarnation, LostIncarnation Incarnation
+	Sequence                     uint64
+	Epoch                        ring.Epoch
 }
 
 // ReturnedDisk describes a disk that lacks only what its replacements have acknowledged. It needs cluster version 3.

@@ -703,8 +703,8 @@ func (z BucketState) Msgsize() (s int) {
 func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Class == "" {
 		zb0001Len--
@@ -721,6 +721,10 @@ func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.IsDeclaredLost == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000
+	}
+	if z.Replaced == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -804,6 +808,25 @@ func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "IsDeclaredLost"
 			o = append(o, 0xae, 0x49, 0x73, 0x44, 0x65, 0x63, 0x6c, 0x61, 0x72, 0x65, 0x64, 0x4c, 0x6f, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.IsDeclaredLost)
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "Replaced"
+			o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64)
+			if z.Replaced == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 1
+				// string "Disks"
+				o = append(o, 0x81, 0xa5, 0x44, 0x69, 0x73, 0x6b, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Replaced.Disks)))
+				for za0001 := range z.Replaced.Disks {
+					o, err = z.Replaced.Disks[za0001].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Replaced", "Disks", za0001)
+						return
+					}
+				}
+			}
 		}
 	}
 	return
@@ -962,6 +985,59 @@ func (z *Device) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsDeclaredLost")
 				return
 			}
+		case "Replaced":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Replaced = nil
+			} else {
+				if z.Replaced == nil {
+					z.Replaced = new(ReplacedDisks)
+				}
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replaced")
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Replaced")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Disks":
+						var zb0007 uint32
+						zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Replaced", "Disks")
+							return
+						}
+						if cap(z.Replaced.Disks) >= int(zb0007) {
+							z.Replaced.Disks = (z.Replaced.Disks)[:zb0007]
+						} else {
+							z.Replaced.Disks = make([]ReplacedDisk, zb0007)
+						}
+						for za0001 := range z.Replaced.Disks {
+							bts, err = z.Replaced.Disks[za0001].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Replaced", "Disks", za0001)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Replaced")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -982,7 +1058,15 @@ func (z *Device) Msgsize() (s int) {
 	} else {
 		s += z.ReturnedDisk.Msgsize()
 	}
-	s += 15 + msgp.BoolSize
+	s += 15 + msgp.BoolSize + 9
+	if z.Replaced == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + msgp.ArrayHeaderSize
+		for za0001 := range z.Replaced.Disks {
+			s += z.Replaced.Disks[za0001].Msgsize()
+		}
+	}
 	return
 }
 
@@ -1476,6 +1560,172 @@ func (z *RebuildOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RebuildOrder) Msgsize() (s int) {
 	s = 1 + 9 + msgp.Uint64Size + 10 + z.Partition.Msgsize() + 6 + z.Epoch.Msgsize() + 10 + msgp.Int64Size + 7 + msgp.StringPrefixSize + len(z.Reason) + 11 + msgp.BoolSize + 11 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ReplacedDisk) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Incarnation"
+	o = append(o, 0x84, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint32(o, uint32(z.Incarnation))
+	// string "LostIncarnation"
+	o = append(o, 0xaf, 0x4c, 0x6f, 0x73, 0x74, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint32(o, uint32(z.LostIncarnation))
+	// string "Sequence"
+	o = append(o, 0xa8, 0x53, 0x65, 0x71, 0x75, 0x65, 0x6e, 0x63, 0x65)
+	o = msgp.AppendUint64(o, z.Sequence)
+	// string "Epoch"
+	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReplacedDisk) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Incarnation":
+			{
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Incarnation")
+					return
+				}
+				z.Incarnation = Incarnation(zb0002)
+			}
+		case "LostIncarnation":
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LostIncarnation")
+					return
+				}
+				z.LostIncarnation = Incarnation(zb0003)
+			}
+		case "Sequence":
+			z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sequence")
+				return
+			}
+		case "Epoch":
+			bts, err = z.Epoch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReplacedDisk) Msgsize() (s int) {
+	s = 1 + 12 + msgp.Uint32Size + 16 + msgp.Uint32Size + 9 + msgp.Uint64Size + 6 + z.Epoch.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ReplacedDisks) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Disks"
+	o = append(o, 0x81, 0xa5, 0x44, 0x69, 0x73, 0x6b, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Disks)))
+	for za0001 := range z.Disks {
+		o, err = z.Disks[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Disks", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReplacedDisks) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Disks":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disks")
+				return
+			}
+			if cap(z.Disks) >= int(zb0002) {
+				z.Disks = (z.Disks)[:zb0002]
+			} else {
+				z.Disks = make([]ReplacedDisk, zb0002)
+			}
+			for za0001 := range z.Disks {
+				bts, err = z.Disks[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Disks", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReplacedDisks) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Disks {
+		s += z.Disks[za0001].Msgsize()
+	}
 	return
 }
 

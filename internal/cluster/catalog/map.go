@@ -53,6 +53,8 @@ type Map struct {
 	NodeIDFloor ring.NodeID
 	// SkippedEpochs holds the ring epochs that each restore has skipped, from rpc.ClusterVersion3.
 	SkippedEpochs []EpochRange
+	// Announcement is the latest one, or nil before the first.
+	Announcement *CommitAnnouncement
 	// Targets is ordered by ID, and includes the removed ones.
 	Targets []*Target
 

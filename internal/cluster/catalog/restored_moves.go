@@ -1,6 +1,10 @@
 package catalog
 
-import "ringstore/internal/cluster/ring"
+import (
+	"slices"
+
+	"ringstore/internal/cluster/ring"
+)
 
 // GetRestoreEpoch returns the ring epoch of the latest restore in SkippedEpochs, or 0.
 func (m *Map) GetRestoreEpoch() ring.Epoch {
@@ -14,4 +18,13 @@ func (m *Map) GetRestoreEpoch() ring.Epoch {
 // aborted it, after which the voters of one list alone may know of the latest records.
 func (m *Map) IsRestoredMove(placement ring.Placement) bool {
 	return placement.IsJoint() && placement.Epoch < m.GetRestoreEpoch()
+}
+
+// IsCommitAnnounced reports whether the next ring epoch may commit the move of partition.
+func (m *Map) IsCommitAnnounced(partition ring.PartitionID) bool {
+	if m.Announcement == nil || m.Announcement.Epoch != m.Epoch+1 {
+		return false
+	}
+	_, found := slices.BinarySearch(m.Announcement.Partitions, partition)
+	return found
 }

@@ -100,6 +100,8 @@ type Statistics struct {
 	ScanningPartitionCount int64 `json:"scanning_partitions"`
 	// DiscardedEpochCount counts the recovering replicas that have promised a ballot of a placement that a restore has discarded.
 	DiscardedEpochCount int64 `json:"-" msg:",omitempty"`
+	// RinglessReplicaCount counts the replicas of a ring that the restored catalog lacks.
+	RinglessReplicaCount int64 `json:"-" msg:",omitempty"`
 	// PartialReplicaCount counts the replicas that have recovered without a key that they had lost.
 	PartialReplicaCount int64 `json:"-" msg:",omitempty"`
 	// UndecidedKeyCount counts the keys whose coordinators wait for a silent device.
@@ -123,6 +125,7 @@ func (s *Statistics) Add(other Statistics) {
 	s.LostObjectCount += other.LostObjectCount
 	s.ScanningPartitionCount += other.ScanningPartitionCount
 	s.DiscardedEpochCount += other.DiscardedEpochCount
+	s.RinglessReplicaCount += other.RinglessReplicaCount
 	s.PartialReplicaCount += other.PartialReplicaCount
 	s.UndecidedKeyCount += other.UndecidedKeyCount
 	s.Transitions.VersionCount += other.Transitions.VersionCount
@@ -158,6 +161,8 @@ type Heartbeat struct {
 	Witnessed []DevicePosition
 	// RestoreEpoch is that of the catalog to which each DeviceHeartbeat.ConfirmedMoves refers.
 	RestoreEpoch ring.Epoch
+	// PromisedEpoch is the highest ring.Epoch of a replica's promise, if that is above the one of a restored catalog, and otherwise 0.
+	PromisedEpoch uint32 `msg:",omitempty"`
 }
 
 // MaxDiscardedPartitionCount bounds DeviceHeartbeat.DiscardedPartitions and DeviceHeartbeat.EmptiedMoves.

@@ -646,8 +646,8 @@ func (z *DrainReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
@@ -699,6 +699,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "RestoreEpoch")
 		return
 	}
+	o = msgp.AppendUint32(o, z.PromisedEpoch)
 	return
 }
 
@@ -878,6 +879,14 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PromisedEpoch, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PromisedEpoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -904,7 +913,7 @@ func (z *Heartbeat) Msgsize() (s int) {
 	for za0003 := range z.Witnessed {
 		s += z.Witnessed[za0003].Msgsize()
 	}
-	s += z.RestoreEpoch.Msgsize()
+	s += z.RestoreEpoch.Msgsize() + msgp.Uint32Size
 	return
 }
 
@@ -2621,20 +2630,24 @@ func (z *StartedDevice) Msgsize() (s int) {
 func (z *Statistics) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.DiscardedEpochCount == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.PartialReplicaCount == 0 {
+	if z.RinglessReplicaCount == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.UndecidedKeyCount == 0 {
+	if z.PartialReplicaCount == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.UndecidedKeyCount == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2659,11 +2672,16 @@ func (z *Statistics) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt64(o, z.DiscardedEpochCount)
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "RinglessReplicaCount"
+			o = append(o, 0xb4, 0x52, 0x69, 0x6e, 0x67, 0x6c, 0x65, 0x73, 0x73, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+			o = msgp.AppendInt64(o, z.RinglessReplicaCount)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "PartialReplicaCount"
 			o = append(o, 0xb3, 0x50, 0x61, 0x72, 0x74, 0x69, 0x61, 0x6c, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 			o = msgp.AppendInt64(o, z.PartialReplicaCount)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "UndecidedKeyCount"
 			o = append(o, 0xb1, 0x55, 0x6e, 0x64, 0x65, 0x63, 0x69, 0x64, 0x65, 0x64, 0x4b, 0x65, 0x79, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 			o = msgp.AppendInt64(o, z.UndecidedKeyCount)
@@ -2763,6 +2781,12 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DiscardedEpochCount")
 				return
 			}
+		case "RinglessReplicaCount":
+			z.RinglessReplicaCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RinglessReplicaCount")
+				return
+			}
 		case "PartialReplicaCount":
 			z.PartialReplicaCount, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -2834,7 +2858,7 @@ func (z *Statistics) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Statistics) Msgsize() (s int) {
-	s = 1 + 25 + msgp.Int64Size + 20 + msgp.Int64Size + 16 + msgp.Int64Size + 23 + msgp.Int64Size + 20 + msgp.Int64Size + 20 + msgp.Int64Size + 18 + msgp.Int64Size + 12 + 1 + 13 + msgp.Int64Size + 10 + msgp.Int64Size + 17 + msgp.Int64Size
+	s = 1 + 25 + msgp.Int64Size + 20 + msgp.Int64Size + 16 + msgp.Int64Size + 23 + msgp.Int64Size + 20 + msgp.Int64Size + 21 + msgp.Int64Size + 20 + msgp.Int64Size + 18 + msgp.Int64Size + 12 + 1 + 13 + msgp.Int64Size + 10 + msgp.Int64Size + 17 + msgp.Int64Size
 	return
 }
 

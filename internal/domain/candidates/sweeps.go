@@ -35,7 +35,12 @@ func (d *device) planPages(m *catalog.Map, c *jobs.CopyIterator, scopes passScop
 	plan.Finish = func(served *removal.Outcome) error { return d.markUnsettledTargets(served, plan.Targets, scopes) }
 	for copyCount, byteCount := 0, 0; len(c.Partitions) > 0 && copyCount < removal.PlanSize/2 && byteCount < planByteCount &&
 		len(plan.Targets) < removal.PlanTargetCount; {
-		placement, _ := m.FindPlacement(c.Partitions[0])
+		placement, found := m.FindPlacement(c.Partitions[0])
+		if !found {
+			// A restored catalog may predate the ring.
+			c.SkipPartition()
+			continue
+		}
 		if placement.IsJoint() {
 			c.SkipPartition()
 			d.markCopies(placement.Partition, scopes.getSelection(placement.Partition))

@@ -38,6 +38,9 @@ type Sender struct {
 }
 
 func (s *Sender) sendMessage(m *catalog.Map, changes Changes) (reply batchReply, _ error) {
+	if bucket := m.FindBucket(s.Bucket); bucket.GetUnconfirmed().HasImport {
+		return reply, fmt.Errorf("the link of bucket=%q is from a restored backup: review it with `ringstore controller confirm`", bucket.Name)
+	}
 	changes.Link, changes.Protocol = m.FindBucket(s.Bucket).Import.Link.ID, SelectProtocol(m)
 	// The generated encoder of a struct of plain fields cannot fail.
 	message, _ := changes.MarshalMsg(nil)

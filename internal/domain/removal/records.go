@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
+	"ringstore/internal/transport/rpc"
 )
 
 // PlanRecords returns the evidence of job for one replica, or nil.
@@ -32,7 +33,12 @@ func (r *removal) removeRecords() error {
 		if err == nil && plan != nil && plan.Incarnation() == d.Incarnation && !d.Store.Status().IsOffline {
 			plans, devices = append(plans, plan), append(devices, d)
 			for _, key := range plan.Keys() {
-				volumes.addObject(key.Bucket(), 0)
+				bucket := key.Bucket()
+				// The controllers refuse a bucket that a restore has dropped. A checkpoint is the evidence, whichever bucket has the record.
+				if r.m.IsBucketDropped(bucket) && r.m.ClusterVersion.Permits(rpc.GateEvents) {
+					bucket = catalog.QueueBucket
+				}
+				volumes.addObject(bucket, 0)
 				recordCount++
 			}
 		}

@@ -129,7 +129,7 @@ func (p *trashPlanner) FillPlan(m *catalog.Map, plan *PendingPlan) (err error) {
 	plan.abandoned = map[blob.ID]bool{}
 	for nameCount := 0; len(p.window) > 0 && nameCount < PlanSize && len(plan.Targets) < PlanTargetCount; p.window = p.window[1:] {
 		entry := p.window[0]
-		if placement, _ := m.FindPlacement(entry.Partition); placement.IsJoint() {
+		if placement, found := m.FindPlacement(entry.Partition); !found || placement.IsJoint() {
 			continue
 		}
 		if len(planned) == 0 || planned[len(planned)-1].Partition != entry.Partition {

@@ -55,6 +55,9 @@ func (s *Server) finishDrain(m *catalog.Map, disk register.Disk) error {
 	slices.Sort(partitions)
 	var states []*drainState
 	for _, partition := range slices.Compact(partitions) {
+		if !m.HasRing(partition.Policy()) {
+			return rpc.Errorf(rpc.CodeConflict, "device=%d holds partition=%v, whose ring the restored catalog lacks", disk.ID, partition)
+		}
 		key, scope := replicaKey{disk.ID, partition}, makeEvidenceScope(m, partition)
 		if state := s.drains[key]; state == nil || state.scope != scope || state.incarnation != disk.Incarnation {
 			placement, _ := m.FindPlacement(partition)

@@ -10,8 +10,9 @@ import (
 )
 
 // mayLackAnchors reports whether an object may reference a blob that has no live anchor. A rebuild of a cold partition can
-// lose an anchor, and one of a hot partition can lose the update after which an anchor was released.
-func mayLackAnchors(m *catalog.Map) bool { return len(m.RebuildOrders) > 0 }
+// lose an anchor, and one of a hot partition can lose the update after which an anchor was released. A restore can lose the cold
+// ring, whose successor starts without records.
+func mayLackAnchors(m *catalog.Map) bool { return len(m.RebuildOrders) > 0 || m.GetRestoreEpoch() > 0 }
 
 // addLostAnchors completes entries, the live records in [cursor, next), with an Entry without a record for each other anchor key
 // that owns a fragment. It shortens the page if there are many. An empty next is the end of the partition.

@@ -24,7 +24,10 @@ func isEpochDiscarded(m *catalog.Map, placement ring.Placement, promise version.
 
 // checkEpochNotDiscarded keeps the voters of an outdated list from serving reads or electing a coordinator, also in a later epoch.
 func checkEpochNotDiscarded(d destination) error {
-	if promise := d.visible.Load().promise; isEpochDiscarded(d.m, d.placement, promise) {
+	promise := d.visible.Load().promise
+	// The controllers skip such an epoch once a heartbeat has reported it. If d.m is merely old, so is the placement of the request.
+	isUnknown := d.m.GetRestoreEpoch() > 0 && promise.Epoch > d.m.Epoch
+	if isUnknown || isEpochDiscarded(d.m, d.placement, promise) {
 		return rpc.Errorf(rpc.CodeRecovering, "a restore has discarded the epoch of ballot=%v, so partition=%v needs a rebuild order",
 			promise, d.partition)
 	}
@@ -53,6 +56,27 @@ func (s *Server) ListDiscardedPartitions() map[ring.DeviceID][]ring.PartitionID 
 		partitions[r.device.ID] = append(partitions[r.device.ID], r.partition)
 	}
 	return partitions
+}
+
+// FindUnknownEpoch returns the highest promised epoch if a restore has left the catalog below it, and otherwise 0.
+func (s *Server) FindUnknownEpoch() (highest ring.Epoch) {
+	m := s.environment.Maps.Current()
+	if m.GetRestoreEpoch() == 0 {
+		return 0
+	}
+	for _, r := range s.listReplicas(func(r *replica) bool { return r.visible.Load().promise.Epoch > m.Epoch }) {
+		highest = max(highest, r.visible.Load().promise.Epoch)
+	}
+	return highest
+}
+
+// CountRinglessReplicas counts the replicas with a promise whose ring was created after the backup of the restored catalog.
+func (s *Server) CountRinglessReplicas() int {
+	m := s.environment.Maps.Current()
+	if m.GetRestoreEpoch() == 0 || !slices.Contains(m.Rings[:], nil) {
+		return 0
+	}
+	return len(s.listReplicas(func(r *replica) bool { return !m.HasRing(r.partition.Policy()) && !r.visible.Load().promise.IsZero() }))
 }
 
 // ListConfirmedMoves returns, in order, the moves from before the restore at restoreEpoch in which each device is an active voter

@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/service/controller/scheduler"
 	"ringstore/internal/service/controller/state"
+	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -40,6 +41,7 @@ func (l *leader) runRebalancer() {
 	var idleUnreported []ring.DeviceID
 	var nextEpochAt time.Time
 	for delay := time.Duration(0); sched.SleepContext(l.lifetime, delay); {
+		l.skipPromisedEpoch()
 		input, startedAt := l.getSchedulerInput(), time.Now()
 		delay = rebalancePollInterval
 		isUnchanged := input.Map.Revision == idleRevision && maps.EqualFunc(input.DiscardedPartitions, idleDiscarded, slices.Equal) &&
@@ -105,10 +107,37 @@ func (l *leader) advanceRings(planner *scheduler.Scheduler, input scheduler.Inpu
 	if len(change.NewRings) == 0 && l.waitForWitnesses(input.Map.Revision, propagationTimeout) != nil {
 		return false, errEpochDeferred
 	}
+	if err := l.announceCommits(input.Map, change); err != nil {
+		return false, err
+	}
 	if _, err = l.proposeWithoutPermits(state.Command{Epoch: change}); err == nil {
 		l.progress.Store(progress)
 	}
 	return err == nil, err
+}
+
+// announceCommits returns once the witnesses know which moves of m change commits. They must hold m.
+func (l *leader) announceCommits(m *catalog.Map, change *state.EpochChange) error {
+	announcement := state.PlanAnnouncement(m, change)
+	if announcement == nil {
+		return nil
+	}
+	result, err := l.propose(state.Command{Announce: announcement})
+	if err == nil && l.waitForWitnesses(result.Revision, permitWitnessTimeout) != nil {
+		return errEpochDeferred
+	}
+	return err
+}
+
+// skipPromisedEpoch corrects a restore whose ring epoch, which follows the leader's clock, is below one of the lost controllers.
+func (l *leader) skipPromisedEpoch() {
+	promised := accessState(l, func(*state.State) ring.Epoch { return l.monitor.FindPromisedEpoch() })
+	m := l.machine.getMap()
+	if promised <= m.Epoch || m.GetRestoreEpoch() == 0 || !m.ClusterVersion.Permits(rpc.GatePromisedEpoch) || l.checkTrusted() != nil {
+		return
+	}
+	_, err := l.proposeWithoutPermits(state.Command{PromisedEpoch: uint32(promised)})
+	l.logger.Warn("a disk names a later ring epoch than the restored catalog", "promised_epoch", promised, "epoch", m.Epoch, "error", err)
 }
 
 // waitForPlan returns once the scheduler has seen revision and created the rings that it allows.

@@ -185,7 +185,8 @@ func (s *Services) MakeHeartbeat(disks *DiskSet) controlapi.Heartbeat {
 	heartbeat.Statistics.RecoveringPartitionCount = int64(s.Records.Statistics().RecoveringCount)
 	discarded, emptied := s.Records.ListDiscardedPartitions(), s.Records.ListEmptiedMoves()
 	confirmed, restoreEpoch := s.Records.ListConfirmedMoves()
-	heartbeat.RestoreEpoch = restoreEpoch
+	heartbeat.RestoreEpoch, heartbeat.PromisedEpoch = restoreEpoch, uint32(s.Records.FindUnknownEpoch())
+	heartbeat.Statistics.RinglessReplicaCount = int64(s.Records.CountRinglessReplicas())
 	for index, entry := range heartbeat.Devices {
 		partitions := discarded[entry.Device]
 		heartbeat.Statistics.DiscardedEpochCount += int64(len(partitions))

@@ -51,6 +51,7 @@ func (t *transaction) recoverClusterTime(seenTime int64) {
 		t.persistent.ClusterTime = seenTime
 		t.recordTimeGap(size)
 		t.persistent.discardOutdatedGrants(t.delta.Revision)
+		t.loadReplacedDisks()
 		t.chargeLostRemovals()
 	}
 }

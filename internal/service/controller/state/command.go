@@ -45,6 +45,10 @@ type Command struct {
 	Permit       *controlapi.PermitRequest  `msg:",omitempty"`
 	Tick         *Tick                      `msg:",omitempty"`
 	Epoch        *EpochChange               `msg:",omitempty"`
+	// Announce precedes the Epoch that commits moves. It needs rpc.GateCommitAnnouncement.
+	Announce *catalog.CommitAnnouncement `msg:",omitempty"`
+	// PromisedEpoch is a ring.Epoch that a disk has promised, and that a restore has not passed. It needs rpc.GatePromisedEpoch.
+	PromisedEpoch uint32 `msg:",omitempty"`
 	// Controllers holds the new addresses, and the version of the set that they replace. With Restore, it is the set of the Raft group.
 	Controllers *catalog.ControllerSet `msg:",omitempty"`
 	// Traffic needs rpc.GateTrafficAccounting.

@@ -14,8 +14,8 @@ import (
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(30)
-	var zb0001Mask uint32 /* 30 bits */
+	zb0001Len := uint32(32)
+	var zb0001Mask uint32 /* 32 bits */
 	_ = zb0001Mask
 	if z.Administrator == "" {
 		zb0001Len--
@@ -77,49 +77,57 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Controllers == nil {
+	if z.Announce == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Traffic == nil {
+	if z.PromisedEpoch == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Rotate == nil {
+	if z.Controllers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Fork == nil {
+	if z.Traffic == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.SeenClusterTime == 0 {
+	if z.Rotate == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.ActivateVersion == 0 {
+	if z.Fork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.BarrierRevision == 0 {
+	if z.SeenClusterTime == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.ResumeHistory == false {
+	if z.ActivateVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.ComputeDigest == false {
+	if z.BarrierRevision == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Restore == nil {
+	if z.ResumeHistory == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Participants == nil {
+	if z.ComputeDigest == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
+	}
+	if z.Restore == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
+	}
+	if z.Participants == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -317,6 +325,24 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "Announce"
+			o = append(o, 0xa8, 0x41, 0x6e, 0x6e, 0x6f, 0x75, 0x6e, 0x63, 0x65)
+			if z.Announce == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Announce.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Announce")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "PromisedEpoch"
+			o = append(o, 0xad, 0x50, 0x72, 0x6f, 0x6d, 0x69, 0x73, 0x65, 0x64, 0x45, 0x70, 0x6f, 0x63, 0x68)
+			o = msgp.AppendUint32(o, z.PromisedEpoch)
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Controllers"
 			o = append(o, 0xab, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72, 0x73)
 			if z.Controllers == nil {
@@ -329,7 +355,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Traffic"
 			o = append(o, 0xa7, 0x54, 0x72, 0x61, 0x66, 0x66, 0x69, 0x63)
 			if z.Traffic == nil {
@@ -342,7 +368,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Rotate"
 			o = append(o, 0xa6, 0x52, 0x6f, 0x74, 0x61, 0x74, 0x65)
 			if z.Rotate == nil {
@@ -355,7 +381,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Fork"
 			o = append(o, 0xa4, 0x46, 0x6f, 0x72, 0x6b)
 			if z.Fork == nil {
@@ -374,37 +400,37 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Fork.Hash)
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "SeenClusterTime"
 			o = append(o, 0xaf, 0x53, 0x65, 0x65, 0x6e, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x54, 0x69, 0x6d, 0x65)
 			o = msgp.AppendInt64(o, z.SeenClusterTime)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "ActivateVersion"
 			o = append(o, 0xaf, 0x41, 0x63, 0x74, 0x69, 0x76, 0x61, 0x74, 0x65, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint8(o, z.ActivateVersion)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "BarrierRevision"
 			o = append(o, 0xaf, 0x42, 0x61, 0x72, 0x72, 0x69, 0x65, 0x72, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint64(o, z.BarrierRevision)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "ResumeHistory"
 			o = append(o, 0xad, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x48, 0x69, 0x73, 0x74, 0x6f, 0x72, 0x79)
 			o = msgp.AppendBool(o, z.ResumeHistory)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "ComputeDigest"
 			o = append(o, 0xad, 0x43, 0x6f, 0x6d, 0x70, 0x75, 0x74, 0x65, 0x44, 0x69, 0x67, 0x65, 0x73, 0x74)
 			o = msgp.AppendBool(o, z.ComputeDigest)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Restore"
 			o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
 			o = msgp.AppendBytes(o, z.Restore)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Participants"
 			o = append(o, 0xac, 0x50, 0x61, 0x72, 0x74, 0x69, 0x63, 0x69, 0x70, 0x61, 0x6e, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Participants)))
@@ -686,6 +712,29 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Announce":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Announce = nil
+			} else {
+				if z.Announce == nil {
+					z.Announce = new(catalog.CommitAnnouncement)
+				}
+				bts, err = z.Announce.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Announce")
+					return
+				}
+			}
+		case "PromisedEpoch":
+			z.PromisedEpoch, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PromisedEpoch")
+				return
+			}
 		case "Controllers":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -922,7 +971,13 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Epoch.Msgsize()
 	}
-	s += 12
+	s += 9
+	if z.Announce == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Announce.Msgsize()
+	}
+	s += 14 + msgp.Uint32Size + 12
 	if z.Controllers == nil {
 		s += msgp.NilSize
 	} else {

@@ -72,6 +72,7 @@ func (t *transaction) startDevices(start *Start) error {
 		}
 		if started.HasLostData {
 			device.ReturnedDisk = t.recordReplacement(&device, found.Position, isDamaged)
+			device.Replaced = t.describeReplacedDisks(device.ID)
 			device.LostIncarnation = started.Incarnation
 			delete(t.persistent.UncleanStarts, device.ID)
 		}

@@ -51,3 +51,34 @@ func (t *transaction) recordReplacement(started *catalog.Device, found controlap
 	}
 	return nil
 }
+
+// describeReplacedDisks returns the Device.Replaced of id.
+func (t *transaction) describeReplacedDisks(id ring.DeviceID) *catalog.ReplacedDisks {
+	if len(t.persistent.ReplacedDisks[id]) == 0 || !t.current.ClusterVersion.Permits(rpc.GateReplacedDiskList) {
+		return nil
+	}
+	described := new(catalog.ReplacedDisks)
+	for _, disk := range t.persistent.ReplacedDisks[id] {
+		described.Disks = append(described.Disks, catalog.ReplacedDisk{
+			Incarnation: disk.Position.Incarnation, Sequence: disk.Position.Sequence, LostIncarnation: disk.LostIncarnation, Epoch: disk.Epoch,
+		})
+	}
+	return described
+}
+
+// loadReplacedDisks takes the replaced disks from the catalog, after discardOutdatedGrants. Each start takes a revision, which a
+// quorum stores before the disk votes, so a catalog that the nodes confirm has the current ones.
+func (s *State) loadReplacedDisks() {
+	for device := range s.current.AllDevices() {
+		if device.Replaced == nil {
+			continue
+		}
+		if s.persistent.ReplacedDisks == nil {
+			s.persistent.ReplacedDisks = map[ring.DeviceID][]replacedDisk{}
+		}
+		for _, disk := range device.Replaced.Disks {
+			position := controlapi.Position{Incarnation: disk.Incarnation, Sequence: disk.Sequence}
+			s.persistent.ReplacedDisks[device.ID] = append(s.persistent.ReplacedDisks[device.ID], replacedDisk{position, disk.LostIncarnation, disk.Epoch})
+		}
+	}
+}

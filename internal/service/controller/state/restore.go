@@ -34,6 +34,11 @@ func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map
 	backup.addMissingGap(snapshot)
 	snapshot.Epoch = backup.selectRestoreEpoch(newest.Epoch)
 	snapshot.SkippedEpochs = append(slices.Clip(snapshot.SkippedEpochs), catalog.EpochRange{After: newest.Epoch, Before: snapshot.Epoch})
+	if !backup.isUnconfirmed {
+		if err := renewUncommittedMoves(snapshot, newest); err != nil {
+			return nil, err
+		}
+	}
 	snapshot.NodeIDFloor = max(snapshot.NodeIDFloor, uint32(backup.nodeIDFloor))
 	snapshot.Hashes = nil
 	backup.discardForeignPositions(newest)
@@ -73,6 +78,7 @@ func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map
 	persistent.IncarnationFloor += incarnationGap
 	persistent.CachedResults, persistent.ForkEvidence = nil, ""
 	persistent.discardOutdatedGrants(restored.Revision)
+	backup.loadReplacedDisks()
 	return backup.Snapshot().Encode(), nil
 }
 

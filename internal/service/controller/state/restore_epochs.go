@@ -39,3 +39,12 @@ func (t *transaction) recordEarlierRestore() {
 		t.editCatalog().SkippedEpochs = []catalog.EpochRange{{After: epoch - epochGap, Before: epoch}}
 	}
 }
+
+// skipPromisedEpoch extends the latest restore past promised, which the lost controllers had issued. Its voters then recognize it as discarded.
+func (t *transaction) skipPromisedEpoch(promised ring.Epoch) {
+	if promised > t.current.Epoch {
+		delta := t.editCatalog()
+		delta.Epoch = promised + epochGap
+		delta.SkippedEpochs = []catalog.EpochRange{{After: t.current.Epoch, Before: delta.Epoch}}
+	}
+}

@@ -8,8 +8,8 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/service/controller/state"
 	"ringstore/internal/service/controller/state/statetest"
-	"ringstore/internal/testing/testutil"
 )
 
 func TestRestorePassesTheEpochsOfRestoresThatSkippedAFullGap(t *testing.T) {
@@ -20,12 +20,12 @@ func TestRestorePassesTheEpochsOfRestoresThatSkippedAFullGap(t *testing.T) {
 	startReversal(d, 0)
 	issued := d.Map().Epoch
 	restoreAtTime(d, backup, nil, time.Hour+time.Minute)
-	testutil.ExpectFailure(t, "a restore without node catalogs stays below an issued ring epoch", d.Map().GetRestoreEpoch() < issued)
-
-	restoreAtTime(d, backup, d.Map(), time.Hour+10*time.Minute)
+	for range 2 {
+		d.Execute(state.Command{PromisedEpoch: uint32(issued)}, 0)
+	}
 	isSkipped := func(skipped catalog.EpochRange) bool { return skipped.After < issued && issued < skipped.Before }
-	if skipped := d.Map().SkippedEpochs; !slices.ContainsFunc(skipped, isSkipped) {
-		t.Errorf("skipped_epochs=%v after a later restore, expected a range with issued_epoch=%d", skipped, issued)
+	if skipped := d.Map().SkippedEpochs; len(skipped) != 2 || !slices.ContainsFunc(skipped, isSkipped) || d.Map().Epoch <= issued {
+		t.Errorf("skipped_epochs=%v after the report of a disk, expected a second range with issued_epoch=%d", skipped, issued)
 	}
 }
 

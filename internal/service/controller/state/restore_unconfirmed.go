@@ -27,6 +27,13 @@ func (s *State) suspendOrders(snapshot *catalog.Delta) {
 		}
 	}
 	clear(s.persistent.AllowedPurges)
+	// A replaced disk may have returned and voted since, and a copy of it would then pass for it.
+	for index, device := range snapshot.Devices {
+		if device.Replaced != nil {
+			snapshot.Devices[index] = new(*device)
+			snapshot.Devices[index].Replaced = nil
+		}
+	}
 }
 
 func suspendBucket(bucket catalog.Bucket, revision catalog.Revision) *catalog.Bucket {

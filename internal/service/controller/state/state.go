@@ -271,6 +271,12 @@ func (t *transaction) execute() error {
 		return t.grantPermit(c.Permit)
 	case c.Epoch != nil:
 		return t.changeEpoch(c.Epoch)
+	case c.Announce != nil:
+		t.editCatalog().Announcement = c.Announce
+		return nil
+	case c.PromisedEpoch != 0:
+		t.skipPromisedEpoch(ring.Epoch(c.PromisedEpoch))
+		return nil
 	}
 	return rpc.Errorf(rpc.CodeInvalid, "the command holds no operation")
 }
