@@ -15,6 +15,7 @@ var siteHistoryGroups = []mutationGroup{
 		{"undone-marker-stays-removed", "domain/object/machine", "noteRestore", "mark.addRemoved(marker)", "_ = marker"},
 		{"restore-skips-mirrored-delete", "domain/object/machine", "planBelow", "!p.UndoesMirroredDeletes", "false"},
 		{"restore-skips-earlier-copy", "domain/object/machine", "noteImportedVersion", "condition.TrashedTimestamp != 0", "false"},
+		{"restore-doubles-no-version", "domain/object/machine", "planBelow", "case isOutdated[index]:", "case isOutdated[index] && false:"},
 		{"restored-version-has-failed", "domain/object/machine", "appendVersion", "p.Link != nil", "false"},
 	}},
 	{[]string{"internal/domain/object"}, []mutation{

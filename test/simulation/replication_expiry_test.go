@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/object"
 )
 
@@ -196,12 +198,49 @@ func TestRestoreAtReplicaSkipsExpiredVersionThatClientHasDeleted(t *testing.T) {
 
 func TestVersionRestoredFromTrashOlderThanLinkHasFailed(t *testing.T) {
 	s := newHistoryScenario(t)
+	s.applyChange(controlapi.AdminChange{ChangeImport: &controlapi.ImportChange{Bucket: s.sites.buckets[0], Finishes: true}})
+	s.world.RunFor(10 * time.Second)
 	expired, current := s.addVersion(0), s.addVersion(0)
 	s.expireAt(0, 0, 1, current)
-	s.replaceLink()
+	s.linkSite(0, "link")
+	s.world.RunFor(10 * time.Second)
 	s.site.requireStatus(0, s.addVersion(0), "COMPLETED")
 	s.restoreTrash(0)
 	s.site.requireStatus(0, expired, "FAILED")
+}
+
+func TestRestoreAfterPurgeAndNewLinkDoublesNoVersion(t *testing.T) {
+	s := newHistoryScenario(t)
+	id := s.addVersion(0)
+	s.waitForSite(1)
+	s.applyChange(controlapi.AdminChange{ChangeSettings: []string{"purge-grace=1s"}})
+	selector := &controlapi.PurgeSelector{Bucket: s.sites.buckets[1]}
+	s.applyChange(controlapi.AdminChange{OrderPurge: selector})
+	s.runUntil(time.Minute, func() error {
+		if len(s.site.readChosenValue(1).Trash) == 0 {
+			return errors.New("the version is not purged")
+		}
+		return nil
+	})
+	s.applyChange(controlapi.AdminChange{CancelPurge: selector})
+	s.linkSite(1, "link")
+	s.waitForSite(1)
+	s.restoreTrash(1)
+	s.waitForBothSites(id)
+}
+
+// The former primary's write has expired before it was replicated, and counts as replicated afterwards.
+func TestExpiredWriteBlocksNoLaterAdoption(t *testing.T) {
+	s := newHistoryScenario(t)
+	s.failOver()
+	s.addWrite(s.putMarker, 0, siteKey)
+	s.expireAt(0, 1, 1)
+	s.failBack()
+	s.sites.isCut = true
+	id := s.addVersion(1)
+	s.failOver()
+	s.failBack()
+	s.waitForBothSites(id)
 }
 
 func TestMarksOfEarlierLinkAreVoid(t *testing.T) {

@@ -15,6 +15,13 @@ func TestSimulationWithDivergedHistories(t *testing.T) {
 	simtest.RunSeeds(t, 8, runHistorySimulation, "site.deleted", "site.failover")
 }
 
+// hasExpiredDivergedWrite reports whether a write of the new primary has expired before the failback. Without the versions above
+// it, the former primary's would be conflicts.
+func (m *historyModel) hasExpiredDivergedWrite(site int, name string, versions []object.Info) bool {
+	isExpired := func(write *modelWrite) bool { return !write.isDeleted && !containsVersion(versions, write.id) }
+	return m.divergedCounts != nil && site == m.primary && slices.ContainsFunc(m.writes[name][m.divergedCounts[name]:], isExpired)
+}
+
 // runClients lets clients use the primaries for dayCount lifecycle days. They are idle in a share of the runs, so that only rules act.
 func (m *historyModel) runClients(dayCount int) {
 	rate := sim.DrawElement(m.world, 0, 0.15, 0.6)
@@ -26,7 +33,7 @@ func (m *historyModel) runClients(dayCount int) {
 		versions := slices.DeleteFunc(m.listVersions(site, name), func(info object.Info) bool { return info.IsExpiry })
 		switch action := m.world.Random.IntN(10); {
 		case !m.world.DrawBool(rate):
-		case action < 4 && len(versions) > 0:
+		case action < 4 && len(versions) > 0 && !m.hasExpiredDivergedWrite(site, name, versions):
 			m.deleteWrite(site, name, sim.DrawElement(m.world, versions[0], sim.DrawElement(m.world, versions...)).VersionID)
 		case action < 6:
 			m.addWrite(m.putMarker, site, name)

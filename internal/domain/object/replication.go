@@ -14,7 +14,7 @@ type History struct {
 	Versions []SourceVersion
 	// ExpiredWrite is the source digest of the key's latest PUT or DELETE if a lifecycle rule has removed that, and otherwise 0.
 	ExpiredWrite uint64
-	// newest is the Timestamp of the last version, and mark that of the record.
+	// newest is the Timestamp of the last version or of ExpiredWrite, and mark that of the record.
 	newest int64
 	mark   *machine.ImportMark
 }
@@ -48,8 +48,9 @@ func (s *Service) ReadHistory(key catalog.Key) (history History, _ error) {
 			ETag: version.FormatETag(), IsExpiry: version.IsExpiryMarker(),
 		})
 	}
+	history.newest, history.mark = writtenAt, value.ImportMark
 	if current := value.FindCurrent(); current != nil {
-		history.newest, history.mark = current.Timestamp, value.ImportMark
+		history.newest = max(current.Timestamp, writtenAt)
 	}
 	return history, err
 }
