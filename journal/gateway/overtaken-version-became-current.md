@@ -10,4 +10,4 @@ because versioning may have been enabled meanwhile.
 **Cost.** This changes a documented behavior: after a stall of over 600 ms, waiting clients of a busy versioned key must retry.
 `TestOvertakenPutPrecedesNextOverwrite` asserted the noncurrent version. It now makes the same checks without versioning.
 
-**Test.** `TestOvertakenPutAddsNoVersion`.
+**Tests.** `TestOvertakenPutAddsNoVersion` and `TestOvertakenPutAddsNoVersionAfterVersioningIsEnabled`.

@@ -17,4 +17,4 @@ the write that it checks, and stamps with the highest of the last minute. If the
 
 **What remains.** The previous coordinator may have been cut off from the controllers for over a minute, and have missed the step.
 
-**Tests.** `TestStepOfReferenceTimeHidesNoReclaimedTombstone`, `TestDelayedWriteUndoesNoLaterWrite` and `TestArrivalFromClockThatFellBehindRefusesDelayedWrite`.
+**Tests.** `TestStepOfReferenceTimeHidesNoReclaimedTombstone`, `TestStepOfReferenceTimeDuringRestartHidesNoWrite`, `TestDelayedWriteUndoesNoLaterWrite` and `TestArrivalFromClockThatFellBehindRefusesDelayedWrite`.

@@ -59,6 +59,7 @@ func writeLossPlan(writer io.Writer, plan *admin.LossPlan) {
 	}
 	fmt.Fprintf(writer, "\nThese devices vote in %d partitions, each of which keeps a quorum of intact voters.\n", plan.PartitionCount)
 	fmt.Fprintln(writer, "A declaration cannot be undone: a disk that returns afterwards counts as old, and is refilled.")
+	fmt.Fprintln(writer, "A key that waits for these devices gets its last write, even one that failed before its access was revoked.")
 	if len(plan.PartitionsAtRisk) == 0 {
 		fmt.Fprintln(writer, "\nNo partition waits for these devices.")
 		return

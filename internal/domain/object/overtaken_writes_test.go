@@ -1,6 +1,7 @@
 package object
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -45,29 +46,46 @@ func TestOvertakenPutPrecedesNextOverwrite(t *testing.T) {
 
 // A noncurrent version would become current after the deletion of the next one.
 func TestOvertakenPutAddsNoVersion(t *testing.T) {
-	for name, isEnabledDuringWait := range map[string]bool{"enabled before": false, "enabled during the wait": true} {
-		t.Run(name, func(t *testing.T) {
-			runWithBothPolicies(t, func(t *testing.T, f *fixture) {
-				if !isEnabledDuringWait {
-					f.updateBucket(setVersioning(VersioningEnabled))
-				}
-				current := f.makeData(100)
-				finishPut := f.startOvertakenPut(f.makeData(100), current)
-				if isEnabledDuringWait {
-					f.updateBucket(setVersioning(VersioningEnabled))
-				} else {
-					startedAt := f.runtime.Now()
-					_, _ = finishPut() // The result is checked below.
-					checkEqual(t, "wait for the refusal", f.runtime.Now().Sub(startedAt), 0)
-				}
-				next := testutil.MustSucceed(f.gateway.Put(PutInput{Target: f.receiveRequest(), Payload: makePayload(f.makeData(100))}))
-				_, err := finishPut()
-				checkCode(t, err, CodeSlowDown)
-				testutil.MustSucceed(f.gateway.Delete(DeleteInput{Target: f.receiveRequest(), VersionID: next.VersionID}))
-				f.checkContents(GetInput{}, current)
-			})
-		})
-	}
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		f.updateBucket(setVersioning(VersioningEnabled))
+		finishPut := f.startOvertakenPut(f.makeData(100), f.makeData(100))
+		startedAt := f.runtime.Now()
+		_, err := finishPut()
+		checkCode(t, err, CodeSlowDown)
+		checkEqual(t, "wait for the refusal", f.runtime.Now().Sub(startedAt), 0)
+		testutil.MustSucceed(f.gateway.Put(PutInput{Target: f.receiveRequest(), Payload: makePayload(f.makeData(100))}))
+		checkEqual(t, "version_count", len(f.readValue().Versions), 2)
+	})
+}
+
+// delayedReader sleeps before each read.
+type delayedReader struct {
+	io.Reader
+	runtime sched.Runtime
+	delay   time.Duration
+}
+
+func (r delayedReader) Read(destination []byte) (int, error) {
+	r.runtime.Sleep(r.delay)
+	return r.Reader.Read(destination)
+}
+
+// The overwrites begin before the change. The first makes the waiting write repeat its attempt under the new configuration.
+func TestOvertakenPutAddsNoVersionAfterVersioningIsEnabled(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		finishPut := f.startOvertakenPut(f.makeData(100), f.makeData(100))
+		for _, delay := range []time.Duration{time.Second, 2 * time.Second} {
+			input := PutInput{Target: f.receiveRequest(), Payload: makePayload(f.makeData(100))}
+			input.Payload.Reader = delayedReader{input.Payload.Reader, f.runtime, delay}
+			f.runtime.Go(func() { testutil.MustSucceed(f.gateway.Put(input)) })
+		}
+		f.runtime.Sleep(time.Millisecond)
+		f.updateBucket(setVersioning(VersioningEnabled))
+		_, err := finishPut()
+		checkCode(t, err, CodeSlowDown)
+		f.runtime.Sleep(5 * time.Second)
+		checkEqual(t, "version_count", len(f.readValue().Versions), 3)
+	})
 }
 
 // A key with one write per second has a gap of 3 s in 5% of the cases.

@@ -116,27 +116,41 @@ func TestAbsentKeyInheritsTimeOfReclaimedTombstone(t *testing.T) {
 }
 
 func TestStepOfReferenceTimeHidesNoReclaimedTombstone(t *testing.T) {
-	for name, restartedNodes := range map[string][]ring.NodeID{"same processes": nil, "restart": {1, 2, 3}} {
-		t.Run(name, func(t *testing.T) {
-			c := newScriptedCluster(t, swapMachine{})
-			c.setReferenceOffset(-5 * time.Second)
-			c.World.RunFor(2 * time.Minute)
-			abandoned := c.receiveRequest()
-			c.World.RunFor(time.Second)
-			c.requireCommitCode(c.receiveRequest(), 0, 0)
-			c.requireNoError(c.takeCheckpoint())
-			for _, id := range []ring.NodeID{1, 2, 3} {
-				c.removeRecords(id)
-			}
-			c.World.RunFor(5 * time.Second)
-			c.restartProcesses(restartedNodes...)
-			c.setReferenceOffset(0)
-			c.World.RunFor(5 * time.Second)
-			c.requireCommitCode(abandoned, 1, rpc.CodeOverloaded)
-			c.requireValue(firstKey, 0)
-			c.requireCommitCode(c.receiveRequest(), 2, 0)
-		})
+	c := newScriptedCluster(t, swapMachine{})
+	abandoned := c.receiveRequest()
+	c.World.RunFor(time.Second)
+	c.requireCommitCode(c.receiveRequest(), 0, 0)
+	c.requireNoError(c.takeCheckpoint())
+	for _, id := range []ring.NodeID{1, 2, 3} {
+		c.removeRecords(id)
 	}
+	c.setReferenceOffset(5 * time.Second)
+	c.World.RunFor(5 * time.Second)
+	c.requireCommitCode(abandoned, 1, rpc.CodeOverloaded)
+	c.requireValue(firstKey, 0)
+	c.requireCommitCode(c.receiveRequest(), 2, 0)
+}
+
+// The new processes have only seen the reference time after its step.
+func TestStepOfReferenceTimeDuringRestartHidesNoWrite(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.setReferenceOffset(-5 * time.Second)
+	c.World.RunFor(2 * time.Minute)
+	abandoned := c.receiveRequest()
+	c.World.RunFor(time.Second)
+	c.requireCommitCode(c.receiveRequest(), 2, 0)
+	c.restartProcesses(1, 2, 3)
+	c.setReferenceOffset(0)
+	c.requireCommitCode(abandoned, 1, rpc.CodeOverloaded)
+}
+
+func TestStepOfReferenceTimeRefusesNoWriteOfTheSameBallot(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.setReferenceOffset(time.Hour)
+	c.requireCommitCode(c.receiveRequest(), 1, 0)
+	delayed := c.receiveRequest()
+	c.World.RunFor(2 * time.Second)
+	c.requireCommitCode(delayed, 2, 0)
 }
 
 // A late reply of the controllers sets the reference time of one node back.

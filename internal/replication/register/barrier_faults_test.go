@@ -97,8 +97,10 @@ func TestMoveKeepsObsoleteRangesOnQuorum(t *testing.T) {
 
 // strandReproposal lets node 1 propose value 2 under two ballots, and settles the partition without it. Afterwards nodes 2 and 4
 // are down and out. If hasOtherWrite, a chosen write of secondKey lies between the two proposals.
-func strandReproposal(t *testing.T, receivers []ring.NodeID, hasOtherWrite bool) *scriptedCluster {
-	c := newClusterWithoutChanges(t)
+func strandReproposal(t *testing.T, receivers []ring.NodeID, hasOtherWrite bool, clusterVersion rpc.ClusterVersion) *scriptedCluster {
+	c := newScriptedClusterWithOptions(t, registertest.Options{Machine: swapMachine{}, ClusterVersion: clusterVersion})
+	c.writeValue(firstKey, 1)
+	c.requireNoError(c.takeCheckpoint())
 	c.startUnsentWrite(receivers...)
 	c.Network.Intercept = func(_, to rpc.Peer, _ *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
 		return 0, register.IsAcceptOf(request, firstKey) && !slices.Contains(receivers, ring.NodeID(to.ID))
@@ -131,13 +133,17 @@ func strandReproposal(t *testing.T, receivers []ring.NodeID, hasOtherWrite bool)
 
 func TestObsoleteReproposalIsDroppedWhileTwoVotersAreOut(t *testing.T) {
 	for _, receivers := range [][]ring.NodeID{nil, {5}} {
-		t.Run(fmt.Sprint("receivers=", receivers), func(t *testing.T) { strandReproposal(t, receivers, false).requireValue(firstKey, 1) })
+		for _, clusterVersion := range []rpc.ClusterVersion{rpc.ClusterVersion4, rpc.ClusterVersion5} {
+			t.Run(fmt.Sprintf("receivers=%v,cluster_version=%d", receivers, clusterVersion), func(t *testing.T) {
+				strandReproposal(t, receivers, false, clusterVersion).requireValue(firstKey, 1)
+			})
+		}
 	}
 }
 
-// The version between the two ranges may be a chosen re-proposal of the same write.
+// Without a lineage, the version between the two ranges may be a chosen re-proposal of the same write.
 func TestReproposalInSecondObsoleteRangeWaitsForVoterThatIsOut(t *testing.T) {
-	c := strandReproposal(t, nil, true)
+	c := strandReproposal(t, nil, true, rpc.ClusterVersion4)
 	c.requireUnavailable(firstKey)
 	c.Restart(2)
 	c.requireActive()

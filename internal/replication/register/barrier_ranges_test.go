@@ -2,7 +2,6 @@ package register_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
-	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -36,14 +34,6 @@ func TestObsoleteReproposalIsReplacedByPreviousState(t *testing.T) {
 				c.takeNodesOut(nodes.out...)
 				c.restartNodes(1, 5)
 				c.requireActive()
-				// Only the checkpoint of node 3 shows that the key was absent, and a first proposal on node 5 takes precedence over it.
-				if previousValue == 0 && (nodes.receivers != nil || slices.Contains(nodes.out, 3)) {
-					err := c.runTask(c.gateway, func() error { _, err := executeOperation(c.gateway, firstKey, operation{}); return err })
-					testutil.ExpectFailure(t, "an obsolete re-proposal of the first write of a key waits for voters that are out",
-						rpc.GetCode(err) == rpc.CodeUnavailable)
-					c.restartNodes(nodes.out...)
-					c.requireActive()
-				}
 				c.requireValue(firstKey, previousValue)
 			})
 		}

@@ -21,10 +21,14 @@ func (c *coordinator) findOwnWrites(key catalog.Key, record *Record, below poll,
 		return own, c.placement.HasQuorum(below.votes.Contains)
 	}
 	// A retry or a fence adds no write. The version of a chosen record then ends the range between its last write and itself.
-	if !rules.IsProvenObsolete(c.getObsoleteRanges(), key, own, record.Version) {
+	isNeverChosen, through := c.isNeverChosen(key, record), record.Version
+	if isNeverChosen {
+		through = record.GetContentVersion()
+	}
+	if !rules.IsProvenObsolete(c.getObsoleteRanges(), key, own, through) {
 		own = version.Version{}
 	}
-	return own, policy == rules.DropObsolete && (record.ContentVersion == nil || c.hasObsoleteContents(key, record, record.Version))
+	return own, policy == rules.DropObsolete && (record.ContentVersion == nil || isNeverChosen)
 }
 
 // hasObsoleteContents reports whether one proven range contains every proposal of the contents of record up to the version through.

@@ -144,6 +144,9 @@ func (c *coordinator) beginRound(proposals []proposal) (*round, error) {
 	for index, p := range proposals {
 		p.Record.Version = version.Version{Ballot: c.ballot, Sequence: r.first + uint64(index)}
 		p.Record.ReplacesAbsentKey, p.Record.ReplacedVersion = p.Predecessor != nil && p.Predecessor.IsZero(), nil
+		if p.Record.ContentVersion == nil {
+			p.Record.Lineage = nil
+		}
 		if p.Checkpoint != nil && !p.Record.ReplacesAbsentKey {
 			p.Record.ReplacedVersion = p.Predecessor
 		}

@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/storage"
 	"ringstore/internal/testing/sim"
 	"ringstore/internal/testing/sim/simtest"
+	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -140,4 +141,21 @@ func (s *simulation) writeAfterRecordLoss() {
 		}
 	}
 	s.Network.Intercept = nil
+}
+
+// No voter that answers has any trace of the record, as for a key that has never existed.
+func TestCreationAfterSilentRecordLossWithoutOtherPrimaries(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.loseCheckpointedRecord()
+	c.omitNodes(2, 3)
+	// This write is refused or has no effect once the issue is fixed.
+	_ = c.runOperation(operation{isWrite: true, isConditional: true, value: 3})
+	c.restartNodes(2, 3)
+	c.requireActive()
+	var value uint64
+	c.requireNoError(c.runTask(c.gateway, func() (err error) {
+		value, err = executeOperation(c.gateway, firstKey, operation{})
+		return err
+	}))
+	testutil.ExpectFailure(t, "a create-only write replaces a record that the only running primary has silently lost", value == 3)
 }

@@ -172,6 +172,7 @@ func (c *coordinator) makeReproposal(key catalog.Key, v view) (proposal, error) 
 			return proposal{}, err
 		}
 		record := c.getTrimmedContents(key, v)
+		record.Lineage = c.makeLineage(v)
 		if v.isChosen {
 			record.Revision = 0
 		}

@@ -76,6 +76,7 @@ func (c *coordinator) dropProposal(key catalog.Key, v view, policy rules.DropPol
 	}
 	// The search for the predecessor takes time, so these are read after it.
 	evidence.MayRepeatObsolete = policy == rules.DropObsolete && c.mayRepeatObsolete(key, v.record, lower.record)
+	evidence.HasDeclaredLoss, evidence.HasNoAbsentVoter = polled.hasDeclaredLoss, !polled.hasAbsentVoter
 	evidence.MayLosePredecessor = c.mayLosePredecessor(v.record)
 	outcome = rules.DecideProposal(c.placement, evidence)
 	if outcome == rules.ProposalCompleted {
@@ -104,6 +105,9 @@ func (c *coordinator) selectDropPolicy(key catalog.Key, v view) (rules.DropPolic
 		return rules.DropNever, nil
 	}
 	if rules.IsProvenObsolete(c.getObsoleteRanges(), key, v.record.Version, v.record.Version) {
+		if c.repeatsChosenContents(v) {
+			return rules.DropIfProven, nil
+		}
 		return rules.DropObsolete, nil
 	}
 	if rules.IsObsolete(c.getObsoleteRanges(), v.record.Version) || v.isRefuted {
@@ -213,6 +217,8 @@ func (c *coordinator) pollVoters(key catalog.Key, proposer ring.DeviceID, policy
 			if rpc.GetCode(errs[index]) == rpc.CodeNotLeader {
 				c.end()
 			}
+			isLost := m.FindDevice(device) != nil && m.FindDevice(device).IsDeclaredLost
+			p.hasDeclaredLoss, p.hasAbsentVoter = p.hasDeclaredLoss || isLost, p.hasAbsentVoter || !isLost
 			// A rebuild voids the votes of the absent devices.
 			if !isDownAndOut(m, device) && (!c.isRebuilding() || c.participants.Contains(device)) {
 				p.silent = append(p.silent, device)
@@ -335,6 +341,8 @@ type poll struct {
 	unclean ring.List
 	// silent holds the voters that may still reply. It omits those that are down and out or removed.
 	silent ring.List
+	// Of the voters that have not replied, one is declared lost, or one is not.
+	hasDeclaredLoss, hasAbsentVoter bool
 }
 
 func (p poll) isTrusted(device ring.DeviceID) bool {

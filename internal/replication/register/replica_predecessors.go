@@ -110,10 +110,11 @@ func (s *Server) handleFetchPredecessor(caller rpc.Peer, request *predecessorReq
 func (c *coordinator) fetchRetainedPredecessor(key catalog.Key, v view, polled poll) (_ view, isFound bool, err error) {
 	environment, predecessor := c.server.environment, view{isChosen: true, markers: v.markers}
 	m, proposed := environment.Maps.Current(), v.record.Version
-	if c.hasObsoleteContents(key, v.record, proposed) {
-		proposed = v.record.GetContentVersion()
-	}
 	isFound = v.record.ReplacesAbsentKey
+	if c.isNeverChosen(key, v.record) {
+		proposed = v.record.GetContentVersion()
+		isFound = isFound || v.record.Lineage != nil && v.record.Lineage.ReplacesAbsentKey
+	}
 	for _, vote := range polled.votes {
 		if isFound || vote.Reply.Records[0].Version.Less(proposed) {
 			continue

@@ -31,7 +31,8 @@ func (r *Report) addUndecidedKeys(environment catalog.Environment) {
 	})
 	r.addNames(HealthCritical, "keys_undecided", "keys that answer 503 until a silent device shows the outcome of a write", slices.Concat(names...),
 		"run `ringstore partition show PARTITION`, and start the nodes of its silent devices, or wait until they are marked out; "+
-			"if a key remains after that, its object is lost: run `ringstore partition rebuild PARTITION --dry-run`")
+			"if they cannot return, run `ringstore device declare-lost NODE`; if a key remains after that, its object is lost: "+
+			"run `ringstore partition rebuild PARTITION --dry-run`")
 	r.sortFindings()
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -file record.go -io=false -tests=false
-//msgp:vartuple Record State History Arrival AppliedWrite Entry
+//msgp:vartuple Record Lineage State History Arrival AppliedWrite Entry
 
 // State is the part of a record that a Machine defines.
 type State struct {
@@ -43,6 +43,18 @@ type Record struct {
 	// ReplacedVersion is the version that the proposal of Version replaces, if only its coordinator has read that and its checkpoint
 	// is above it. It is nil for an absent key, and before rpc.GateSettlementBarrier.
 	ReplacedVersion *version.Version
+	// Lineage belongs to ContentVersion. It is nil if it is unknown, as before rpc.GateProposalLineage.
+	Lineage *Lineage
+}
+
+// Lineage describes the earlier proposals of the contents of a re-proposal.
+type Lineage struct {
+	// IsChosen means that the contents are known to be chosen. The other fields are then empty.
+	IsChosen bool
+	// Versions ascends from Record.ContentVersion to the version that the re-proposal repeats.
+	Versions []version.Version
+	// ReplacesAbsentKey is that of the first proposal.
+	ReplacesAbsentKey bool
 }
 
 // Stage is the role of a record in an internal update. The values are part of the disk and wire formats.

@@ -446,10 +446,96 @@ func (z *History) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.IsChosen)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
+	for za0001 := range z.Versions {
+		o, err = z.Versions[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Versions", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.ReplacesAbsentKey)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.IsChosen, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsChosen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Versions")
+			return
+		}
+		if cap(z.Versions) >= int(zb0002) {
+			z.Versions = (z.Versions)[:zb0002]
+		} else {
+			z.Versions = make([]version.Version, zb0002)
+		}
+		for za0001 := range z.Versions {
+			bts, err = z.Versions[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versions", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReplacesAbsentKey, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacesAbsentKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Lineage) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Versions {
+		s += z.Versions[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -500,6 +586,15 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.ReplacedVersion.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "ReplacedVersion")
+			return
+		}
+	}
+	if z.Lineage == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Lineage.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage")
 			return
 		}
 	}
@@ -645,6 +740,25 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Lineage = nil
+		} else {
+			if z.Lineage == nil {
+				z.Lineage = new(Lineage)
+			}
+			bts, err = z.Lineage.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -680,6 +794,11 @@ func (z *Record) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.ReplacedVersion.Msgsize()
+	}
+	if z.Lineage == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Lineage.Msgsize()
 	}
 	return
 }

@@ -67,6 +67,8 @@ type ProposalEvidence struct {
 	MayRepeatObsolete bool
 	// MayLosePredecessor means that no voter needs to have retained the predecessor, as after a rebuild order.
 	MayLosePredecessor bool
+	// HasNoAbsentVoter means that every voter has replied or is declared lost, and HasDeclaredLoss that one is the latter.
+	HasNoAbsentVoter, HasDeclaredLoss bool
 }
 
 // ProposalOutcome is the result of DecideProposal.
@@ -82,7 +84,8 @@ const (
 	ProposalCompleted ProposalOutcome = "completed"
 	// ProposalAwaitsSilent leaves the key undecided until a silent voter answers.
 	ProposalAwaitsSilent ProposalOutcome = "awaits_silent"
-	// ProposalAwaitsPredecessor leaves the key undecided until a voter with the predecessor returns, or a rebuild is ordered.
+	// ProposalAwaitsPredecessor leaves the key undecided until a voter with the predecessor returns, the absent voters are
+	// declared lost, or a rebuild is ordered.
 	ProposalAwaitsPredecessor ProposalOutcome = "awaits_predecessor"
 )
 
@@ -109,6 +112,9 @@ func DecideProposal(placement ring.Placement, evidence ProposalEvidence) Proposa
 		return ProposalCompleted
 	case len(evidence.Silent) > 0:
 		return ProposalAwaitsSilent
+	case evidence.HasNoAbsentVoter && (evidence.HasDeclaredLoss || !evidence.IsDisproved):
+		// No further evidence can arrive. A write that is known to have failed needs the consent of an administrator.
+		return ProposalCompleted
 	case isDisproved && evidence.Policy == DropObsolete && !evidence.MayLosePredecessor:
 		return ProposalAwaitsPredecessor
 	}

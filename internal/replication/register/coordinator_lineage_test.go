@@ -1,0 +1,74 @@
+package register_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/register"
+	"ringstore/internal/replication/register/registertest"
+	"ringstore/internal/transport/rpc"
+)
+
+// strandChosenWrite has value 2 chosen, and chosen again under a second version by the nodes 1, 3 and 4. Only node 1 stores a
+// third version. The first and the third become obsolete, and the nodes 3 and 4 then fail.
+func strandChosenWrite(t *testing.T, previousValue uint64, clusterVersion rpc.ClusterVersion) *scriptedCluster {
+	c := newScriptedClusterWithOptions(t, registertest.Options{Machine: swapMachine{}, ClusterVersion: clusterVersion})
+	c.writeValue(secondKey, 1)
+	if previousValue != 0 {
+		c.writeValue(firstKey, previousValue)
+	}
+	c.requireNoError(c.takeCheckpoint())
+	c.writeValue(firstKey, 2)
+
+	c.omitNodes(2, 5)
+	c.Restart(1)
+	c.requireActive()
+	c.requireValue(firstKey, 2)
+	for _, name := range []string{"third", "fourth"} {
+		c.writeValue(catalog.MakeObjectKey(catalogtest.HotBucket, name), 1)
+	}
+
+	c.omitNodes(1)
+	c.pauseNodes(3, 4)
+	c.Network.Intercept = func(_, _ rpc.Peer, _ *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
+		return 0, register.IsAcceptOf(request, firstKey)
+	}
+	c.restartNodes(2, 5, 1)
+	c.startUnsentReproposal()
+
+	c.omitNodes(1, 2)
+	c.dropRequests("")
+	c.resumeNodes(3, 4)
+	c.requireActive()
+	c.completeRestriction()
+	c.omitNodes(3, 4)
+	c.restartNodes(1, 2)
+	c.requireActive()
+	return c
+}
+
+func TestChosenWriteWithObsoleteReproposalSurvivesTwoVoters(t *testing.T) {
+	for _, previousValue := range []uint64{0, 1} {
+		t.Run(fmt.Sprint("previous_value=", previousValue), func(t *testing.T) {
+			strandChosenWrite(t, previousValue, rpc.ClusterVersion5).requireValue(firstKey, 2)
+		})
+	}
+}
+
+func TestReproposalWithoutLineageIsCompletedOnceAbsentVotersAreDeclaredLost(t *testing.T) {
+	c := strandChosenWrite(t, 0, rpc.ClusterVersion4)
+	c.takeNodesOut(3, 4)
+	for _, id := range []ring.NodeID{3, 4} {
+		c.requireUnavailable(firstKey)
+		c.DeclareLost(id)
+	}
+	c.requireValue(firstKey, 2)
+}
+
+func TestFailedWriteInSeparateObsoleteRangesIsDropped(t *testing.T) {
+	strandReproposal(t, nil, true, rpc.ClusterVersion5).requireValue(firstKey, 1)
+}
