@@ -114,9 +114,12 @@ func (c *committer) admitBatch(batch queuedBatch) (err error) {
 		batch.share = startupShare
 	}
 	mustYield := batch.share == reserveShare && !batch.isInternal && c.index.mustYieldToCompaction(estimate)
-	if size > 0 && batch.share != ordinaryShare && (mustYield || size > c.getWritableBytesLocked(estimate, batch.share)) {
+	switch {
+	case size > 0 && mustYield:
+		err = ErrCompacting
+	case size > 0 && batch.share != ordinaryShare && size > c.getWritableBytesLocked(estimate, batch.share):
 		err = ErrNoSpace
-	} else {
+	default:
 		err = c.enqueueLocked(batch)
 	}
 	if err != nil {

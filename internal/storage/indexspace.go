@@ -13,7 +13,7 @@ import (
 
 // A deletion frees space in the index only through a compaction, which writes its output before it removes its input.
 //   - Ordinary writes leave a headroom for that output, and for the entries that deletes add.
-//   - Deletes that have used half of the headroom are refused while a compaction runs, so that they do not outgrow the next one.
+//   - Deletes that have used half of the headroom get ErrCompacting while a compaction runs, so that they do not outgrow the next one.
 //   - A compaction that still does not fit is cancelled before it uses up the reserve, and its output is removed.
 //   - A full device compacts its deletions at once, because no further write would make Pebble do it.
 

@@ -78,14 +78,13 @@ func TestDeletesLeaveSpaceOfRunningIndexCompaction(t *testing.T) {
 		err = setValueWithReserve(device, fmt.Sprint("tombstone", index), generateIncompressibleValue(unmergedValueBytes))
 	}
 	resumeCompactions()
-	if !errors.Is(err, ErrNoSpace) {
-		t.Errorf("setValueWithReserve() = %v, expected ErrNoSpace", err)
+	if !errors.Is(err, ErrCompacting) {
+		t.Errorf("setValueWithReserve() = %v, expected ErrCompacting", err)
 	}
 	if availableBytes := device.space.measure().availableBytes; availableBytes < flushCount*valuesPerFlush*unmergedValueBytes {
 		t.Errorf("available_bytes=%d are too few for the compaction", availableBytes)
 	}
 	closeFullDevice(t, device)
-	testutil.ExpectFailure(t, "a device that has free space refuses deletes during a compaction", errors.Is(err, ErrNoSpace))
 }
 
 func TestIndexCompactionIsUrgentOnSmallFilesystem(t *testing.T) {

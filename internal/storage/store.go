@@ -7,6 +7,7 @@ import "ringstore/internal/base/storageerr"
 // Errors of a Store, which package storageerr describes.
 var (
 	ErrNoSpace        = storageerr.ErrNoSpace
+	ErrCompacting     = storageerr.ErrCompacting
 	ErrOverloaded     = storageerr.ErrOverloaded
 	ErrOffline        = storageerr.ErrOffline
 	ErrBlobNotFound   = storageerr.ErrBlobNotFound

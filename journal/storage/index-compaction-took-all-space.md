@@ -24,5 +24,4 @@ The reclamation first waited for deletions of 1/256 of the index's bytes. Under 
 **Tests.** `TestIndexCompactionThatDoesNotFitReturnsItsSpace`, `TestDeletesLeaveSpaceOfRunningIndexCompaction`, `TestIndexCompactionIsUrgentOnSmallFilesystem` and
 `TestWritesResumeAfterIndexHasFilledFilesystem`. An early version of the first passed without the fix, because the reserve file paid for all its commits.
 
-**Open.** Deletes are promised to work on full disks. On five real nodes that only objects had filled, a model tester got `SlowDown` for 10 to 28 of 40,000,
-and for 5% to 17% with names of 1,000 bytes and concurrent PUTs. Retries succeeded. No other fix was tried. `TestDeletesLeaveSpaceOfRunningIndexCompaction` marks the refusal as an expected failure.
+**Later.** The refused deletes now [wait at their gateway](deletes-refused-during-index-compaction.md).

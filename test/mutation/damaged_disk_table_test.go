@@ -30,6 +30,10 @@ var damagedDiskGroups = []mutationGroup{
 		{"probe-reads-index-drive", "storage", "runProbes", "d.checkProbe(d.probeIndex())", ""},
 		{"probe-compares-identity", "storage", "probeIdentity", "stored != expected", "stored != expected && false"},
 	}},
+	{[]string{"internal/domain/object"}, []mutation{
+		{"delete-awaits-compaction", "replication/register", "applyUpdates", "errors.Is(err, storage.ErrCompacting)",
+			"errors.Is(err, storage.ErrOffline)"},
+	}},
 	{[]string{"internal/replication/blob"}, []mutation{
 		{"quarantine-flushes-log", "replication/blob", "reportCorruption", "storage.ReportCorruption(d.Store)", ""},
 	}},

@@ -4,6 +4,7 @@ package storageerr
 
 import (
 	"errors"
+	"fmt"
 	"syscall"
 )
 
@@ -11,6 +12,8 @@ import (
 var (
 	// ErrNoSpace refuses a batch because the disk is full. Reads continue.
 	ErrNoSpace = errors.New("device is full")
+	// ErrCompacting is the ErrNoSpace of a batch that uses the reserve, and fits once a running compaction of the index has ended.
+	ErrCompacting = fmt.Errorf("%w until its index is compacted", ErrNoSpace)
 	// ErrOverloaded refuses a batch because the commit queue is full.
 	ErrOverloaded = errors.New("device commit queue is full")
 	// ErrOffline refuses every call after a failed write or sync, index corruption, or Close.

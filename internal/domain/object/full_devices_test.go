@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
@@ -30,6 +31,30 @@ func TestDeleteMarkerHidesVersionOnFullDevices(t *testing.T) {
 		_, err = f.gateway.Delete(DeleteInput{Target: f.target})
 		checkCode(t, err, CodeSlowDown)
 		checkEqual(t, "version_count", len(f.listVersions()), 2)
+	})
+}
+
+func TestDeleteWaitsForIndexCompactionOfFullDevices(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		setCompacting := func(isCompacting bool) {
+			for _, node := range f.cluster.Nodes {
+				node.Store.SetCompacting(isCompacting)
+			}
+		}
+		f.putObject(f.makeData(100))
+		f.setDevicesFull(true)
+		setCompacting(true)
+		// The wait has a bound, after which the delete has no effect.
+		_, err := f.gateway.Delete(DeleteInput{Target: f.target})
+		checkCode(t, err, CodeSlowDown)
+		checkEqual(t, "is_live", f.readRecord().IsLive(), true)
+		f.runtime.Go(func() {
+			f.runtime.Sleep(10 * time.Second)
+			setCompacting(false)
+		})
+		_, err = f.gateway.Delete(DeleteInput{Target: f.target})
+		checkCode(t, err, "")
+		checkEqual(t, "is_live", f.readRecord().IsLive(), false)
 	})
 }
 

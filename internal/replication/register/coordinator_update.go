@@ -3,6 +3,7 @@ package register
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/register/rules"
 	"ringstore/internal/replication/version"
+	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -203,6 +205,10 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 		})
 		if rpc.HasUnknownOutcome(err) {
 			c.retainAfterFailure(request.Proposals[0], current.record)
+		}
+		if errors.Is(err, storage.ErrCompacting) {
+			// No device has stored the proposal. The delete waits in the retries of its client, where it delays no election.
+			err = rpc.Errorf(rpc.CodeConflict, "%v", err)
 		}
 		if rpc.GetCode(err) == rpc.CodeNoSpace && !request.UsesReserve && len(evaluated) > 1 {
 			// No device has stored the proposal, and a delete among its updates may use the reserve.

@@ -47,6 +47,7 @@ type Store struct {
 	isReserveExhausted bool
 	// isReadShareExhausted leaves no space at all.
 	isReadShareExhausted bool
+	isCompacting         bool
 	isOffline            bool
 	isCrashed            bool
 	isClosed             bool
@@ -111,6 +112,13 @@ func (s *Store) SetFull(isFull bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isFull = isFull
+}
+
+// SetCompacting selects whether batches that use the reserve, except with RestoresReads, are refused with storage.ErrCompacting.
+func (s *Store) SetCompacting(isCompacting bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isCompacting = isCompacting
 }
 
 // SetOffline selects whether every call, and every queued batch, fails with storage.ErrOffline.
@@ -178,7 +186,11 @@ func (s *Store) Commit(batch *storage.Batch, done func(error)) error {
 	}
 	s.mutex.Lock()
 	usesReserve := batch.UsesReserve && (batch.RestoresReads && !s.isReadShareExhausted || !s.isReserveExhausted)
-	if err := s.checkWritableLocked(usesReserve || len(batch.Operations) == 0); err != nil {
+	err := s.checkWritableLocked(usesReserve || len(batch.Operations) == 0)
+	if err == nil && s.isCompacting && batch.UsesReserve && !batch.RestoresReads && len(batch.Operations) > 0 {
+		err = storage.ErrCompacting
+	}
+	if err != nil {
 		s.mutex.Unlock()
 		return err
 	}
