@@ -65,7 +65,7 @@ func TestFeedBarrierWaitsForUnqueuedEdit(t *testing.T) {
 			if !isSuperseded {
 				s.world.RunFor(time.Minute)
 			}
-			barrier := records.NewFeedBarrier()
+			barrier := records.NewFeedBarrier(s.getMap().FindBucket(s.sites.buckets[0]).Policy)
 			for range 3 {
 				if err := s.flushFeeds(barrier); err != nil {
 					t.Log(err)

@@ -20,6 +20,7 @@ func newReplicationCommand() *cobra.Command {
 	failback := addPeerFlag(addConfirmationFlags(newAdminCommand("failback BUCKET",
 		"Exchange the changes of both sites, and make this one the primary", runFailback)))
 	failback.Flags().Bool("stay-replica", false, "leave the other site the primary")
+	failback.Flags().Bool(acceptDifferencesFlag, false, "continue although some versions, locks or deletes remain different between the sites")
 	return newGroupCommand("replication", "Replicate a versioned bucket to a second cluster",
 		newLinkCommand(),
 		newAdminCommand("list", "List the replicated buckets with their roles and lags", func(in *invocation) error {
@@ -114,7 +115,7 @@ func runAtReplica(in *invocation, isComparison bool) error {
 	}
 	err = printResult(in.Command, link, func(writer io.Writer) { writeImportReport(writer, link.Import) })
 	counts := &link.Report.Counts
-	if count := counts.CountProblems() + counts.Extra + counts.Deleted; err == nil && count > 0 {
+	if count := counts.CountDifferences() + counts.Deleted; err == nil && count > 0 {
 		err = fmt.Errorf("version_count=%d differ between the sites", count)
 	}
 	return err

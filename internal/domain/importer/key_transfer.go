@@ -143,9 +143,7 @@ func (t *keyTransfer) retryStep(step func() error) error {
 
 func (t *keyTransfer) finishKey() error {
 	if t.reportsExtraVersions() {
-		for _, id := range t.key.ListOtherVersions(t.history) {
-			t.addFinding(kindExtra, t.name, id, nil)
-		}
+		t.noteExtraVersions(t.key.ListOtherVersions(t.history))
 	}
 	if !t.bucket.Import.IsDryRun {
 		t.key.AbortStaleUploads()
@@ -158,7 +156,11 @@ func (t *keyTransfer) importVersion(index int) error {
 	if stored := t.key.FindVersion(version); stored != nil {
 		return t.compareVersion(version, stored)
 	}
-	return t.copyVersion(index, t.bucket.Import.IsDryRun)
+	err := t.copyVersion(index, t.bucket.Import.IsDryRun)
+	if object.GetCode(err) == object.CodeImportDeleted && t.bucket.Import.IsReplica() {
+		return t.classifyDeletedVersion(version, err)
+	}
+	return err
 }
 
 func (t *keyTransfer) copyVersion(index int, isDryRun bool) error {

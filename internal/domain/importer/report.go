@@ -26,6 +26,9 @@ var kindsBySeverity = []string{kindFailed, kindConflicting, kindMissing, kindDif
 // CountProblems returns the number of versions that the source has, and that the bucket lacks or holds differently for no intended reason.
 func (c *Counts) CountProblems() int64 { return c.Failed + c.Conflicting + c.Missing + c.Different }
 
+// CountDifferences adds the versions that only the bucket has.
+func (c *Counts) CountDifferences() int64 { return c.CountProblems() + c.Extra }
+
 func (c *Counts) listFields() []*int64 {
 	return []*int64{
 		&c.Failed, &c.Conflicting, &c.Missing, &c.Different, &c.Vanished, &c.Extra,

@@ -38,6 +38,7 @@ type worker struct {
 	// incompleteKeys and failedDeletions are those of the batchReply.
 	incompleteKeys  []int
 	failedDeletions []change
+	extraKeys       []*extraVersions
 }
 
 func (s *Server) handleRunBatch(_ rpc.Peer, request *batchRequest) (*batchReply, error) {
@@ -116,7 +117,7 @@ func (w *worker) runBatch(b *batch) error {
 		return err
 	}
 	concurrency := min(w.bucket.Import.Concurrency, maxKeyConcurrency)
-	return sched.TryEach(w.environment.Runtime, len(b.Keys)+len(unlisted), concurrency, func(index int) error {
+	err = sched.TryEach(w.environment.Runtime, len(b.Keys)+len(unlisted), concurrency, func(index int) error {
 		if index >= len(b.Keys) {
 			return w.importKey(unlisted[index-len(b.Keys)], nil)
 		}
@@ -129,12 +130,15 @@ func (w *worker) runBatch(b *batch) error {
 		}
 		return w.importKey(key.Name, key.Versions)
 	})
+	if err != nil {
+		return err
+	}
+	return w.reportExtraVersions()
 }
 
-// reportsExtraVersions is false for a backfill, which the stream overtakes, and at a primary, which has versions of its own.
+// reportsExtraVersions is false at a primary, which has versions of its own.
 func (w *worker) reportsExtraVersions() bool {
-	imported := w.bucket.Import
-	return imported.Link == nil || imported.IsReplica() && imported.IsDryRun
+	return w.bucket.Import.Link == nil || w.bucket.Import.IsReplica()
 }
 
 // listUnlistedKeys returns the keys in the range of b that only the bucket has.

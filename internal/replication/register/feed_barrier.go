@@ -19,23 +19,27 @@ const (
 // flushFeedMethod needs rpc.GateReplication.
 var flushFeedMethod = rpc.NewMethod[header, rpc.Empty](rpc.RegisterMethods+42, "register.flush_feed", rpc.RoleAdmin)
 
-// FeedBarrier proves that every record that was chosen before its first Flush is in the listing index, and that the events of those
-// records are in their queues. It is not safe for concurrent use.
+// FeedBarrier proves that every record of one ring that was chosen before its first Flush is in the listing index, and that the events
+// of those records are in their queues. It is not safe for concurrent use.
 type FeedBarrier struct {
 	client    *Client
+	policy    ring.Policy
 	isFlushed map[ring.PartitionID]bool
 }
 
 // NewFeedBarrier sends no request.
-func (c *Client) NewFeedBarrier() *FeedBarrier {
-	return &FeedBarrier{client: c, isFlushed: map[ring.PartitionID]bool{}}
+func (c *Client) NewFeedBarrier(policy ring.Policy) *FeedBarrier {
+	return &FeedBarrier{client: c, policy: policy, isFlushed: map[ring.PartitionID]bool{}}
 }
+
+// CountFlushedPartitions returns the number of partitions that have confirmed their feeds.
+func (b *FeedBarrier) CountFlushedPartitions() int { return len(b.isFlushed) }
 
 // Flush returns nil once the coordinator of each partition has confirmed its feed. A call after an error skips the confirmed partitions.
 func (b *FeedBarrier) Flush() error {
 	var pending []ring.Placement
 	for placement := range b.client.environment.Maps.Current().AllPlacements() {
-		if !b.isFlushed[placement.Partition] {
+		if placement.Partition.Policy() == b.policy && !b.isFlushed[placement.Partition] {
 			pending = append(pending, placement)
 		}
 	}

@@ -122,6 +122,19 @@ func (s *Site) ApplyChange(ctx context.Context, change controlapi.ImportChange) 
 	return s.fetchBucket(ctx, s.Bucket.Name)
 }
 
+// Reload reads the bucket again. It fails if its role has changed.
+func (s *Site) Reload(ctx context.Context) error {
+	role := s.Role()
+	if err := s.fetchBucket(ctx, s.Bucket.Name); err != nil || s.Role() == role {
+		return err
+	}
+	return newConcurrentChangeError(s.Bucket)
+}
+
+func newConcurrentChangeError(bucket *catalog.Bucket) error {
+	return rpc.Errorf(rpc.CodeConflict, "another command has changed the replication of bucket=%q", bucket.Name)
+}
+
 // SetMode starts a run, unless another has started since the Site last read the bucket.
 func (s *Site) SetMode(ctx context.Context, mode controlapi.LinkMode) error {
 	mode.PreviousRun = s.Bucket.Import.Run
@@ -142,7 +155,7 @@ func (s *Site) waitUntil(ctx context.Context, isReached func(*Link) bool) (descr
 			continue
 		}
 		if !hasLink(bucket) || GetLinkRole(bucket.Import) != s.Role() || bucket.Import.IsPaused != s.Bucket.Import.IsPaused {
-			return described, rpc.Errorf(rpc.CodeConflict, "another command has changed the replication of bucket=%q", bucket.Name)
+			return described, newConcurrentChangeError(bucket)
 		}
 		s.Bucket = bucket
 		described = inspectLink(environment, router, bucket)
@@ -159,43 +172,4 @@ func (s *Site) waitUntil(ctx context.Context, isReached func(*Link) bool) (descr
 // Inspect returns the current state.
 func (s *Site) Inspect(ctx context.Context) (Link, error) {
 	return s.waitUntil(ctx, func(*Link) bool { return true })
-}
-
-// WaitForRun returns when the latest backfill or comparison has covered every key. It fails if the run is blocked.
-func (s *Site) WaitForRun(ctx context.Context) (Link, error) {
-	described, err := s.waitUntil(ctx, func(described *Link) bool { return described.IsDone || described.IsBlocked })
-	if err == nil && !described.IsDone {
-		err = fmt.Errorf("bucket=%q: %s: correct the key or endpoint=%s with `ringstore replication link`, "+
-			"or run `ringstore replication failover` or `unlink`",
-			s.Bucket.Name, described.LastError, described.Endpoint)
-	}
-	return described, err
-}
-
-// WaitUntilQueued returns when the event of each change that precedes the call is in the queue of s, or has been delivered.
-func (s *Site) WaitUntilQueued(ctx context.Context) error {
-	connection, err := s.client.Connect(ctx)
-	if err != nil {
-		return err
-	}
-	barrier := register.NewClient(connection.Environment, blob.NewClient(connection.Environment)).NewFeedBarrier()
-	_, err = s.waitUntil(ctx, func(described *Link) bool {
-		err := barrier.Flush()
-		if err != nil {
-			described.LastError = err.Error()
-		}
-		return err == nil
-	})
-	return err
-}
-
-// WaitForDelivery returns when the other site has received all changes of s. A SetMode must have fenced the clients of s.
-func (s *Site) WaitForDelivery(ctx context.Context) error {
-	if err := s.WaitUntilQueued(ctx); err != nil {
-		return err
-	}
-	_, err := s.waitUntil(ctx, func(described *Link) bool {
-		return described.Queue != nil && described.Queue.EventCount == 0 && !described.Queue.HasGap
-	})
-	return err
 }

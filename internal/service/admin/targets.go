@@ -38,6 +38,8 @@ type Target struct {
 	IsLinkAborted bool `json:"link_aborted,omitempty"`
 	// BlockedRunError is empty unless the backfill or comparison of that bucket has importer.Progress.IsBlocked.
 	BlockedRunError string `json:"blocked_run_error,omitempty"`
+	// DifferenceCount is the number of versions in which the latest backfill has left that bucket, a replica, different from its primary.
+	DifferenceCount int64 `json:"backfill_differences,omitempty"`
 }
 
 func describeTarget(m *catalog.Map, target *catalog.Target) Target {
@@ -117,8 +119,12 @@ func inspectTargets(environment catalog.Environment) []Target {
 		}
 		// The progress shares the partition of the queue, so err would apply to it too.
 		if bucket := m.FindBucket(targets[index].LinkedBucket); err == nil && bucket != nil && bucket.Import.IsOpen() {
-			if run := inspectImport(environment, router, bucket); run.State == ImportRunning && run.IsBlocked {
+			run := inspectImport(environment, router, bucket)
+			if run.State == ImportRunning && run.IsBlocked {
 				described[index].BlockedRunError = run.LastError
+			}
+			if run.IsDone && !run.IsVerification && bucket.Import.IsReplica() {
+				described[index].DifferenceCount = run.Report.Counts.CountDifferences()
 			}
 		}
 	})
@@ -126,13 +132,16 @@ func inspectTargets(environment catalog.Environment) []Target {
 }
 
 func (r *Report) addTargets(targets []Target) {
-	var unavailable, discarding, behind, aborted, blocked []string
+	var unavailable, discarding, behind, aborted, blocked, differing []string
 	for _, target := range targets {
 		if target.IsLinkAborted {
 			aborted = append(aborted, target.Name)
 		}
 		if target.BlockedRunError != "" {
 			blocked = append(blocked, target.Name)
+		}
+		if target.DifferenceCount > 0 {
+			differing = append(differing, fmt.Sprintf("%s (%d versions)", target.Name, target.DifferenceCount))
 		}
 		if target.Status == nil {
 			unavailable = append(unavailable, target.Name)
@@ -152,6 +161,8 @@ func (r *Report) addTargets(targets []Target) {
 		"run `ringstore replication link` with an empty replica, or `ringstore target remove NAME`")
 	r.addNames(HealthAttention, "replication_blocked", "links whose other site refuses the backfill or comparison", blocked,
 		"run `ringstore replication list` for the error, and correct the key or the endpoint with `ringstore replication link`")
+	r.addNames(HealthAttention, "replication_differs", "replicas that differ from their primaries after a backfill", differing,
+		"run `ringstore replication backfill BUCKET`, which lists the versions, and resolve each")
 	r.addNames(HealthAttention, "target_discarding", "targets that have lost events and have not received the gap event", discarding,
 		"run `ringstore target list` for the error, repair the receiver, and have it list the buckets that the gap event names")
 	r.addNames(HealthAttention, "target_behind", "targets with a backlog", behind,

@@ -126,7 +126,8 @@ func (s *siteFailover) waitForDelivery() error {
 	if err != nil {
 		return err
 	}
-	return primary.WaitForDelivery(ctx)
+	_, err = primary.WaitForDelivery(ctx)
+	return err
 }
 
 // repeatMessages requires isAccepted of the answer to each of the old messages.
