@@ -89,12 +89,12 @@ func (s *linkedSite) putVersion(key string, input s3.PutObjectInput) *string {
 	return testutil.MustSucceed(s.client.PutObject(s.t.Context(), &input)).VersionId
 }
 
-func (s *linkedSite) waitForVersion(key string, id *string) (output *s3.HeadObjectOutput) {
+func (s *linkedSite) waitForVersion(key string, id *string) {
 	s.t.Helper()
 	ctx, cancel := context.WithTimeout(s.t.Context(), 2*time.Minute)
 	defer cancel()
-	if err := admin.PollUntil(ctx, 100*time.Millisecond, func() (_ bool, err error) {
-		output, err = s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new(linkedBucket), Key: &key, VersionId: id})
+	if err := admin.PollUntil(ctx, 100*time.Millisecond, func() (bool, error) {
+		_, err := s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new(linkedBucket), Key: &key, VersionId: id})
 		return err == nil, nil
 	}); err != nil {
 		s.t.Fatalf("key=%s has not arrived: %v", key, err)

@@ -219,40 +219,47 @@ func (r *countingReader) Read(destination []byte) (int, error) {
 	return byteCount, err
 }
 
-// hasEqualTags ignores the order, which only a client's PUT keeps.
-func hasEqualTags(a, b []object.Tag) bool {
-	return len(a) == len(b) && !slices.ContainsFunc(a, func(tag object.Tag) bool { return !slices.Contains(b, tag) })
-}
-
-// compareVersion also adopts the tags and the lock of the source, unless a client has changed them here.
+// compareVersion also merges the tags and the lock of the source.
 func (t *keyTransfer) compareVersion(version object.SourceVersion, stored *object.Info) error {
 	if !object.MatchesListing(stored, version) {
 		return fmt.Errorf("%w: size=%d etag=%s last_modified_ms=%d", errDifferent, version.Size, version.ETag, version.ModifiedAt)
 	}
 	counts := Counts{Unchanged: 1}
-	// A primary that adopts the versions of the other site keeps its own tags and locks.
-	link := t.bucket.Import.Link
-	if isAdopting := link != nil && link.IsPrimary && !t.bucket.Import.IsDryRun; !version.IsDeleteMarker && !isAdopting {
-		source, err := t.source.ReadMetadata(t.name, version)
+	if !version.IsDeleteMarker {
+		isUpdated, err := t.mergeAttributes(version, stored)
 		if err != nil {
 			return err
 		}
-		expected := source.Attributes
-		hasOtherChecksum := source.Checksum.Algorithm == stored.Checksum.Algorithm && !bytes.Equal(source.Checksum.Digest, stored.Checksum.Digest)
-		switch {
-		// The copy of a version that a client has written here also stores the default headers of a response.
-		case hasOtherChecksum || stored.Source != nil && !slices.Equal(stored.Headers, expected.Headers):
-			return fmt.Errorf("%w: checksum=%v headers=%v", errDifferent, source.Checksum, expected.Headers)
-		case link == nil && stored.Source.IsEdited || hasEqualTags(stored.Tags, expected.Tags) && stored.Lock == expected.Lock:
-		case t.bucket.Import.IsDryRun:
-			return fmt.Errorf("%w: tags=%v lock=%+v", errDifferent, expected.Tags, expected.Lock)
-		default:
-			if err := t.key.UpdateVersion(version, expected); err != nil {
-				return err
-			}
+		if isUpdated {
 			counts = Counts{Updated: 1}
 		}
 	}
 	t.addReport(Report{Counts: counts})
 	return nil
+}
+
+// mergeAttributes returns errDifferent if stored, which is no delete marker, remains different from the source.
+func (t *keyTransfer) mergeAttributes(version object.SourceVersion, stored *object.Info) (isUpdated bool, _ error) {
+	source, err := t.source.ReadMetadata(t.name, version)
+	if err != nil {
+		return false, err
+	}
+	comparison, err := t.key.CompareAttributes(version, source)
+	expected, isDryRun := source.Attributes, t.bucket.Import.IsDryRun
+	if err == nil && comparison.NeedsUpdate && !isDryRun {
+		isUpdated, err = true, t.key.UpdateVersion(version, source)
+	}
+	hasOtherChecksum := source.Checksum.Algorithm == stored.Checksum.Algorithm && !bytes.Equal(source.Checksum.Digest, stored.Checksum.Digest)
+	switch {
+	case err != nil:
+	// The copy of a version that a client has written here also stores the default headers of a response.
+	case hasOtherChecksum || stored.Source != nil && !slices.Equal(stored.Headers, expected.Headers):
+		err = fmt.Errorf("%w: checksum=%v headers=%v", errDifferent, source.Checksum, expected.Headers)
+	// The comparison before a failback lists the tags that the primary will replace at the other site.
+	case isDryRun && (comparison.LacksChange || comparison.KeepsTags && t.bucket.Import.Link != nil):
+		err = fmt.Errorf("%w: tags=%v lock=%+v", errDifferent, expected.Tags, expected.Lock)
+	case comparison.KeepsLock:
+		err = fmt.Errorf("%w: lock=%+v is weaker than the one here", errDifferent, expected.Lock)
+	}
+	return isUpdated, err
 }

@@ -110,7 +110,7 @@ func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) {
 				defer t.transferBytes.Release(byteCount)
 				return t.copyVersion(index, false)
 			}
-			if !slices.Contains(changes.Edited, version.ID) || !t.bucket.Import.IsReplica() {
+			if !slices.Contains(changes.Edited, version.ID) {
 				return nil
 			}
 			// Equal values are written too, which fences a worker that has read others in between.
@@ -118,7 +118,7 @@ func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) {
 			if err != nil {
 				return err
 			}
-			return t.key.UpdateVersion(version, source.Attributes)
+			return t.key.UpdateVersion(version, source)
 		})
 		// The deletion of such a version is a later change, which follows in one of the two queues.
 		isDeleted := errors.Is(err, ErrVanished) || object.GetCode(err) == object.CodeImportDeleted && !t.bucket.Import.IsReplica()

@@ -201,6 +201,10 @@ func (h *objectRequest) makeGetOutput(version *machine.Descriptor, input *GetInp
 	if output.IsNotModified, err = input.Conditions.evaluate(output.ETag, output.LastModified); err != nil || output.IsNotModified {
 		return output, err
 	}
+	if output.Lock.Retention.Mode != NoRetention {
+		output.LockTime = h.readClock().GetLockTime(version)
+		output.Lock = output.Lock.Resolve(output.LockTime)
+	}
 	output.Expiration, output.ReplicationStatus = h.findExpiration(version), h.replicationStatus
 	switch {
 	case input.PartNumber != 0:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io"
 	"slices"
+	"time"
 
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/cluster/catalog"
@@ -24,6 +25,8 @@ type SourceVersion = machine.SourceVersion
 // SourceContents is what another store returns for a version.
 type SourceContents struct {
 	Attributes Attributes
+	// LockTime is the time against which the store has just checked the retention, or zero if it is unknown.
+	LockTime time.Time
 	// Checksum is zero if the store has none.
 	Checksum checksum.Value
 	// PartSizes is nil for a version that is stored as one blob. Otherwise its sum is the size of the version.
@@ -177,7 +180,8 @@ func (k *KeyImport) PutVersion(pending PendingVersion, contents *SourceContents)
 		source := put.Version.Attributes.Source
 		put.Version.Attributes = contents.Attributes
 		put.Version.Attributes.Source = source
-		err = put.Version.Attributes.Validate()
+		put.Version.Attributes.Lock, err = k.convertLock(&put.Version, contents)
+		err = cmp.Or(err, put.Version.Attributes.Validate())
 	}
 	switch {
 	case err != nil:
@@ -198,6 +202,19 @@ func (k *KeyImport) PutVersion(pending PendingVersion, contents *SourceContents)
 		k.addDescriptor(&put.Version)
 	}
 	return err
+}
+
+// anticipatePromotion prepares m for its only attempt, if it imports a version whose position may lie in a page.
+func (h *objectRequest) anticipatePromotion(m *mutation) error {
+	put := m.command.Put
+	if put == nil || put.Import == nil {
+		return nil
+	}
+	value, err := h.readValue()
+	if err != nil || !value.IsPositionPaged(&put.Version) {
+		return err
+	}
+	return h.attachNewerVersions(m, &value)
 }
 
 // attachNewerVersions offers the paged versions that are newer than the imported one of m, and the next older one.
@@ -238,27 +255,6 @@ func (k *KeyImport) putBlob(put *machine.PutCommand, listed SourceVersion, conte
 		payload.MD5, put.Version.Attributes.Source.ETag = digest[:], ""
 	}
 	_, err = k.request.putVersion(put, &payload)
-	return err
-}
-
-// UpdateVersion gives version, which the key holds, the tags and the lock of attributes. It shortens no retention that is in force.
-func (k *KeyImport) UpdateVersion(version SourceVersion, attributes Attributes) error {
-	stored := k.findDescriptor(version)
-	if err := attributes.Validate(); err != nil {
-		return err
-	}
-	edit := &machine.EditCommand{
-		Selector: stored.MakeSelector(), ReplacesTags: true, Attributes: Attributes{Tags: attributes.Tags, Lock: attributes.Lock},
-		SetsRetention: attributes.Lock.Retention != stored.Attributes.Lock.Retention, Import: new(k.condition),
-	}
-	if attributes.Lock.LegalHold == LegalHoldUnset && stored.Attributes.Lock.LegalHold == LegalHoldOn {
-		// A source omits the status for a key that may not read it.
-		return machine.NewError(CodeImportConflict, "the version is under legal hold, and the source states none")
-	}
-	_, err := k.request.commitWithPaging(&mutation{key: k.request.key, command: machine.Command{Edit: edit}})
-	if err == nil {
-		k.condition.Sequence++
-	}
 	return err
 }
 

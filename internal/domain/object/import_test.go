@@ -263,28 +263,6 @@ func TestImportSuspendsLifecycle(t *testing.T) {
 	})
 }
 
-func TestImportUpdatesTagsAndLocksUntilClientEdit(t *testing.T) {
-	runWithImport(t, VersioningEnabled, func(f *fixture) {
-		history := makeHistory(20)
-		f.importHistory("", history...)
-		retention := Retention{Mode: Compliance, RetainUntil: f.node.maps.ClusterTime().Add(time.Hour).UnixMilli()}
-		updated := Attributes{Tags: []Tag{{Key: "a", Value: "b"}}, Lock: Lock{Retention: retention, LegalHold: LegalHoldOn}}
-		for _, version := range []SourceVersion{history[0], history[19]} {
-			paused := f.openImport()
-			checkCode(t, f.openImport().UpdateVersion(version, updated), "")
-			if stored := f.checkHead(version.ID, ""); stored.Lock != updated.Lock || !slices.Equal(stored.Tags, updated.Tags) {
-				t.Fatalf("attributes=%+v, expected %+v", stored.Attributes, updated)
-			}
-			checkCode(t, paused.UpdateVersion(version, Attributes{}), CodeImportStale)
-			checkCode(t, f.openImport().UpdateVersion(version, Attributes{Lock: Lock{Retention: retention}}), CodeImportConflict)
-			checkCode(t, f.openImport().UpdateVersion(version, Attributes{Lock: Lock{LegalHold: LegalHoldOn}}), CodeAccessDenied)
-			_, err := f.gateway.PutTags(f.target, version.ID, nil)
-			checkCode(t, err, "")
-			checkCode(t, f.openImport().UpdateVersion(version, updated), CodeImportConflict)
-		}
-	})
-}
-
 func TestImportVerifiesAndResumesParts(t *testing.T) {
 	runWithImport(t, VersioningEnabled, func(f *fixture) {
 		f.node.SetKeyring(f.enableEncryption())

@@ -111,6 +111,9 @@ func (h *objectRequest) commitStreamed(m *mutation, payload *Payload, prefix []b
 	if err == nil {
 		err = payload.verifyDigests(&computed)
 	}
+	if err == nil {
+		err = h.anticipatePromotion(m)
+	}
 	if err != nil {
 		h.abandonUpload(write, uploadErr)
 		return machine.Result{}, err
@@ -120,6 +123,9 @@ func (h *objectRequest) commitStreamed(m *mutation, payload *Payload, prefix []b
 	if GetCode(err) == machine.CodeNeedsSpill {
 		err = machine.NewError(CodeSlowDown, "the key receives too many versions at once")
 		return machine.Result{}, cmp.Or(h.resolveRefusal(m, machine.CodeNeedsSpill, 0), err)
+	}
+	if isPagingRefusal(err) {
+		return machine.Result{}, machine.NewError(CodeSlowDown, "the pages of the key have changed during the request")
 	}
 	h.spillIfRequested(applied)
 	return applied, err

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ringstore/internal/domain/object/machine"
+	"ringstore/internal/transport/rpc"
 )
 
 // Delete removes a version or adds a delete marker. A missing key or version is a success.
@@ -40,6 +41,12 @@ func (s *Service) modifyVersion(target Target, id VersionID, c machine.Command, 
 func (s *Service) editVersion(target Target, id VersionID, edit *machine.EditCommand) (VersionID, error) {
 	if err := edit.Attributes.Validate(); err != nil {
 		return "", err
+	}
+	if s.maps.Current().ClusterVersion.Permits(rpc.GateLockMerge) {
+		edit.EditedFields = machine.EditedLock
+		if edit.ReplacesTags {
+			edit.EditedFields = machine.EditedTags
+		}
 	}
 	if findVersionAuthorizer(target.Authorizer) != nil {
 		_, version, err := s.openVersion(target, id)
@@ -87,7 +94,7 @@ func (s *Service) readLock(target Target, id VersionID) (Lock, error) {
 	if h.findLatestConfiguration().Lock == nil && version.Attributes.Lock == (Lock{}) {
 		return Lock{}, machine.NewMissingLockError()
 	}
-	return version.Attributes.Lock, nil
+	return version.Attributes.Lock.Resolve(h.readClock().GetLockTime(version)), nil
 }
 
 // GetRetention returns the retention of a version.

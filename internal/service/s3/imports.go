@@ -2,6 +2,7 @@ package s3
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 
 	"ringstore/internal/cluster/catalog"
@@ -17,7 +18,13 @@ func SelectStoredHeaders(headers http.Header) []object.Header {
 			fields = append(fields, sigv4.Field{Name: strings.ToLower(name), Value: value})
 		}
 	}
-	return collectStoredHeaders(fields)
+	stored := collectStoredHeaders(fields)
+	if (&object.Attributes{Headers: stored}).Validate() == nil {
+		return stored
+	}
+	// A response adds the default Content-Type, which can exceed the limit. The copy returns that default too.
+	contentType := object.Header{Name: standardHeaders[0].name, Value: standardHeaders[0].defaultValue}
+	return slices.DeleteFunc(stored, func(header object.Header) bool { return header == contentType })
 }
 
 // SelectDefaultEncryption returns the encryption of a write to bucket that states none.

@@ -44,11 +44,12 @@ func (r *request) parseLockHeaders() (lock object.Lock, err error) {
 }
 
 // setLockHeaders omits what the requester may not read.
-func (h readHandler) setLockHeaders(version *object.Attributes) {
-	lock := version.Lock
+func (h readHandler) setLockHeaders(output *object.GetOutput) {
+	version, lock := &output.Attributes, output.Lock
 	if lock.Retention.Mode != object.NoRetention && h.target.authorizer.mayRead(access.GetObjectRetention, version) {
 		h.response.setHeader(lockModeHeader, retentionModeNames[lock.Retention.Mode])
 		h.response.setHeader(retainUntilHeader, formatXMLTime(time.UnixMilli(lock.Retention.RetainUntil)))
+		h.setRetentionDetails(output)
 	}
 	if lock.LegalHold != object.LegalHoldUnset && h.target.authorizer.mayRead(access.GetObjectLegalHold, version) {
 		h.response.setHeader(legalHoldHeader, legalHoldNames[lock.LegalHold])

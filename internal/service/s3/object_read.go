@@ -130,7 +130,8 @@ func (h readHandler) setObjectHeaders(output *object.GetOutput, partNumber int) 
 	if output.StorageClass.IsCold() {
 		h.response.setHeader(storageClassHeader, output.StorageClass.String())
 	}
-	h.setLockHeaders(&output.Attributes)
+	h.setLockHeaders(output)
+	h.setOpaqueETagHeader(&output.Attributes)
 	h.setCompleteAttributesHeader(&output.Attributes)
 	h.response.setEncryptionHeaders(output.Envelope.Describe())
 	h.response.setExpirationHeader(output.Expiration)

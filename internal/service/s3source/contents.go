@@ -236,7 +236,7 @@ func splitEvenly(size int64) []int64 {
 
 func (s *Source) parseMetadata(name string, version object.SourceVersion, headers http.Header) (*object.SourceContents, error) {
 	// The ETag of an object under SSE-KMS is no MD5, and some stores treat SSE-S3 alike.
-	contents := &object.SourceContents{IsETagOpaque: !etagPattern.MatchString(version.ETag)}
+	contents := &object.SourceContents{IsETagOpaque: !etagPattern.MatchString(version.ETag) || headers.Get(gateway.OpaqueETagHeader) == "true"}
 	if mode := headers.Get("x-amz-server-side-encryption"); mode != "" {
 		contents.IsETagOpaque = contents.IsETagOpaque || mode != string(types.ServerSideEncryptionAes256) || headers.Get("server") == "MinIO"
 	}
@@ -250,6 +250,9 @@ func (s *Source) parseMetadata(name string, version object.SourceVersion, header
 	}
 	var err error
 	if attributes.Lock, err = parseLock(headers); err != nil {
+		return nil, err
+	}
+	if err := parseRetentionDetails(headers, contents); err != nil {
 		return nil, err
 	}
 	for _, algorithm := range checksum.Algorithms {
@@ -289,6 +292,23 @@ func parseLock(headers http.Header) (lock object.Lock, _ error) {
 	until, err := time.Parse(time.RFC3339, headers.Get(retainUntilHeader))
 	lock.Retention.RetainUntil = until.UnixMilli()
 	return lock, err
+}
+
+// parseRetentionDetails reads the headers that ringstore adds to a retention. Any other store checks its dates against its Date.
+func parseRetentionDetails(headers http.Header, contents *object.SourceContents) (err error) {
+	if text := headers.Get(gateway.GovernanceUntilHeader); text != "" {
+		if contents.Attributes.Lock.GovernanceUntil, err = strconv.ParseInt(text, 10, 64); err != nil {
+			return err
+		}
+	}
+	if text := headers.Get(gateway.LockTimeHeader); text != "" {
+		unixMilliseconds, err := strconv.ParseInt(text, 10, 64)
+		contents.LockTime = time.UnixMilli(unixMilliseconds)
+		return err
+	}
+	// The time is zero if the header is absent or malformed.
+	contents.LockTime, _ = http.ParseTime(headers.Get("date"))
+	return nil
 }
 
 // readTags returns them in order of key, because some stores vary their order.

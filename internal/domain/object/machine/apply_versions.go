@@ -260,6 +260,9 @@ func (u *update) deleteCurrent() error {
 
 func (u *update) editVersion() error {
 	edit := u.command.Edit
+	if edit.Merge != 0 && edit.Import == nil {
+		return rpc.Errorf(rpc.CodeInvalid, "the edit of key=%v has merge_mode=%d without an import", u.input.Key, edit.Merge)
+	}
 	target, err := u.locateVersion(edit.Selector)
 	if err != nil {
 		return err
@@ -276,7 +279,8 @@ func (u *update) editVersion() error {
 		return NewError(CodeSlowDown, "the tags or the ACL of the version changed during the request")
 	}
 	if edit.SetsRetention {
-		current, now := target.version.Attributes.Lock.Retention, u.getClock().getLockTime(target.version)
+		now := u.getClock().GetLockTime(target.version)
+		current := target.version.Attributes.Lock.Resolve(now).Retention
 		if err := current.checkChange(edit.Attributes.Lock.Retention, now, edit.BypassGovernance); err != nil {
 			return err
 		}
@@ -291,7 +295,7 @@ func (u *update) editVersion() error {
 		u.value.Pages[target.index].Blob = u.command.Page.Replacement
 	} else {
 		edit.ApplyTo(&target.version.Attributes)
-		if edit.SetsRetention {
+		if edit.SetsRetention || edit.Merge != 0 {
 			target.version.startLockBy(u.input.ClusterTime)
 		}
 	}
@@ -299,18 +303,20 @@ func (u *update) editVersion() error {
 }
 
 func (e *EditCommand) ApplyTo(attributes *Attributes) {
+	if e.Merge != 0 {
+		e.mergeInto(attributes)
+		return
+	}
 	if e.ReplacesACL {
 		attributes.ACL = e.Attributes.ACL
 	} else if e.Import == nil && attributes.Source != nil {
-		// A cached page shares the Source.
-		attributes.Source = new(*attributes.Source)
-		attributes.Source.IsEdited = true
+		attributes.Source = attributes.Source.recordClientEdit(e.EditedFields)
 	}
 	if e.ReplacesTags {
 		attributes.Tags = e.Attributes.Tags
 	}
 	if e.SetsRetention {
-		attributes.Lock.Retention = e.Attributes.Lock.Retention
+		attributes.Lock.setRetention(e.Attributes.Lock.Retention, e.BypassGovernance)
 	}
 	if e.Attributes.Lock.LegalHold != LegalHoldUnset {
 		attributes.Lock.LegalHold = e.Attributes.Lock.LegalHold

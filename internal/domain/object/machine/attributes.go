@@ -84,6 +84,13 @@ const (
 type Lock struct {
 	Retention Retention
 	LegalHold LegalHold
+
+	// The remaining fields need rpc.GateLockMerge.
+
+	// GovernanceUntil, unless it is 0, is the date of a governance retention that outlasts Retention, which is a compliance one.
+	GovernanceUntil int64
+	// ClockOffset is the number of seconds by which cluster time was ahead of the time that the version's source applied to these dates.
+	ClockOffset uint32
 }
 
 func (a *Attributes) Validate() error {
@@ -103,6 +110,9 @@ func (a *Attributes) Validate() error {
 	}
 	if err := a.Lock.Retention.validate(); err != nil {
 		return err
+	}
+	if l := a.Lock; l.GovernanceUntil != 0 && (l.Retention.Mode != Compliance || l.GovernanceUntil <= l.Retention.RetainUntil) {
+		return NewError(CodeInvalidArgument, "governance_until=%d follows no compliance retention", l.GovernanceUntil)
 	}
 	return ValidateTags(a.Tags, MaxTagCount)
 }

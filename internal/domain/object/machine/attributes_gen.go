@@ -347,13 +347,15 @@ func (z LegalHold) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Lock) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint8(o, uint8(z.Retention.Mode))
 	o = msgp.AppendInt64(o, z.Retention.RetainUntil)
 	o = msgp.AppendUint8(o, uint8(z.LegalHold))
+	o = msgp.AppendInt64(o, z.GovernanceUntil)
+	o = msgp.AppendUint32(o, z.ClockOffset)
 	return
 }
 
@@ -416,6 +418,22 @@ func (z *Lock) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.GovernanceUntil, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GovernanceUntil")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ClockOffset, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClockOffset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -430,7 +448,7 @@ func (z *Lock) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lock) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint8Size + msgp.Int64Size + msgp.Uint8Size
+	s = 1 + 1 + msgp.Uint8Size + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + msgp.Uint32Size
 	return
 }
 

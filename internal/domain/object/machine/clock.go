@@ -89,13 +89,14 @@ func (c Clock) getPassedTime(start time.Time) time.Time {
 	return slices.MinFunc([]time.Time{c.getTimeSince(start), c.ReferenceTime}, time.Time.Compare)
 }
 
-// getLockTime returns the time against which the retention of version is checked.
-func (c Clock) getLockTime(version *Descriptor) time.Time {
+// GetLockTime returns the time against which the retention of version is checked.
+func (c Clock) GetLockTime(version *Descriptor) time.Time {
+	c.ClusterTime = c.ClusterTime.Add(-time.Duration(version.Attributes.Lock.ClockOffset) * time.Second)
 	return c.getPassedTime(version.findLockStart())
 }
 
 func (c Clock) CheckLock(version *Descriptor, bypassGovernance bool) error {
-	return version.Attributes.Lock.checkRemoval(c.getLockTime(version), bypassGovernance)
+	return version.Attributes.Lock.checkRemoval(c.GetLockTime(version), bypassGovernance)
 }
 
 // dueCheck is the result of the lifecycle rules for a version or an upload.
@@ -151,7 +152,8 @@ func (c Clock) CheckExpiry(rules *lifecycle.Configuration, name string, value *V
 	if newerCount == 0 && version.IsDeleteMarker {
 		dueAt = max(dueAt, value.findLatestTrashTime())
 	}
-	if retainUntil := version.Attributes.Lock.Retention.RetainUntil; newerCount > 0 && retainUntil != 0 {
+	if lock := version.Attributes.Lock; newerCount > 0 && lock.Retention.RetainUntil != 0 {
+		retainUntil := max(lock.Retention.RetainUntil, lock.GovernanceUntil) + int64(lock.ClockOffset)*1000
 		dueAt = max(dueAt, retainUntil+c.Map.TimeGaps.SumSince(version.findLockStart()).Milliseconds())
 	}
 	// The version at index took this one beyond the number that the rule keeps.

@@ -12,6 +12,8 @@ import (
 //msgp:vartuple PagedUpload RepageUploadsCommand SourceCondition
 //msgp:vartuple DropLostCommand
 //msgp:replace VersionID with:string
+//msgp:replace MergeMode with:uint8
+//msgp:replace EditedFields with:uint8
 //msgp:limit arrays:4096 maps:16
 
 // Command has exactly one operation. New operations are appended.
@@ -157,6 +159,13 @@ type EditCommand struct {
 	Authorized *Attributes
 	// Import is nil for a client's edit.
 	Import *ImportCondition
+
+	// The remaining fields need rpc.GateLockMerge.
+
+	// Merge, unless it is 0, takes the place of the flags above. It needs Import.
+	Merge MergeMode
+	// EditedFields is what a client's edit adds to Source.EditedFields.
+	EditedFields EditedFields
 }
 
 // RemoveCommand executes a Removal.

@@ -1263,8 +1263,8 @@ func (z *DropLostCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EditCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.Selector.IsNull)
@@ -1297,6 +1297,8 @@ func (z *EditCommand) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint8(o, uint8(z.Merge))
+	o = msgp.AppendUint8(o, uint8(z.EditedFields))
 	return
 }
 
@@ -1429,6 +1431,30 @@ func (z *EditCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Merge")
+				return
+			}
+			z.Merge = MergeMode(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EditedFields")
+				return
+			}
+			z.EditedFields = EditedFields(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1454,6 +1480,7 @@ func (z *EditCommand) Msgsize() (s int) {
 	} else {
 		s += z.Import.Msgsize()
 	}
+	s += msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 

@@ -16,6 +16,7 @@ import (
 //go:generate go tool msgp -file import.go -io=false -tests=false -unexported
 //msgp:vartuple Source ImportMark removedSource ImportCondition MirroredDeletion Acknowledgment
 //msgp:replace VersionID with:string
+//msgp:replace EditedFields with:uint8
 //msgp:limit arrays:4096 maps:16
 
 // The refusals of an import. No client sees these codes.
@@ -46,10 +47,12 @@ type Source struct {
 	ETag string
 	// ModifiedAt is in Unix milliseconds. Descriptor.Timestamp differs from it where the order of the versions requires that.
 	ModifiedAt int64
-	// IsEdited means that a client has changed the tags or the lock, which the import then no longer updates.
+	// IsEdited means that a client has changed the tags or the lock. MergeMode describes the effect.
 	IsEdited bool
 	// IsReplica means that the version came from the other site of a catalog.Link.
 	IsReplica bool
+	// EditedFields, unless it is 0, limits IsEdited. It needs rpc.GateLockMerge.
+	EditedFields EditedFields
 }
 
 // ImportMark keeps an import from reviving what clients have deleted. A record with a mark is no tombstone, and is never reclaimed.
@@ -158,7 +161,7 @@ func (v *Value) CheckImport(version *Descriptor, undoesExpiry bool) error {
 			return NewError(CodeImportConflict, "the delete marker would replace the imported null version, and an import deletes nothing")
 		}
 	}
-	if v.isPositionPaged(version) && v.CountNewerVersions(version.Timestamp) >= maxRecordVersionCount {
+	if v.IsPositionPaged(version) && v.CountNewerVersions(version.Timestamp) >= maxRecordVersionCount {
 		return NewDeepPositionError()
 	}
 	return nil
@@ -169,21 +172,22 @@ func NewDeepPositionError() error {
 	return NewError(CodeImportConflict, "the key already has too many newer versions")
 }
 
-func (v *Value) isPositionPaged(version *Descriptor) bool {
+// IsPositionPaged reports whether the import of version needs a Promotion.
+func (v *Value) IsPositionPaged(version *Descriptor) bool {
 	return !version.IsNull && len(v.Pages) > 0 && version.Timestamp <= v.Pages[0].Newest
 }
 
 // promoteNewerVersions brings the position of version above all pages.
 func (u *update) promoteNewerVersions(version *Descriptor) error {
-	if !u.value.isPositionPaged(version) {
+	if !u.value.IsPositionPaged(version) {
 		return nil
 	}
-	switch err := u.promoteVersions(func(int) bool { return u.value.isPositionPaged(version) }); {
+	switch err := u.promoteVersions(func(int) bool { return u.value.IsPositionPaged(version) }); {
 	case err != nil:
 		return err
 	case u.value.isFull():
 		return NewDeepPositionError()
-	case u.value.isPositionPaged(version):
+	case u.value.IsPositionPaged(version):
 		return &Error{Code: CodeNeedsPromotion}
 	}
 	return nil
@@ -286,7 +290,7 @@ func (u *update) importVersion() error {
 
 // checkImportedEdit applies to an Edit of version, which the source has changed.
 func (u *update) checkImportedEdit(condition *ImportCondition, version *Descriptor) error {
-	if source := version.Attributes.Source; !u.bucket.Import.IsReplica() && (source == nil || source.IsEdited) {
+	if source := version.Attributes.Source; u.command.Edit.Merge == 0 && !u.bucket.Import.IsReplica() && (source == nil || source.IsEdited) {
 		return NewError(CodeImportConflict, "a client has changed the tags or the lock of the version")
 	}
 	return u.admitImport(condition)

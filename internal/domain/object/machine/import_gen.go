@@ -455,13 +455,14 @@ func (z *MirroredDeletion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Source) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, string(z.ID))
 	o = msgp.AppendString(o, z.ETag)
 	o = msgp.AppendInt64(o, z.ModifiedAt)
 	o = msgp.AppendBool(o, z.IsEdited)
 	o = msgp.AppendBool(o, z.IsReplica)
+	o = msgp.AppendUint8(o, uint8(z.EditedFields))
 	return
 }
 
@@ -518,6 +519,18 @@ func (z *Source) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EditedFields")
+				return
+			}
+			z.EditedFields = EditedFields(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -532,7 +545,7 @@ func (z *Source) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Source) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.ID)) + msgp.StringPrefixSize + len(z.ETag) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(string(z.ID)) + msgp.StringPrefixSize + len(z.ETag) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 

@@ -15,7 +15,7 @@ func (l Lock) checkRemoval(now time.Time, bypassGovernance bool) error {
 	if l.LegalHold == LegalHoldOn {
 		return NewError(CodeAccessDenied, "the version is under legal hold")
 	}
-	return l.Retention.checkChange(Retention{}, now, bypassGovernance)
+	return l.Resolve(now).Retention.checkChange(Retention{}, now, bypassGovernance)
 }
 
 // checkChange permits any extension. Every other change of an active retention needs a bypass,

@@ -6,7 +6,7 @@ import (
 	"ringstore/internal/replication/blob"
 )
 
-// These are indexes in the tuples of a Value, a Descriptor and a PageRef.
+// These are indexes in the tuples of a Value, a Descriptor, its Attributes and a PageRef.
 const (
 	versionsFieldIndex   = 1
 	pagesFieldIndex      = 2
@@ -16,10 +16,13 @@ const (
 	versionBlobFieldIndex = 8
 	attributesFieldIndex  = 11
 
+	lockFieldIndex   = 2
+	sourceFieldIndex = 6
+
 	pageBlobFieldIndex = 0
 )
 
-// encodeForDigest is Encode, but omits the last fields of each Descriptor, Attributes and blob.Ref if they are zero. So it equals
+// encodeForDigest is Encode, but omits the last fields of each Descriptor and of its parts if they are zero. So it equals
 // the encoding of an earlier release, which may compute the digest that this one compares.
 func (v *Value) encodeForDigest() []byte {
 	fields := splitArray(Encode(v)[1:])
@@ -42,7 +45,12 @@ func trimElements[T any](encoded []byte, elements []T, trim func(*T, []msgp.Raw)
 
 func trimDescriptor(version *Descriptor, tuple []msgp.Raw) []msgp.Raw {
 	trimBlobRef(&version.Blob, &tuple[versionBlobFieldIndex])
-	attributes := &version.Attributes
+	attributes, fields := &version.Attributes, splitArray(tuple[attributesFieldIndex])
+	removeZeroFields(&fields[lockFieldIndex], attributes.Lock.ClockOffset == 0, attributes.Lock.GovernanceUntil == 0)
+	if attributes.Source != nil {
+		removeZeroFields(&fields[sourceFieldIndex], attributes.Source.EditedFields == 0)
+	}
+	tuple[attributesFieldIndex] = appendArray(nil, fields)
 	removeZeroFields(&tuple[attributesFieldIndex], attributes.Source == nil, !attributes.StorageClass.IsCold(), len(attributes.Envelope) == 0)
 	if version.ClusterTimeAge == 0 && version.MarkerOrigin == MarkerOriginUnknown {
 		return tuple[:len(tuple)-2]

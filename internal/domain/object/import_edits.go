@@ -1,0 +1,101 @@
+package object
+
+import (
+	"slices"
+
+	"ringstore/internal/domain/object/machine"
+	"ringstore/internal/transport/rpc"
+)
+
+// clockOffsetTolerance is the growth of a machine.Lock.ClockOffset, in seconds, that needs no update by itself.
+const clockOffsetTolerance = 60
+
+// HasEqualTags ignores the order, which only a client's PUT keeps.
+func HasEqualTags(a, b []Tag) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(tag Tag) bool { return !slices.Contains(b, tag) })
+}
+
+// convertLock returns the lock of contents for version, so that the clock of neither cluster can end it early.
+func (k *KeyImport) convertLock(version *machine.Descriptor, contents *SourceContents) (Lock, error) {
+	lock, maps := contents.Attributes.Lock, k.request.maps
+	projectedTime := maps.ProjectedClusterTime()
+	clock := k.request.readClock()
+	if clock.Map.ClusterVersion.Permits(rpc.GateLockMerge) {
+		lock.ClockOffset = clock.MeasureClockOffset(version, lock, contents.LockTime, projectedTime)
+	} else if lock.GovernanceUntil != 0 {
+		return lock, newSecondRetentionError()
+	}
+	return lock, nil
+}
+
+func newSecondRetentionError() error {
+	return machine.NewError(CodeImportConflict, "the version needs two retentions, and so cluster_version=%d", rpc.GateLockMerge)
+}
+
+// makeMerge returns the edit that merges source into stored, and its result.
+func (k *KeyImport) makeMerge(stored *machine.Descriptor, source *SourceContents) (edit *machine.EditCommand, merged Attributes, _ error) {
+	lock, err := k.convertLock(stored, source)
+	edit = &machine.EditCommand{
+		Selector: stored.MakeSelector(), Attributes: Attributes{Tags: source.Attributes.Tags, Lock: lock}, Import: new(k.condition),
+		Merge: machine.MergeAtImport,
+	}
+	if link := k.request.configuration.Link; link != nil && link.IsPrimary {
+		edit.Merge = machine.MergeAtPrimary
+	} else if link != nil {
+		edit.Merge = machine.MergeAtReplica
+	}
+	merged = stored.Attributes
+	edit.ApplyTo(&merged)
+	return edit, merged, err
+}
+
+// AttributeComparison relates the tags and the lock of a version to those at its source.
+type AttributeComparison struct {
+	// LacksChange means that UpdateVersion would change what clients see, and NeedsUpdate that it would change anything.
+	LacksChange, NeedsUpdate bool
+	// KeepsTags means that the tags differ after UpdateVersion, because a client has changed them here.
+	KeepsTags bool
+	// KeepsLock means that the lock is stronger after UpdateVersion, although it should follow the source.
+	KeepsLock bool
+}
+
+// CompareAttributes takes a version that the key holds.
+func (k *KeyImport) CompareAttributes(version SourceVersion, source *SourceContents) (c AttributeComparison, _ error) {
+	stored := k.findDescriptor(version)
+	edit, merged, err := k.makeMerge(stored, source)
+	before, now := stored.Attributes.Lock, k.request.readClock().GetLockTime(stored)
+	if source.LockTime.After(now) {
+		now = source.LockTime
+	}
+	c.LacksChange = !HasEqualTags(merged.Tags, stored.Attributes.Tags) || merged.Lock.Resolve(now) != before.Resolve(now)
+	c.NeedsUpdate = c.LacksChange || int64(merged.Lock.ClockOffset) > int64(before.ClockOffset)+clockOffsetTolerance
+	c.KeepsTags = !HasEqualTags(merged.Tags, source.Attributes.Tags)
+	followsLock := edit.Merge == machine.MergeAtReplica || edit.Merge == machine.MergeAtImport && !merged.Source.HasEdited(machine.EditedLock)
+	c.KeepsLock = followsLock && !merged.Lock.HasSameProtection(source.Attributes.Lock, now)
+	return c, err
+}
+
+// UpdateVersion merges the tags and the lock of source into version, which the key holds. machine.MergeMode has the rules.
+func (k *KeyImport) UpdateVersion(version SourceVersion, source *SourceContents) error {
+	stored := k.findDescriptor(version)
+	edit, merged, err := k.makeMerge(stored, source)
+	if err == nil {
+		err = edit.Attributes.Validate()
+	}
+	if err == nil && !k.request.maps.Current().ClusterVersion.Permits(rpc.GateLockMerge) {
+		// An older coordinator cannot merge. It checks the result like the edit of a client.
+		before := stored.Attributes.Lock.Retention
+		edit.Merge, edit.ReplacesTags, edit.Attributes = 0, true, Attributes{Tags: merged.Tags, Lock: merged.Lock}
+		edit.SetsRetention, edit.BypassGovernance = merged.Lock.Retention != before, merged.Lock.Retention.Mode > before.Mode
+		if merged.Lock.GovernanceUntil != 0 {
+			err = newSecondRetentionError()
+		}
+	}
+	if err == nil {
+		_, err = k.request.commitWithPaging(&mutation{key: k.request.key, command: machine.Command{Edit: edit}})
+	}
+	if err == nil {
+		k.condition.Sequence++
+	}
+	return err
+}

@@ -1,0 +1,31 @@
+package s3
+
+import (
+	"strconv"
+
+	"ringstore/internal/domain/object"
+)
+
+// These headers of GET and HEAD state what an import or a replica needs, and S3 cannot express. Times are in Unix milliseconds.
+const (
+	// LockTimeHeader is object.GetOutput.LockTime.
+	LockTimeHeader = "x-ringstore-lock-time"
+	// GovernanceUntilHeader is the date of a GOVERNANCE retention that follows the COMPLIANCE retention of the response.
+	GovernanceUntilHeader = "x-ringstore-governance-until"
+	// OpaqueETagHeader is "true" if the ETag is that of another store, and may be no MD5.
+	OpaqueETagHeader = "x-ringstore-opaque-etag"
+)
+
+// setRetentionDetails requires the permission to read the retention.
+func (h readHandler) setRetentionDetails(output *object.GetOutput) {
+	h.response.setHeader(LockTimeHeader, strconv.FormatInt(output.LockTime.UnixMilli(), 10))
+	if until := output.Lock.GovernanceUntil; until != 0 {
+		h.response.setHeader(GovernanceUntilHeader, strconv.FormatInt(until, 10))
+	}
+}
+
+func (h readHandler) setOpaqueETagHeader(version *object.Attributes) {
+	if version.Source != nil && version.Source.ETag != "" {
+		h.response.setHeader(OpaqueETagHeader, "true")
+	}
+}
