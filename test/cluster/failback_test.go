@@ -99,7 +99,6 @@ func (s *linkedSite) waitForVersion(key string, id *string) {
 	}); err != nil {
 		s.t.Fatalf("key=%s has not arrived: %v", key, err)
 	}
-	return output
 }
 
 func TestFailbackCommand(t *testing.T) {

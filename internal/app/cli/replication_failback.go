@@ -14,8 +14,6 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-const acceptDifferencesFlag = "accept-differences"
-
 // failback moves the primary role from peer to local. It can be repeated after an interruption at any step.
 type failback struct {
 	ctx                context.Context

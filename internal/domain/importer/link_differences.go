@@ -12,26 +12,18 @@ import (
 // deletionLagTimeout is the time for which a run at a replica waits for the deletion of a version that the primary lacks.
 const deletionLagTimeout = 10 * time.Second
 
-// extraVersions holds the versions of a key that a replica has, and that a listing of its primary lacks.
+// extraVersions holds the versions of a key that the bucket has, and that a listing of the source lacks.
 type extraVersions struct {
 	*keyTransfer
 	ids []object.VersionID
 }
 
-// noteExtraVersions leaves ids to reportExtraVersions at a replica, whose Sender changes the key during the run.
+// noteExtraVersions leaves ids to reportExtraVersions, because one listing proves no absence.
 func (t *keyTransfer) noteExtraVersions(ids []object.VersionID) {
-	if t.bucket.Import.Link == nil {
-		(&extraVersions{t, ids}).addFindings()
-	} else if len(ids) > 0 {
-		t.stateMutex.Lock()
-		defer t.stateMutex.Unlock()
+	t.stateMutex.Lock()
+	defer t.stateMutex.Unlock()
+	if len(ids) > 0 {
 		t.extraKeys = append(t.extraKeys, &extraVersions{t, ids})
-	}
-}
-
-func (e *extraVersions) addFindings() {
-	for _, id := range e.ids {
-		e.addFinding(kindExtra, e.name, id, nil)
 	}
 }
 
@@ -48,10 +40,13 @@ func (e *extraVersions) compareAgain() error {
 	})
 }
 
-// reportExtraVersions follows the last key of a batch. It omits the versions whose deletions were only in flight.
+// reportExtraVersions follows the last key of a batch. At a replica it omits the versions whose deletions were only in flight.
 func (w *worker) reportExtraVersions() error {
-	keys := w.extraKeys
-	for _, delay := range []time.Duration{0, deletionLagTimeout} {
+	keys, delays := w.extraKeys, []time.Duration{0}
+	if w.bucket.Import.IsReplica() {
+		delays = append(delays, deletionLagTimeout)
+	}
+	for _, delay := range delays {
 		if len(keys) == 0 {
 			return nil
 		}
@@ -63,7 +58,9 @@ func (w *worker) reportExtraVersions() error {
 		keys = slices.DeleteFunc(keys, func(key *extraVersions) bool { return len(key.ids) == 0 })
 	}
 	for _, key := range keys {
-		key.addFindings()
+		for _, id := range key.ids {
+			w.addFinding(kindExtra, key.name, id, nil)
+		}
 	}
 	return nil
 }
