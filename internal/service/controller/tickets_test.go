@@ -23,7 +23,8 @@ func TestDelayedChangeUndoesNoLaterOne(t *testing.T) {
 	ticket := sendResumption(controlapi.UnknownTicket).NextTicket
 	c.administer(controlapi.AdminChange{PauseRemovals: true})
 	for _, delayedTicket := range []uint64{controlapi.UnknownTicket, ticket} {
-		if ticket = sendResumption(delayedTicket).NextTicket; ticket == 0 || !c.getStatus().AreRemovalsPaused {
+		ticket = sendResumption(delayedTicket).NextTicket
+		if ticket == 0 || !c.getStatus().AreRemovalsPaused {
 			t.Fatalf("ticket=%d: the delayed change has taken effect", delayedTicket)
 		}
 	}
