@@ -37,6 +37,8 @@ const (
 	// A callClass has a backlog for backlogTime after a call has waited over maxQueueTime for a free index.
 	maxQueueTime = 50 * time.Millisecond
 	backlogTime  = time.Second
+	// maxSharedLookupTime is how long the lookups of one frame share the disk and the processors with new reads.
+	maxSharedLookupTime = 250 * time.Millisecond
 )
 
 // callClass separates reads from writes, because either can hang alone.
@@ -69,6 +71,8 @@ type watchdog struct {
 	checkSignal chan struct{}
 	// readPause is nil unless new reads wait for its closing. Only the holder of index.applyMutex changes it.
 	readPause atomic.Pointer[chan struct{}]
+	// firstLookupAt is zero until the frame that is being applied reads a table. index.applyMutex guards it.
+	firstLookupAt time.Time
 
 	mutex        sync.Mutex
 	checkCount   int
@@ -146,14 +150,19 @@ func (w *watchdog) hasBacklog(class callClass) bool {
 }
 
 // pauseReadsDuringBacklog makes new reads wait for resumeReads. The lookups of a frame run in turn, and each would wait for the
-// whole backlog, during which no commit finishes (journal/performance/backlog-of-a-slow-node.md).
+// whole backlog, during which no commit finishes (journal/performance/backlog-of-a-slow-node.md). A backlog of runnable reads
+// takes no index of a call, and shows only in the duration of the lookups.
 func (w *watchdog) pauseReadsDuringBacklog() {
-	if w.readPause.Load() == nil && w.hasBacklog(readCall) {
+	if w.firstLookupAt.IsZero() {
+		w.firstLookupAt = time.Now()
+	}
+	if w.readPause.Load() == nil && (w.hasBacklog(readCall) || time.Since(w.firstLookupAt) > maxSharedLookupTime) {
 		w.readPause.Store(new(make(chan struct{})))
 	}
 }
 
 func (w *watchdog) resumeReads() {
+	w.firstLookupAt = time.Time{}
 	if pause := w.readPause.Load(); pause != nil {
 		w.readPause.Store(nil)
 		close(*pause)

@@ -18,12 +18,16 @@ const (
 	// MaxQueryLength is the limit of Query.Blobs.
 	MaxQueryLength      = 1024
 	maxSmallQueryLength = 128
+	// putCopiesConcurrency bounds the pages of repair in the commit queue of a device, behind which its votes wait.
+	putCopiesConcurrency = 16
+	// inventoryConcurrency bounds the inventories that share the processors with the committer of a device.
+	inventoryConcurrency = 16
 )
 
 var (
 	putMethod        = newPutMethod(rpc.BlobMethods+1, "blob.put")
 	readMethod       = rpc.NewMethod[readRequest, readReply](rpc.BlobMethods+2, "blob.read", readerRoles)
-	inventoryMethod  = rpc.NewMethod[inventoryRequest, InventoryPage](rpc.BlobMethods+3, "blob.inventory", readerRoles)
+	inventoryMethod  = rpc.NewMethod[inventoryRequest, InventoryPage](rpc.BlobMethods+3, "blob.inventory", readerRoles).WithMaxConcurrency(inventoryConcurrency)
 	corruptionMethod = rpc.NewMethod[rpc.Empty, corruptionReply](rpc.BlobMethods+4, "blob.list_corruption", readerRoles)
 	cancelMethod     = rpc.NewMethod[cancelRequest, rpc.Empty](rpc.BlobMethods+16, "blob.cancel_read", readerRoles)
 )

@@ -18,7 +18,8 @@ const (
 // Repair moves whole copies of one partition with these methods.
 var (
 	readCopiesMethod = rpc.NewMethod[readCopiesRequest, readCopiesReply](rpc.BlobMethods+5, "blob.read_copies", writerRoles)
-	putCopiesMethod  = rpc.NewMethod[putCopiesRequest, putReply](rpc.BlobMethods+6, "blob.put_copies", writerRoles)
+	putCopiesMethod  = rpc.NewMethod[putCopiesRequest, putReply](rpc.BlobMethods+6, "blob.put_copies", writerRoles).
+				WithMaxConcurrency(putCopiesConcurrency)
 )
 
 type copyName struct {

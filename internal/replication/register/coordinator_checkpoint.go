@@ -187,7 +187,7 @@ func (c *coordinator) takeCheckpoint(through version.Version, generation Generat
 	c.forgetConfirmed(through)
 	// The first primary now holds every record, so it takes over at little cost.
 	if first := seals.Find(primaries[0]); first.Device != c.ballot.Device && !first.Reply.IsFull && !s.writeHedge.IsSlow(first.Device) &&
-		s.environment.Runtime.Now().After(c.handBackAt) {
+		!first.Reply.IsSlow && s.environment.Runtime.Now().After(c.handBackAt) {
 		c.retire()
 	}
 	return nil

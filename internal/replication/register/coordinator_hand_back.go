@@ -3,6 +3,8 @@ package register
 import (
 	"slices"
 	"time"
+
+	"ringstore/internal/cluster/ring"
 )
 
 // earlyHandBackInterval is how long an arriving primary merges before each offer of its partition.
@@ -19,18 +21,27 @@ func (c *coordinator) startEarlyHandBack() {
 	runtime.Go(func() {
 		for runtime.Sleep(earlyHandBackInterval); c.IsCurrent() && !c.waitForMerge(stageIndexCopied, runtime.Now()); {
 			for _, primary := range primaries {
-				m := s.environment.Maps.Current()
-				if !s.environment.IsReachable(m, primary) {
-					continue
-				}
-				// Above makes the receiver take over. A full one would return the partition at its first write.
-				request := observeRequest{Route: m.MakeRoute(c.placement, primary), Above: c.ballot, NeedsSpace: true}
-				if _, err := s.client.observePrimary(c.placement.Partition, request, runtime.Now().Add(relayTimeout)); err == nil {
-					c.retire()
+				if c.offerPartition(primary) {
 					return
 				}
 			}
 			runtime.Sleep(earlyHandBackInterval)
 		}
 	})
+}
+
+// offerPartition reports whether primary has taken over, and the ballot has ended.
+func (c *coordinator) offerPartition(primary ring.DeviceID) bool {
+	s := c.server
+	m := s.environment.Maps.Current()
+	if !s.environment.IsReachable(m, primary) {
+		return false
+	}
+	// Above makes the receiver take over. A full one would return the partition at its first write.
+	request := observeRequest{Route: m.MakeRoute(c.placement, primary), Above: c.ballot, NeedsSpace: true}
+	_, err := s.client.observePrimary(c.placement.Partition, request, s.environment.Runtime.Now().Add(relayTimeout))
+	if err == nil {
+		c.retire()
+	}
+	return err == nil
 }

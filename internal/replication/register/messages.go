@@ -25,6 +25,8 @@ const (
 
 	// bulkEntryCount is the number of records from which a message uses the bulk connection.
 	bulkEntryCount = 64
+	// scanConcurrency bounds the scans that share the processors with the committer of a device.
+	scanConcurrency = 8
 )
 
 // Methods of an acceptor.
@@ -34,7 +36,7 @@ var (
 	acceptMethod   = newAcceptMethod(rpc.RegisterMethods+2, "register.accept")
 	probeMethod    = newProbeMethod(rpc.RegisterMethods+3, "register.probe")
 	fetchMethod    = newProbeMethod(rpc.RegisterMethods+4, "register.fetch")
-	scanMethod     = rpc.NewMethod[scanRequest, readReply](rpc.RegisterMethods+5, "register.scan", readerRoles)
+	scanMethod     = rpc.NewMethod[scanRequest, readReply](rpc.RegisterMethods+5, "register.scan", readerRoles).WithMaxConcurrency(scanConcurrency)
 	changesMethod  = rpc.NewMethod[changesRequest, changesReply](rpc.RegisterMethods+6, "register.changes", rpc.RoleNode)
 	copyMethod     = rpc.NewMethod[copyRequest, rpc.Empty](rpc.RegisterMethods+7, "register.copy", rpc.RoleNode)
 	sealMethod     = rpc.NewMethod[sealRequest, statusReply](rpc.RegisterMethods+8, "register.seal", rpc.RoleNode)
@@ -127,6 +129,8 @@ type statusReply struct {
 	Accepted []versionSpan
 	// Revision is set in a promise. The node has read it after storing that.
 	Revision catalog.Revision
+	// IsSlow means that the device should coordinate only if no other primary can. It needs rpc.GateSlowCoordinator.
+	IsSlow bool
 }
 
 // settlementRequest stores ObsoleteRanges and SkippedKeys or, once a quorum has done that, states that the partition is

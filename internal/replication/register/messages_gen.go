@@ -3883,8 +3883,8 @@ func (z *stageRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Markers.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Markers")
@@ -3993,6 +3993,7 @@ func (z *statusReply) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Revision")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsSlow)
 	return
 }
 
@@ -4330,6 +4331,14 @@ func (z *statusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsSlow, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSlow")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4364,7 +4373,7 @@ func (z *statusReply) Msgsize() (s int) {
 	for za0005 := range z.Accepted {
 		s += 1 + z.Accepted[za0005].After.Msgsize() + z.Accepted[za0005].Through.Msgsize()
 	}
-	s += z.Revision.Msgsize()
+	s += z.Revision.Msgsize() + msgp.BoolSize
 	return
 }
 

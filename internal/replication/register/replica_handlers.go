@@ -133,7 +133,7 @@ func (s *Server) queueAccept(caller rpc.Peer, request *acceptRequest, done func(
 	if err := d.device.checkAcceptCount(acceptCount); err != nil {
 		return err
 	}
-	return d.accept(request, func() error { return checkAccesses(s.environment.Maps.Current(), route, request) }, done)
+	return d.acceptAndSample(request, func() error { return checkAccesses(s.environment.Maps.Current(), route, request) }, done)
 }
 
 // checkAccesses refuses proposals that predate a restricting change of the catalog.

@@ -49,6 +49,7 @@ type device struct {
 
 	// isWatched means that Server.watchCommits runs, and isStalled that it sees no commit finish.
 	isWatched, isStalled atomic.Bool
+	slowness             slownessDetector
 	// acceptCount counts the calls of replica.accept in progress.
 	acceptCount atomic.Int32
 	// fetchCount counts the calls of Server.handleFetch in progress.

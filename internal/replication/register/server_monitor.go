@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/version"
+	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -28,6 +29,9 @@ func (s *Server) runMonitor() {
 		s.suspendOrderedReplicas(m)
 		s.recordDeviceEvents(previous, m)
 		s.feedDroppedChanges(m)
+		if m.ClusterVersion.Permits(rpc.GateSlowCoordinator) {
+			s.offerPartitionsOfSlowDevices()
+		}
 		if previous == nil || previous.Epoch != m.Epoch {
 			unproven = s.listUnprovenVoters(m)
 		}

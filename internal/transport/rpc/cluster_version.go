@@ -107,6 +107,12 @@ const (
 	// and lets an adopting primary decline the other site's expiries.
 	GateSiteHistories = Gate(ClusterVersion5)
 
+	// GateRequestTimeout puts the timeout of a request into its frame. It applies to a connection once both sides support it.
+	GateRequestTimeout = Gate(ClusterVersion5)
+
+	// GateSlowCoordinator makes a device report that it is slow, and offer its partitions to primaries that are not.
+	GateSlowCoordinator = Gate(ClusterVersion5)
+
 	// GateWitnessSpread limits the witnesses in one rack, so that its outage leaves their majority.
 	GateWitnessSpread = Gate(ClusterVersion5)
 

@@ -36,3 +36,20 @@ func (e *Endpoint) ConnectionCount() int { return len(e.listConnections()) }
 func (e *Endpoint) HasReservedCapacity() bool {
 	return e.handlerCount.Load() != 0 || e.requestBytes.Load() != 0
 }
+
+const MaxAbandonedCount, MaxWaitingCount = maxAbandonedCount, maxWaitingCount
+
+type QueueCounts struct{ Running, Abandoned, Waiting int }
+
+// CountQueuedRequests sums all queues of method.
+func (e *Endpoint) CountQueuedRequests(method *Descriptor) (counts QueueCounts) {
+	h := e.mux.Load().handlers[uint32(method.ID)]
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, q := range h.queues {
+		q.mutex.Lock()
+		counts = QueueCounts{counts.Running + len(q.running), counts.Abandoned + q.abandonedCount, counts.Waiting + q.waiting.length}
+		q.mutex.Unlock()
+	}
+	return counts
+}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"ringstore/internal/base/cpuload"
 
@@ -31,10 +32,34 @@ const (
 // closedLoopFlag is a bit of the encoded kind. It carries cpuload.HasClosedLoopClients of the sender.
 const closedLoopFlag = 1 << 15
 
+// The bits of the encoded kind from timeoutShift up to closedLoopFlag hold the timeout of a request, in timeoutUnit. 0 means none.
+const (
+	timeoutShift    = 3
+	timeoutUnit     = 50 * time.Millisecond
+	maxTimeoutUnits = closedLoopFlag>>timeoutShift - 1
+)
+
+// encodeTimeout rounds up, so that a server never gives up before the caller. It returns 0 if timeout is too long for the header.
+func encodeTimeout(timeout time.Duration) (unitCount uint16) {
+	if timeout >= maxTimeoutUnits*timeoutUnit {
+		return 0
+	}
+	return uint16(timeout/timeoutUnit) + 1
+}
+
+// computeDeadline follows the arrival of a request.
+func (h frameHeader) computeDeadline() instant {
+	if h.timeoutUnits == 0 {
+		return never
+	}
+	return getInstant() + time.Duration(h.timeoutUnits)*timeoutUnit
+}
+
 // frameHeader precedes the encoded message and the payload of a frame.
 type frameHeader struct {
 	kind                     frameKind
 	isClosedLoop             bool
+	timeoutUnits             uint16
 	method                   MethodID
 	callID                   uint32
 	messageSize, payloadSize int
@@ -44,7 +69,7 @@ func (h frameHeader) encode(destination []byte) {
 	if h.isClosedLoop {
 		h.kind |= closedLoopFlag
 	}
-	binary.LittleEndian.PutUint16(destination, uint16(h.kind))
+	binary.LittleEndian.PutUint16(destination, uint16(h.kind)|h.timeoutUnits<<timeoutShift)
 	binary.LittleEndian.PutUint16(destination[2:], uint16(h.method))
 	binary.LittleEndian.PutUint32(destination[4:], h.callID)
 	binary.LittleEndian.PutUint32(destination[8:], uint32(h.messageSize))
@@ -60,8 +85,9 @@ func decodeFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
 		payloadSize: int(binary.LittleEndian.Uint32(encoded[12:])),
 	}
 	h.kind, h.isClosedLoop = h.kind&^closedLoopFlag, h.kind&closedLoopFlag != 0
-	if h.kind < frameRequest || h.kind > frameRetire {
-		return h, fmt.Errorf("unknown frame_kind=%d", h.kind)
+	h.kind, h.timeoutUnits = h.kind&(1<<timeoutShift-1), uint16(h.kind>>timeoutShift)
+	if h.kind < frameRequest || h.kind > frameRetire || h.kind != frameRequest && h.timeoutUnits != 0 {
+		return h, fmt.Errorf("unknown frame_kind=%d with timeout_units=%d", h.kind, h.timeoutUnits)
 	}
 	return h, checkFrameSize(h.messageSize + h.payloadSize)
 }
@@ -78,6 +104,8 @@ type outboundFrame struct {
 	kind   frameKind
 	method MethodID
 	callID uint32
+	// timeoutUnits is the result of encodeTimeout when a request leaves the queue.
+	timeoutUnits uint16
 	// message is nil for a control frame.
 	message Message
 	payload Payload
@@ -102,7 +130,7 @@ func (f *outboundFrame) appendHeaderAndMessage(destination []byte) (_ []byte, er
 		}
 	}
 	frameHeader{
-		kind: f.kind, isClosedLoop: cpuload.HasClosedLoopClients(), method: f.method, callID: f.callID,
+		kind: f.kind, isClosedLoop: cpuload.HasClosedLoopClients(), method: f.method, callID: f.callID, timeoutUnits: f.timeoutUnits,
 		messageSize: len(destination) - start - frameHeaderSize, payloadSize: len(f.payload.Data),
 	}.encode(destination[start:])
 	return destination, nil

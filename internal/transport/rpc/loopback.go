@@ -22,12 +22,12 @@ type localRequest struct {
 	handler *Handler
 
 	answerGuard
+	queuedRequest
 	loopback *loopback
 	id       uint32
-	// message is the request, then the reply.
-	message Message
-	owner   *buffer.Buffer
-	err     error
+	reply    Message
+	owner    *buffer.Buffer
+	err      error
 }
 
 func (l *loopback) sendRequest(outgoing call, request Message) error {
@@ -48,7 +48,8 @@ func (l *loopback) sendRequest(outgoing call, request Message) error {
 	if err != nil {
 		return err
 	}
-	r := &localRequest{handler: handler, loopback: l, id: id, message: request, owner: getPayload(request).Owner}
+	r := &localRequest{handler: handler, loopback: l, id: id, owner: getPayload(request).Owner}
+	r.queuedRequest = queuedRequest{endpoint: e, caller: e.self, request: request, responder: r, deadline: outgoing.deadline}
 	r.owner.Retain()
 	e.executor.submit(r)
 	return nil
@@ -57,25 +58,26 @@ func (l *loopback) sendRequest(outgoing call, request Message) error {
 func (r *localRequest) run() {
 	l := r.loopback
 	if !r.isAnswered {
-		r.handler.serve(l.endpoint.self, r.message, r)
+		r.handler.serveInOrder(&r.queuedRequest)
 		return
 	}
 	l.mutex.Lock()
 	outgoing, found := l.table.remove(r.id)
 	l.mutex.Unlock()
 	if found {
-		outgoing.done(r.message, r.err)
+		outgoing.done(r.reply, r.err)
 	} else {
-		getPayload(r.message).Owner.Release()
+		getPayload(r.reply).Owner.Release()
 	}
 }
 
 func (r *localRequest) respond(reply Message, err error) {
 	r.markAnswered(r.handler)
+	r.leaveQueue()
 	r.owner.Release()
-	r.message = reply
+	r.reply = reply
 	if err != nil {
-		r.message, r.err = nil, ToError(err)
+		r.reply, r.err = nil, ToError(err)
 	}
 	r.loopback.endpoint.executor.submit(r)
 }

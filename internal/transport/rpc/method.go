@@ -106,6 +106,8 @@ type Descriptor struct {
 	IsLongPoll bool
 	// IsVersionedQuery means that the method has no effect, and that the caller's cluster version is checked again before the reply.
 	IsVersionedQuery bool
+	// MaxConcurrency, unless it is 0, bounds the handlers that run for one device and one role of callers. Further requests wait.
+	MaxConcurrency int
 }
 
 // Transport sends requests to other processes, and to its own.
@@ -147,6 +149,12 @@ func (m *Method[Request, Reply]) AsLongPoll() *Method[Request, Reply] {
 // AsVersionedQuery sets IsVersionedQuery and returns m.
 func (m *Method[Request, Reply]) AsVersionedQuery() *Method[Request, Reply] {
 	m.IsVersionedQuery = true
+	return m
+}
+
+// WithMaxConcurrency sets MaxConcurrency and returns m. The handler must wait for no other process.
+func (m *Method[Request, Reply]) WithMaxConcurrency(handlerCount int) *Method[Request, Reply] {
+	m.MaxConcurrency = handlerCount
 	return m
 }
 

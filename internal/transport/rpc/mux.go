@@ -2,6 +2,8 @@ package rpc
 
 import (
 	"fmt"
+	"reflect"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
@@ -13,6 +15,11 @@ type Handler struct {
 	MayBlock bool
 	serve    func(caller Peer, request Message, r responder)
 	requests prometheus.Counter
+	// deviceField is the result of findDeviceField for the request type.
+	deviceField []int
+
+	mutex  sync.Mutex
+	queues map[queueKey]*handlerQueue
 }
 
 // responder receives the result of one request.
@@ -61,6 +68,8 @@ func (m *Mux) add(handler *Handler) {
 		panic(fmt.Sprintf("rpc: %s and %s share method_id=%#x", existing.Method.Name, handler.Method.Name, handler.Method.ID))
 	}
 	handler.requests = requestCounter.WithLabelValues(handler.Method.Name)
+	handler.deviceField = findDeviceField(reflect.TypeOf(handler.Method.NewRequest()).Elem())
+	handler.queues = map[queueKey]*handlerQueue{}
 	m.handlers[uint32(handler.Method.ID)] = handler
 }
 

@@ -146,6 +146,7 @@ func (r *frameReader) dispatchFrame(now instant) {
 			c.endpoint.executor.submit(&inboundRequest{
 				handler: r.handler, connection: c, callID: r.header.callID, message: r.message, payload: r.payload,
 				callerVersion: r.socket.peerVersion, callerNonce: r.socket.peerNonce,
+				queuedRequest: queuedRequest{deadline: r.header.computeDeadline()},
 			})
 		}
 	case frameReply, frameError:

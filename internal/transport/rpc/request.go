@@ -10,8 +10,8 @@ type inboundRequest struct {
 	handler *Handler
 
 	answerGuard
+	queuedRequest
 	connection *connection
-	request    Message
 	callID     uint32
 	message    []byte
 	payload    Payload
@@ -72,11 +72,13 @@ func (r *inboundRequest) run() {
 	if receiver, needsNonce := r.request.(NonceReceiver); needsNonce {
 		receiver.SetCallerNonce(r.callerNonce)
 	}
-	r.handler.serve(r.connection.remote.peer, r.request, r)
+	r.endpoint, r.caller, r.responder = r.connection.endpoint, r.connection.remote.peer, r
+	r.handler.serveInOrder(&r.queuedRequest)
 }
 
 func (r *inboundRequest) respond(reply Message, err error) {
 	r.markAnswered(r.handler)
+	r.leaveQueue()
 	r.payload.Owner.Release()
 	r.connection.endpoint.releaseRequest(len(r.message) + len(r.payload.Data))
 	if err == nil && r.handler.Method.IsVersionedQuery {

@@ -1,0 +1,148 @@
+package rpc_test
+
+import (
+	"testing"
+	"time"
+
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
+)
+
+var (
+	blockingMethod = rpc.NewMethod[deviceMessage, message](rpc.TransportMethods+3, "test.block", rpc.RoleNode|rpc.RoleDaemon)
+	serialMethod   = rpc.NewMethod[deviceMessage, message](rpc.TransportMethods+4, "test.serial", rpc.RoleNode|rpc.RoleDaemon).
+			WithMaxConcurrency(1)
+)
+
+// deviceMessage is addressed to the device number/1000.
+type deviceMessage struct {
+	message
+	Route struct{ Device uint32 }
+}
+
+func (m *deviceMessage) UnmarshalMsg(source []byte) (rest []byte, err error) {
+	rest, err = m.message.UnmarshalMsg(source)
+	m.Route.Device = uint32(m.number / 1000)
+	return rest, err
+}
+
+// blockingServer sends the number of each request that starts to started. The handler returns after a value from finished.
+type blockingServer struct {
+	*rpc.Endpoint
+	started  chan int
+	finished chan struct{}
+}
+
+func (f *fixture) startBlockingServer(version rpc.ClusterVersion) *blockingServer {
+	s := &blockingServer{f.startClient(serverPeer, rpc.TestLimits{}), make(chan int, 1024), make(chan struct{})}
+	f.Cleanup(func() { close(s.finished) })
+	mux := rpc.NewMux()
+	handle := func(_ rpc.Peer, request *deviceMessage) (*message, error) {
+		s.started <- request.number
+		<-s.finished
+		return &message{}, nil
+	}
+	blockingMethod.Handle(mux, handle)
+	serialMethod.Handle(mux, handle)
+	s.SetClusterVersions(version, nil)
+	s.Serve(f.listenAs(serverPeer), mux)
+	return s
+}
+
+func sendNumber(client *rpc.Endpoint, method *rpc.Method[*deviceMessage, *message], number int, timeout time.Duration) <-chan error {
+	request, results := &deviceMessage{message: message{number: number}}, make(chan error, 1)
+	request.Route.Device = uint32(number / 1000)
+	method.Send(client, serverPeer, request, time.Now().Add(timeout), func(_ *message, err error) { results <- err })
+	return results
+}
+
+func (s *blockingServer) requireStart(t *testing.T, expected int) {
+	t.Helper()
+	select {
+	case number := <-s.started:
+		if number != expected {
+			t.Fatalf("request=%d has started, expected %d", number, expected)
+		}
+	case <-time.After(testTimeout):
+		t.Fatalf("request=%d has not started", expected)
+	}
+}
+
+func waitForCounts(t *testing.T, server *blockingServer, method *rpc.Descriptor, expected rpc.QueueCounts) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); server.CountQueuedRequests(method) != expected; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("counts=%+v, expected %+v", server.CountQueuedRequests(method), expected)
+		}
+	}
+}
+
+func TestExpiredRequestNeverStarts(t *testing.T) {
+	for _, isLocal := range []bool{false, true} {
+		f := newFixture(t)
+		server := f.startBlockingServer(rpc.SupportedClusterVersion)
+		client := server.Endpoint
+		if !isLocal {
+			client = f.startClient(clientPeer, rpc.TestLimits{})
+		}
+		first := sendNumber(client, serialMethod, 1, time.Minute)
+		server.requireStart(t, 1)
+		sendNumber(client, serialMethod, 2, 2*time.Second)
+		waitForCounts(t, server, &serialMethod.Descriptor, rpc.QueueCounts{Running: 1, Waiting: 1})
+		waitForCounts(t, server, &serialMethod.Descriptor, rpc.QueueCounts{Running: 1})
+		sendNumber(client, serialMethod, 3, time.Minute)
+		waitForCounts(t, server, &serialMethod.Descriptor, rpc.QueueCounts{Running: 1, Waiting: 1})
+		server.finished <- struct{}{}
+		testutil.RequireNoError(t, <-first)
+		server.requireStart(t, 3)
+	}
+}
+
+func TestAbandonedHandlersDelayOnlyTheirQueue(t *testing.T) {
+	f := newFixture(t)
+	server, client := f.startBlockingServer(rpc.SupportedClusterVersion), f.startClient(clientPeer, rpc.TestLimits{})
+	testutil.RequireNoError(t, client.ProbeAddress(t.Context(), serverPeer))
+	const count = rpc.MaxAbandonedCount
+	for range count {
+		sendNumber(client, blockingMethod, 1, 3*time.Second)
+		server.requireStart(t, 1)
+	}
+	waitForCounts(t, server, &blockingMethod.Descriptor, rpc.QueueCounts{Running: count, Abandoned: count})
+	sendNumber(client, blockingMethod, 2, time.Minute)
+	waitForCounts(t, server, &blockingMethod.Descriptor, rpc.QueueCounts{Running: count, Abandoned: count, Waiting: 1})
+	sendNumber(client, blockingMethod, 1000, time.Minute)
+	server.requireStart(t, 1000)
+	sendNumber(f.startClient(rpc.Peer{Role: rpc.RoleDaemon, ID: 2}, rpc.TestLimits{}), blockingMethod, 3, time.Minute)
+	server.requireStart(t, 3)
+	for range 3 {
+		server.finished <- struct{}{}
+	}
+	server.requireStart(t, 2)
+}
+
+func TestWaitingRequestsAreBounded(t *testing.T) {
+	f := newFixture(t)
+	server, client := f.startBlockingServer(rpc.SupportedClusterVersion), f.startClient(clientPeer, rpc.TestLimits{})
+	for range 1 + rpc.MaxWaitingCount {
+		sendNumber(client, serialMethod, 1, time.Minute)
+	}
+	waitForCounts(t, server, &serialMethod.Descriptor, rpc.QueueCounts{Running: 1, Waiting: rpc.MaxWaitingCount})
+	requireCode(t, <-sendNumber(client, serialMethod, 2, testTimeout), rpc.CodeOverloaded)
+	go func() {
+		for range rpc.MaxWaitingCount + 1 {
+			<-server.started
+		}
+	}()
+}
+
+// A process of an earlier release closes the connection after a header with a timeout.
+func TestEarlierReleaseReceivesNoTimeout(t *testing.T) {
+	f := newFixture(t)
+	server, client := f.startBlockingServer(rpc.ClusterVersion4), f.startClient(clientPeer, rpc.TestLimits{})
+	sendNumber(client, serialMethod, 1, time.Minute)
+	server.requireStart(t, 1)
+	requireCode(t, <-sendNumber(client, serialMethod, 2, time.Second), rpc.CodeNoReply)
+	time.Sleep(200 * time.Millisecond)
+	server.finished <- struct{}{}
+	server.requireStart(t, 2)
+}
