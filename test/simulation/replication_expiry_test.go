@@ -101,10 +101,11 @@ func TestFailbackKeepsVersionThatIsCurrentAtEitherSite(t *testing.T) {
 			// The copy in the trash neither doubles the version, nor outlasts its deletion.
 			s.restoreTrash(expiringSite)
 			s.waitForBothSites(good)
+			current := s.addVersion(1)
 			s.deleteWrite(1, siteKey, good)
 			s.waitForSite(0)
 			s.restoreTrash(expiringSite)
-			s.waitForBothSites()
+			s.waitForBothSites(current)
 		})
 	}
 }

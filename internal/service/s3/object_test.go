@@ -154,6 +154,8 @@ func testVersions(f *fixture) {
 	f.send("GET", "/key", "").expect("404 NoSuchKey").expectHeader("x-amz-delete-marker", "true")
 	f.send("GET", "/key?versionId=null", "").expect("200", "unversioned")
 	checkEqual(f, "versions", f.send("GET", "?versions", "").joinElements("VersionId"), marker+" "+version+" null")
+	checkEqual(f, "marker origins", f.send("GET", "?versions", "").joinElements("IsExpiry"), "")
+	checkEqual(f, "requested marker origins", f.send("GET", "?versions", "", "x-ringstore-marker-origins: true").joinElements("IsExpiry"), "false")
 	checkEqual(f, "older versions", f.send("GET", "?versions&key-marker=key&version-id-marker="+version, "").joinElements("VersionId"), "null")
 	f.send("DELETE", "/key?versionId="+marker, "").expect("204")
 	f.send("GET", "/key", "").expect("200").expectHeader(versionIDHeader, version)

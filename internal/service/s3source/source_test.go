@@ -48,6 +48,17 @@ func TestListingOrdersVersionsAndDeleteMarkers(t *testing.T) {
 	}
 }
 
+func TestListingAsksForMarkerOrigins(t *testing.T) {
+	source := startSource(t, func(writer http.ResponseWriter, request *http.Request) {
+		fmt.Fprintf(writer, "<ListVersionsResult><DeleteMarker><IsExpiry>%s</IsExpiry><Key>key</Key><VersionId>id</VersionId>"+
+			"<LastModified>2020-01-01T00:00:00Z</LastModified></DeleteMarker><IsTruncated>false</IsTruncated></ListVersionsResult>",
+			request.Header.Get("x-ringstore-marker-origins"))
+	})
+	if entries := testutil.MustSucceed(source.ListVersions("", importer.Marker{})).Entries; len(entries) != 1 || !entries[0].Version.IsExpiry {
+		t.Fatalf("entries=%+v, expected the marker of an expiry", entries)
+	}
+}
+
 func TestTruncatedListingNeedsMarker(t *testing.T) {
 	source := startSource(t, func(writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(writer, "<ListVersionsResult><IsTruncated>true</IsTruncated></ListVersionsResult>")
