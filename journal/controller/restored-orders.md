@@ -8,7 +8,6 @@ and a cluster version below that of the data.
 
 **Fix.** Such a restore marks every bucket as unconfirmed. It pauses imports and links, suspends lifecycle rules, cancels purge orders and keeps the trash,
 until `controller confirm` or a new command for that order. It activates the highest cluster version of the controllers, which covers any disk and permits the mark.
-Its revision grows with the backup's age, because a second restore of one backup would otherwise repeat the runs of imports and the IDs of queues.
 [The runbook](../../docs/runbooks.md#confirm-a-restored-catalog) lists every field of the catalog.
 
 **Rejected.** Aborting the import: it needs a new bucket even if the backup is a minute old. Fencing a restored primary: its clients could not write.

@@ -47,6 +47,7 @@ var restoreGroups = []mutationGroup{
 		{"unconfirmed-restore-raises-version", "service/controller", "selectRestoredVersion", "if !isConfirmed {", "if false {"},
 		{"announced-move-stays-restored", "service/controller/state", "renewUncommittedMoves", "!newest.IsCommitAnnounced(placement.Partition)", "true"},
 		{"restored-move-stays-restored", "service/controller/state", "renewUncommittedMoves", "!newest.IsRestoredMove(placement)", "true"},
+		{"restore-passes-held-revision", "service/controller", "encodeState", "backup.SkipHeldRevision(r.heldRevision)", ""},
 		{"commit-is-announced", "service/controller", "announceCommits", "announcement == nil", "true"},
 		{"leader-skips-promised-epoch", "service/controller", "runRebalancer", "l.skipPromisedEpoch()", ""},
 		{"restore-records-foreign-time", "service/controller/state", "PrepareRestore", "backup.addMissingGap(snapshot)", ""},
@@ -56,6 +57,10 @@ var restoreGroups = []mutationGroup{
 		{"restored-import-needs-confirmation", "service/controller/state", "checkImportIsConfirmed", "!bucket.GetUnconfirmed().HasImport", "true"},
 		{"restored-purge-is-canceled", "service/controller/state", "suspendBucket", "true, catalog.BucketActive, 0", "true, bucket.State, 0"},
 		{"unconfirmed-restore-forgets-disks", "service/controller/state", "suspendOrders", "snapshot.Devices[index].Replaced = nil", ""},
+		{"restore-revision-follows-clock", "service/controller/state", "selectRestoreRevision", "s.clockRevision > 0", "false"},
+		{"only-dropped-bucket-is-recovered", "service/controller/state", "recoverBucket", "!t.current.IsBucketDropped(recovery.Bucket) || ", ""},
+		{"backup-replaces-no-bucket", "service/controller/state", "addDroppedBuckets", " || newest.FindBucketByName(bucket.Name) != nil", ""},
+		{"returned-node-gets-nonce", "service/controller/state", "changeMembership", " || slices.Contains(change.ReplaceNonces, node.Name)", ""},
 		{"restored-device-counts-as-started", "service/controller/state", "mergeStarts", "merged.Incarnation = 1", ""},
 	}},
 	{[]string{"internal/domain/object"}, []mutation{

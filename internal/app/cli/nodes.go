@@ -30,10 +30,7 @@ func listNodeSubcommands() []*cobra.Command {
 				return nil
 			}),
 		addConfirmationFlags(newAdminCommand("revoke NAME", "Remove a lost or compromised node, and refuse its credentials at once", revokeNode)),
-		newMembershipCommand("reweight NAME WEIGHT", "Set the weight of every device of a node; this also cancels its removal",
-			func(arguments []string, change *controlapi.MembershipChange) error {
-				return addReweight(change, controlapi.DeviceSelector{Node: arguments[0]}, arguments[1])
-			}),
+		newNodeReweightCommand(),
 		newAdminCommand("set-address NAME HOST:PORT", "Change the address at which other processes reach a node", func(in *invocation) error {
 			if err := config.CheckAddress(in.arguments[1]); err != nil {
 				return usageError{err}
@@ -127,4 +124,17 @@ func describeNodeState(node controlapi.NodeStatus) string {
 		return state + ", recovering"
 	}
 	return state
+}
+
+func newNodeReweightCommand() *cobra.Command {
+	var replacesCredentials bool
+	command := newMembershipCommand("reweight NAME WEIGHT", "Set the weight of every device of a node; this also cancels its removal",
+		func(arguments []string, change *controlapi.MembershipChange) error {
+			if replacesCredentials {
+				change.ReplaceNonces = arguments[:1]
+			}
+			return addReweight(change, controlapi.DeviceSelector{Node: arguments[0]}, arguments[1])
+		})
+	command.Flags().BoolVar(&replacesCredentials, "new-credentials", false, "refuse the node's earlier certificates, as after a theft")
+	return command
 }

@@ -12,6 +12,9 @@ import (
 	"ringstore/internal/service/admin"
 )
 
+// maxConfirmedBucketCount bounds one revision of the catalog.
+const maxConfirmedBucketCount = 1024
+
 func newConfirmCommand() *cobra.Command {
 	command := addConfirmationFlags(newAdminCommand("confirm [BUCKET...]",
 		"After a restore, let the suspended lifecycle rules, imports and links of buckets act again", confirmBuckets))
@@ -30,14 +33,19 @@ func confirmBuckets(in *invocation) error {
 	if len(buckets) == 0 {
 		return printMessage(in.Command, changeResult{}, "No such bucket awaits a confirmation.")
 	}
-	var change controlapi.AdminChange
-	for _, bucket := range buckets {
-		change.ConfirmBuckets = append(change.ConfirmBuckets, bucket.ID)
-	}
 	writePlan := func(writer io.Writer) { writeConfirmationPlan(writer, buckets) }
-	result, err := in.commitConfirmedChange(change, "confirm", writePlan)
-	if err != nil {
+	if err := in.requireConfirmation("confirm", writePlan); err != nil {
 		return err
+	}
+	var result changeResult
+	for batch := range slices.Chunk(buckets, maxConfirmedBucketCount) {
+		var change controlapi.AdminChange
+		for _, bucket := range batch {
+			change.ConfirmBuckets = append(change.ConfirmBuckets, bucket.ID)
+		}
+		if result, err = in.commitChange(change); err != nil {
+			return err
+		}
 	}
 	return in.printOutcome(result, buckets, writePlan, "Confirmed.")
 }

@@ -198,7 +198,7 @@ func (in *invocation) printNewKey(key admin.Key, err error) error {
 }
 
 func newBucketCommand() *cobra.Command {
-	return newGroupCommand("bucket", "List the buckets of all tenants",
+	return newGroupCommand("bucket", "List the buckets of all tenants, and recover dropped ones",
 		newAdminCommand("list [TENANT]", "List the buckets", func(in *invocation) error {
 			buckets, err := in.client.ListBuckets(in.Context(), in.Flags().Arg(0))
 			if err != nil {
@@ -206,6 +206,8 @@ func newBucketCommand() *cobra.Command {
 			}
 			return printList(in.Command, "buckets", buckets, bucketHeader, listBucketCells)
 		}),
+		newAdminCommand("dropped", "List the buckets on the disks that a restore of the controllers has dropped", listDroppedBuckets),
+		newAdminCommand("recover ID NAME TENANT", "Give a dropped bucket a name and an owner", recoverBucket),
 	)
 }
 

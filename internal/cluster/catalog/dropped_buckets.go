@@ -1,7 +1,8 @@
 package catalog
 
-// IsBucketDropped reports whether id belongs to no bucket of m or of any later Map, although a history that a restore of the
-// controllers has discarded may have issued it. The records of such a bucket are kept and replicated, but nothing serves them.
+// IsBucketDropped reports whether id belongs to no bucket of m and to no later creation, although a history that a restore of the
+// controllers has discarded may have issued it. The records of such a bucket are kept and replicated, but nothing serves them
+// until an administrator recovers it.
 func (m *Map) IsBucketDropped(id BucketID) bool {
 	if id == 0 || m.FindBucket(id) != nil {
 		return false

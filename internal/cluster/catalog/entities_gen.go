@@ -360,8 +360,8 @@ func (z *AccessKey) Msgsize() (s int) {
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Import == nil {
 		zb0001Len--
@@ -370,6 +370,10 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Unconfirmed == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.RecoveredEpoch == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -446,6 +450,11 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "RecoveredEpoch"
+			o = append(o, 0xae, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x65, 0x64, 0x45, 0x70, 0x6f, 0x63, 0x68)
+			o = msgp.AppendUint32(o, z.RecoveredEpoch)
 		}
 	}
 	return
@@ -607,6 +616,12 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "RecoveredEpoch":
+			z.RecoveredEpoch, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecoveredEpoch")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -640,6 +655,7 @@ func (z *Bucket) Msgsize() (s int) {
 	} else {
 		s += z.Unconfirmed.Msgsize()
 	}
+	s += 15 + msgp.Uint32Size
 	return
 }
 

@@ -71,6 +71,16 @@ type AdminChange struct {
 
 	// ConfirmBuckets ends what a restore has suspended in these buckets. It needs rpc.GateRestoreConfirmation.
 	ConfirmBuckets []catalog.BucketID `msg:",omitempty"`
+	// RecoverBucket needs rpc.GateBucketRecovery.
+	RecoverBucket *BucketRecovery `msg:",omitempty"`
+}
+
+// BucketRecovery is the new catalog entry of a bucket that a restore has dropped.
+type BucketRecovery struct {
+	Bucket catalog.BucketID
+	Name   string
+	Tenant catalog.TenantID
+	Policy ring.Policy
 }
 
 // TenantKeyChange holds one change that the root key RootKeyID requests through a gateway.
@@ -187,6 +197,8 @@ type MembershipChange struct {
 	// Reclassify, LimitPolicies and the classes of new devices need rpc.GateDeviceClasses.
 	Reclassify    []DeviceClass `msg:",omitempty"`
 	LimitPolicies []PolicyClass `msg:",omitempty"`
+	// ReplaceNonces names nodes whose earlier certificates become invalid for good. It needs rpc.GateNonceReplacement.
+	ReplaceNonces []string `msg:",omitempty"`
 }
 
 // Preview describes the moves that remain if a MembershipChange is applied.

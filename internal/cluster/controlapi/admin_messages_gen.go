@@ -19,8 +19,8 @@ const (
 func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(30)
-	var zb0001Mask uint32 /* 30 bits */
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
 	_ = zb0001Mask
 	if z.Ticket == 0 {
 		zb0001Len--
@@ -129,6 +129,10 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ConfirmBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
+	}
+	if z.RecoverBucket == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -499,6 +503,19 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.ConfirmBuckets[za0005].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "ConfirmBuckets", za0005)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "RecoverBucket"
+			o = append(o, 0xad, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+			if z.RecoverBucket == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.RecoverBucket.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "RecoverBucket")
 					return
 				}
 			}
@@ -1257,6 +1274,23 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "RecoverBucket":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.RecoverBucket = nil
+			} else {
+				if z.RecoverBucket == nil {
+					z.RecoverBucket = new(BucketRecovery)
+				}
+				bts, err = z.RecoverBucket.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RecoverBucket")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1380,6 +1414,12 @@ func (z *AdminChange) Msgsize() (s int) {
 	for za0005 := range z.ConfirmBuckets {
 		s += z.ConfirmBuckets[za0005].Msgsize()
 	}
+	s += 14
+	if z.RecoverBucket == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.RecoverBucket.Msgsize()
+	}
 	return
 }
 
@@ -1449,6 +1489,101 @@ func (z *BreakerReset) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BreakerReset) Msgsize() (s int) {
 	s = 1 + 7 + z.Tenant.Msgsize() + 10 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *BucketRecovery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Bucket"
+	o = append(o, 0x84, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+	o, err = z.Bucket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Bucket")
+		return
+	}
+	// string "Name"
+	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Tenant"
+	o = append(o, 0xa6, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74)
+	o, err = z.Tenant.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Tenant")
+		return
+	}
+	// string "Policy"
+	o = append(o, 0xa6, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x79)
+	o, err = z.Policy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Policy")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BucketRecovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > z10c84a7elimitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Bucket":
+			bts, err = z.Bucket.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Tenant":
+			bts, err = z.Tenant.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tenant")
+				return
+			}
+		case "Policy":
+			bts, err = z.Policy.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Policy")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BucketRecovery) Msgsize() (s int) {
+	s = 1 + 7 + z.Bucket.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + z.Tenant.Msgsize() + 7 + z.Policy.Msgsize()
 	return
 }
 
@@ -2225,8 +2360,8 @@ func (z *LossDeclaration) Msgsize() (s int) {
 func (z *MembershipChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Reclassify == nil {
 		zb0001Len--
@@ -2235,6 +2370,10 @@ func (z *MembershipChange) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.LimitPolicies == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.ReplaceNonces == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2347,6 +2486,14 @@ func (z *MembershipChange) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Class"
 				o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x73, 0x73)
 				o = msgp.AppendString(o, z.LimitPolicies[za0010].Class)
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "ReplaceNonces"
+			o = append(o, 0xad, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x4e, 0x6f, 0x6e, 0x63, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ReplaceNonces)))
+			for za0011 := range z.ReplaceNonces {
+				o = msgp.AppendString(o, z.ReplaceNonces[za0011])
 			}
 		}
 	}
@@ -2737,6 +2884,29 @@ func (z *MembershipChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "ReplaceNonces":
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplaceNonces")
+				return
+			}
+			if zb0016 > z10c84a7elimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.ReplaceNonces) >= int(zb0016) {
+				z.ReplaceNonces = (z.ReplaceNonces)[:zb0016]
+			} else {
+				z.ReplaceNonces = make([]string, zb0016)
+			}
+			for za0011 := range z.ReplaceNonces {
+				z.ReplaceNonces[za0011], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ReplaceNonces", za0011)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2790,6 +2960,10 @@ func (z *MembershipChange) Msgsize() (s int) {
 	s += 14 + msgp.ArrayHeaderSize
 	for za0010 := range z.LimitPolicies {
 		s += 1 + 7 + z.LimitPolicies[za0010].Policy.Msgsize() + 6 + msgp.StringPrefixSize + len(z.LimitPolicies[za0010].Class)
+	}
+	s += 14 + msgp.ArrayHeaderSize
+	for za0011 := range z.ReplaceNonces {
+		s += msgp.StringPrefixSize + len(z.ReplaceNonces[za0011])
 	}
 	return
 }

@@ -43,6 +43,7 @@ func (c *AdminChange) CheckGates(version rpc.ClusterVersion) error {
 		gatedUse{c.DeclareLost != nil, rpc.GateTrustedQuorum, "the declaration of a lost device"},
 		gatedUse{c.PutTarget != nil || c.RemoveTarget != "", rpc.GateEvents, "a target"},
 		gatedUse{len(c.ConfirmBuckets) > 0, rpc.GateRestoreConfirmation, "the confirmation of a restore"},
+		gatedUse{c.RecoverBucket != nil, rpc.GateBucketRecovery, "the recovery of a bucket"},
 		gatedUse{c.ChangeImport != nil, rpc.GateImport, "an import or link"},
 		gatedUse{c.ReplacedQuota != nil || c.ReplacedTarget != nil, rpc.GateConditionalChange, "a conditional change"},
 	)
@@ -65,6 +66,7 @@ func (c *MembershipChange) CheckGates(version rpc.ClusterVersion) error {
 		hasClasses = hasClasses || slices.ContainsFunc(node.Devices, func(device DeviceSpec) bool { return device.Class != "" })
 	}
 	return checkGatedUses(version,
+		gatedUse{len(c.ReplaceNonces) > 0, rpc.GateNonceReplacement, "the replacement of a node's certificates"},
 		gatedUse{hasClasses, rpc.GateDeviceClasses, "a device class"}, gatedUse{hasSites, rpc.GateSites, "a zone of the form SITE/RACK"})
 }
 

@@ -29,18 +29,23 @@ func newRebuildQueue(runtime sched.Runtime) *rebuildQueue {
 	return &rebuildQueue{buckets: map[catalog.BucketID]bool{}, permits: sched.NewSemaphore(runtime, maxRebuildCount)}
 }
 
-// findStaleEpoch returns the epoch of the latest rebuild order that may have lost records of bucket, or 0.
+// findStaleEpoch returns the epoch of the latest rebuild order that may have lost records of bucket, or that of its recovery, or 0.
 func findStaleEpoch(m *catalog.Map, bucket catalog.BucketID) ring.Epoch {
 	described := m.FindBucket(bucket)
+	if described == nil {
+		return 0
+	}
+	// The feeds have discarded the changes of a dropped bucket.
+	recoveredEpoch := ring.Epoch(described.RecoveredEpoch)
 	for _, order := range slices.Backward(m.RebuildOrders) {
-		if described == nil || order.LastBucket < bucket {
+		if order.LastBucket < bucket {
 			break
 		}
 		if policy := order.Partition.Policy(); policy == ring.Hot || policy == described.Policy {
-			return order.Epoch
+			return max(order.Epoch, recoveredEpoch)
 		}
 	}
-	return 0
+	return recoveredEpoch
 }
 
 // isKnownRebuilt reports whether the index of bucket is known to have been rebuilt since staleEpoch.

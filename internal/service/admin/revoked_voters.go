@@ -13,7 +13,7 @@ func (r *Report) describeRevokedNodeStep() string {
 	}
 	for _, node := range r.Nodes {
 		if node.IsRevoked && slices.ContainsFunc(node.Devices, func(device controlapi.DeviceStatus) bool { return device.PartitionCount > 0 }) {
-			return "; a revoked node starts only after `ringstore node reweight NAME 100`, which makes its earlier certificate valid again"
+			return "; a revoked node starts after `ringstore node reweight NAME 100 --new-credentials` and `ringstore credentials node NAME`"
 		}
 	}
 	return ""

@@ -77,6 +77,6 @@ func (r *Report) assessUnconfirmedBuckets(m *catalog.Map) {
 	r.addCount(HealthCritical, "ring_lost", "cold objects answer 503, because the restored catalog predates their ring; replicas of that ring",
 		r.Statistics.RinglessReplicaCount, "run `ringstore join node` until the ring exists, and then `ringstore partition rebuild --all --dry-run`")
 	r.addNames(HealthAttention, "orders_suspended", "buckets whose orders from a restored backup do not act", suspended, action)
-	r.addCount(HealthOK, "restore_unconfirmed", "the restore may have lost later policies, versioning, locks, links, settings and revocations; "+
-		"unconfirmed buckets, which keep their trash", int64(len(buckets)), action)
+	r.addCount(HealthOK, "restore_unconfirmed", "the restore may have lost later buckets (`ringstore bucket dropped`), "+
+		"policies, versioning, locks, links, settings and revocations; unconfirmed buckets, which keep their trash", int64(len(buckets)), action)
 }

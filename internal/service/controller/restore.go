@@ -34,6 +34,8 @@ type restoration struct {
 	mutex   sync.Mutex
 	offers  map[ring.NodeID]controlapi.PollRequest
 	uploads map[rpc.Role][]byte
+	// heldRevision is the highest that a gateway or daemon holds.
+	heldRevision catalog.Revision
 	// backup and branches are empty until an administrator has uploaded a backup.
 	backup []byte
 	// backupCount is the number of backups that have been uploaded.
@@ -55,11 +57,14 @@ func (r *restoration) isNewerLocked(offer controlapi.PollRequest) bool {
 
 // recordOffer answers the poll of a follower that has a catalog although the controllers have none.
 func (r *restoration) recordOffer(caller rpc.Peer, request *controlapi.PollRequest) (*controlapi.PollReply, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if caller.Role == rpc.RoleGateway || caller.Role == rpc.RoleDaemon {
+		r.heldRevision = max(r.heldRevision, request.Revision)
+	}
 	if caller.Role != rpc.RoleNode {
 		return nil, state.ErrNotInitialized
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	if r.offers == nil {
 		r.offers = map[ring.NodeID]controlapi.PollRequest{}
 	}
@@ -284,6 +289,10 @@ func (r *restoration) encodeState(
 		return nil, 0, err
 	}
 	backup.SkipIssuedIDs(time.Now())
+	backup.SkipHeldRevision(r.heldRevision)
+	for _, branch := range r.branches {
+		backup.SkipHeldRevision(branch.Revision)
+	}
 	if incompleteErr != nil || r.nodeCatalog == nil {
 		backup.SkipDeviceIDs(selected)
 	}

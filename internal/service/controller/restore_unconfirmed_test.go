@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/service/controller/state/statetest"
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 // supplyCatalog makes the nodes 1 to nodeCount offer m, and one of them upload it.
@@ -88,5 +89,16 @@ func TestRestoreRecordsClusterTimeOfAnotherHistoryAsGap(t *testing.T) {
 				t.Errorf("cluster_time=%d gap_size=%v purge_after=%d, expected those after step=%v", restored.ClusterTime(), gapSize, purgeAfter, step)
 			}
 		})
+	}
+}
+
+func TestRestorePassesTheRevisionOfARunningGateway(t *testing.T) {
+	const heldRevision = 1 << 42
+	d, r := statetest.NewDriver(t, 5, 4), new(restoration)
+	_, err := r.recordOffer(rpc.Peer{Role: rpc.RoleGateway, ID: 1}, &controlapi.PollRequest{Revision: heldRevision})
+	requireCode(t, err, rpc.CodeUnavailable)
+	testutil.RequireNoError(t, r.adoptBackupLocked(d.Snapshot().Encode(), "test"))
+	if revision := testutil.MustSucceed(state.Decode(testutil.MustSucceed(encodeRestore(r, 1, true)))).Map().Revision; revision <= heldRevision {
+		t.Errorf("revision=%d, expected one above %d", revision, heldRevision)
 	}
 }

@@ -93,6 +93,7 @@ func NewServices(
 	s.blobs.IsNodeIdle = s.Repairs.IsIdle
 	s.blobs.Register(mux)
 	s.Records.Register(mux)
+	s.Records.RegisterDroppedBuckets(mux)
 	s.Repairs.Register(mux)
 	s.shards = listing.NewServer(d.Environment, s.Records, d.Records, mux, shardOptions)
 	s.queues = stream.NewServer(d.Environment, d.Maps.Current().FindDevice(d.Disks[0].ID).Node, s.Records, d.Records, d.OpenConsumer, mux)

@@ -67,6 +67,7 @@ func (t *transaction) administer(change *controlapi.AdminChange) error {
 		bindOperation(change.RemoveTarget, t.removeTarget),
 		bindOperation(change.ChangeImport, t.changeImport),
 		operation{len(change.ConfirmBuckets) > 0, func() error { return t.confirmBuckets(change.ConfirmBuckets) }},
+		bindOperation(change.RecoverBucket, t.recoverBucket),
 	)
 }
 

@@ -43,6 +43,7 @@ func (s *State) PreviewMembership(change *controlapi.MembershipChange) (*catalog
 		applyEach(change.Rezone, e.rezoneNode),
 		applyEach(change.Approve, e.approveNode),
 		applyEach(change.Revoke, e.revokeNode),
+		applyEach(change.ReplaceNonces, e.copyNode),
 		applyEach(change.Reclassify, e.reclassifyDevices),
 		applyEach(change.LimitPolicies, e.limitPolicy),
 		e.checkNodeCount(),
@@ -82,7 +83,7 @@ func (t *transaction) changeMembership(change *controlapi.MembershipChange) erro
 		delta.Settings = &edited.Settings
 	}
 	for _, node := range delta.Nodes {
-		if t.current.FindNode(node.ID) == nil {
+		if t.current.FindNode(node.ID) == nil || slices.Contains(change.ReplaceNonces, node.Name) {
 			node.Nonce = t.command.MemberNonce
 		}
 	}
@@ -110,6 +111,15 @@ func (e *membershipEditor) getNode(name string) (*catalog.Node, error) {
 		return nil, rpc.Errorf(rpc.CodeNotFound, "node=%.140q does not exist", name)
 	}
 	return node, nil
+}
+
+// copyNode puts the node with name into the delta of the change.
+func (e *membershipEditor) copyNode(name string) error {
+	node, err := e.getNode(name)
+	if err == nil {
+		e.Nodes[node.ID] = new(*node)
+	}
+	return err
 }
 
 // updateDevices calls update on a copy of each selected device whose name has not been reused.

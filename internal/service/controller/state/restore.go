@@ -25,10 +25,8 @@ const (
 // The Command must activate at least rpc.MinClusterVersion.
 func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map) ([]byte, error) {
 	snapshot, persistent := newest.Snapshot(), &backup.persistent
-	snapshot.Revision += revisionGap
+	snapshot.Revision = backup.selectRestoreRevision(newest.Revision)
 	if backup.isUnconfirmed {
-		// An earlier restore of this backup has issued the next revisions, which identify import runs and queues.
-		snapshot.Revision += catalog.Revision(min(backup.backupAge, maxBackupAge).Milliseconds())
 		backup.suspendOrders(snapshot)
 	}
 	backup.addMissingGap(snapshot)
@@ -39,6 +37,7 @@ func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map
 			return nil, err
 		}
 	}
+	backup.addDroppedBuckets(snapshot, newest)
 	snapshot.NodeIDFloor = max(snapshot.NodeIDFloor, uint32(backup.nodeIDFloor))
 	snapshot.Hashes = nil
 	backup.discardForeignPositions(newest)

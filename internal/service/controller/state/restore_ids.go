@@ -19,6 +19,8 @@ const (
 	maxBackupAge = 5 * 365 * 24 * time.Hour
 	// minEpochInterval is the shortest time between two epochs of the scheduler.
 	minEpochInterval = 500 * time.Millisecond
+	// revisionsPerEpoch exceeds the revisions that controllers commit in minEpochInterval.
+	revisionsPerEpoch = 1000
 	// epochOriginTime, in Unix seconds, precedes the first release.
 	epochOriginTime = 1_700_000_000
 	// These gaps are small because the IDs index slices.
@@ -26,7 +28,7 @@ const (
 	nodeIDGap   = 1 << 10
 )
 
-// SkipIssuedIDs precedes AdoptClusterTime and PrepareRestore. It skips the ring epochs, tenant IDs and bucket IDs that
+// SkipIssuedIDs precedes AdoptClusterTime and PrepareRestore. It skips the revisions, ring epochs, tenant IDs and bucket IDs that
 // controllers may have issued between the backup s and now, also after an earlier restore of s that no catalog shows.
 func (s *State) SkipIssuedIDs(now time.Time) {
 	age := min(max(now.Sub(time.UnixMilli(s.persistent.ClusterTime)), 0), maxBackupAge)
@@ -34,7 +36,26 @@ func (s *State) SkipIssuedIDs(now time.Time) {
 	s.persistent.LastBucket += catalog.BucketID(age.Milliseconds() * idsPerMillisecond)
 	clockEpoch := max(time.UnixMilli(s.persistent.ClusterTime).Add(age).Sub(time.Unix(epochOriginTime, 0)), 0) / minEpochInterval
 	s.skippedEpoch, s.clockEpoch = s.current.Epoch+ring.Epoch(age/minEpochInterval), ring.Epoch(min(clockEpoch, math.MaxInt32))
+	s.clockRevision = catalog.Revision(s.clockEpoch) * revisionsPerEpoch
 	s.backupAge = now.Sub(time.UnixMilli(s.persistent.ClusterTime)).Abs()
+}
+
+// SkipHeldRevision precedes PrepareRestore. A running process holds revision, and would take a lower one for outdated.
+func (s *State) SkipHeldRevision(revision catalog.Revision) {
+	// No lease token could follow from a higher one, and so no controller has issued it.
+	if revision < math.MaxInt64>>leaseTokenShift {
+		s.heldRevision = max(s.heldRevision, revision)
+	}
+}
+
+// selectRestoreRevision is like selectRestoreEpoch. Voters order requests and revocations by their revisions, and so do
+// import runs, so no restore may stay below one that has followed an earlier restore.
+func (s *State) selectRestoreRevision(catalogRevision catalog.Revision) catalog.Revision {
+	held := max(catalogRevision, s.heldRevision)
+	if revision := s.clockRevision + revisionGap; s.clockRevision > 0 && revision > held {
+		return revision
+	}
+	return held + revisionGap
 }
 
 // SkipDeviceIDs precedes the PrepareRestore of a catalog that may lack nodes and devices. Stored ballots and receipts may name their IDs.

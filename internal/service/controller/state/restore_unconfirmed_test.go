@@ -105,12 +105,15 @@ func TestRestoredLifecycleRulesWaitForTheirTenant(t *testing.T) {
 	}
 }
 
-func TestTwoUnconfirmedRestoresShareNoRevision(t *testing.T) {
+func TestRestorePassesTheRevisionsOfEarlierRestores(t *testing.T) {
 	d := statetest.NewDriver(t, 5, 4)
-	backup := d.Snapshot().Encode()
-	restoreUnconfirmed(d, backup, time.Hour)
+	older := d.Snapshot().Encode()
+	d.RaiseClusterTime(d.ClusterTime() + (24 * time.Hour).Milliseconds())
+	newer := d.Snapshot().Encode()
+	restoreUnconfirmed(d, older, 25*time.Hour)
+	restoreAtTime(d, older, d.Map(), 25*time.Hour+10*time.Second)
 	issued := d.Map().Revision
-	restoreUnconfirmed(d, backup, time.Hour+time.Second)
+	restoreUnconfirmed(d, newer, time.Hour+time.Minute)
 	if d.Map().Revision <= issued {
 		t.Errorf("revision=%d, expected one above %d", d.Map().Revision, issued)
 	}

@@ -34,6 +34,8 @@ type State struct {
 	skippedEpoch ring.Epoch
 	clockEpoch   ring.Epoch
 	backupAge    time.Duration
+	// clockRevision and heldRevision are set only in a backup, by SkipIssuedIDs and SkipHeldRevision.
+	clockRevision, heldRevision catalog.Revision
 	// nodeIDFloor is set only in a backup, by SkipDeviceIDs.
 	nodeIDFloor ring.NodeID
 	// isUnconfirmed and missingGap are set only in a backup, by MarkUnconfirmed and AdoptClusterTime.
