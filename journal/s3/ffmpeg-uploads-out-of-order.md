@@ -1,4 +1,4 @@
-# Open: ffmpeg's uploads can take effect out of order
+# ffmpeg's uploads could take effect out of order
 
 ffmpeg [never waits for a response](../controller/ffmpeg-uploads-discarded.md). Its upload has an unknown outcome, and is concurrent with every later request, so no promise is broken.
 
@@ -38,3 +38,4 @@ Discarding the earlier upload was rejected, because a versioned bucket would los
 **Tests.** `TestDelayedRequests/late-ffmpeg-upload` and `reordered-ffmpeg-uploads`.
 
 **Later.** [The order of arrival](../gateway/writes-ordered-by-arrival.md) refuses a late upload that fits into the receive buffer. Both tests now assert that.
+[Two further rules](ffmpeg-playlist-order.md) cover the first 600 ms.

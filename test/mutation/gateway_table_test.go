@@ -112,6 +112,7 @@ var gatewayGroups = []mutationGroup{
 		{"arrival-uses-highest-offset", "replication/register", "recordArrival", ", c.server.referenceOffsets.highestRecent.Load()", ""},
 		{"arrival-uses-monotonic-clock", "replication/register", "convertArrival", "arrival.Ballot == c.ballot", "false"},
 		{"arrival-is-not-in-future", "replication/register", "convertArrival", "), update.receivedAt.Time)", "), 1<<60)"},
+		{"unawaited-write-has-no-tolerance", "replication/register", "isOvertaken", "!update.Timing.IsUnawaited ||", "true ||"},
 		{"arrival-never-decreases", "replication/register", "recordArrival", "history.LatestArrival != nil", "false"},
 		{"arrival-outlasts-tombstone", "replication/register", "getContents", "v.markers.ReclaimedWrittenAt != 0", "false"},
 		{"arrival-outlasts-install", "replication/register", "switchPartLocked", "request.ReclaimedWrittenAt", "0"},
@@ -120,12 +121,15 @@ var gatewayGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/s3/http1"}, []mutation{
 		{"arrival-includes-handshake", "service/s3/http1", "run", "c.socket.readReceiptTime()", "time.Now()"},
+		{"pipelined-responses-are-withheld", "service/s3/http1", "writeBytes", "c.exchange.mayWithholdResponse()", "false"},
+		{"no-response-follows-discarded-ones", "service/s3/http1", "sendWithheldResponses", "c.withheld.hasOverflowed", "false"},
 		{"work-excludes-pauses", "service/s3/http1", "sumPauses", "gap > maxWorkSampleGap", "gap < 0"},
 		{"work-has-limit", "service/s3/http1", "StartWork", "0), maxDuration)", "0), time.Hour)"},
 		{"arrival-of-ffmpeg-is-certain", "service/s3/http1", "MeasureAge", "e.IsResponseOptional", "false"},
 	}},
 	{[]string{"internal/service/s3"}, []mutation{
 		{"arrival-orders-bucket-changes", "service/s3", "checkArrivalOrder", "changedAt > t.initialRevision", "changedAt < 0"},
+		{"unawaited-writes-keep-order", "service/s3", "CheckCanceled", "a.acquireUnawaitedKey()", "error(nil)"},
 		{"arrival-follows-bucket-creation", "service/s3", "authorize", "t.checkBucketAge()", "error(nil)"},
 	}},
 	{[]string{"internal/domain/object"}, []mutation{

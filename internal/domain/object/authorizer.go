@@ -55,6 +55,7 @@ func (h *objectRequest) guardAgainstAbandonment(change *register.Change, command
 	// No later write creates the version that a deletion selects by its timestamp.
 	deletesLatest := command.Delete != nil && command.Delete.Selector.Timestamp == 0
 	change.MayUndoWrites = command.Put != nil || command.PutPart != nil || command.Edit != nil || deletesLatest
+	change.ReplacesValue = command.Put != nil || deletesLatest
 	// With versioning, an overtaken write would become current once the version above it is deleted.
 	change.IsOverwrite = isOverwrite(command) && h.configuration.Versioning == Unversioned
 	// Paging and the bookkeeping of uploads change no version, so their order does not matter.

@@ -139,6 +139,8 @@ type Change struct {
 	// IsOverwrite means that Command has no condition, and replaces the current value without a trace. In place of that refusal, such a
 	// write waits for the next one of its kind, and is applied directly before it.
 	IsOverwrite bool
+	// ReplacesValue means that Command puts or deletes a value. It then also refuses a write with RequestAge.IsUnawaited that arrived just before.
+	ReplacesValue bool
 }
 
 // TimedRequest is a client request whose arrival is known.

@@ -20,4 +20,6 @@ type requestTiming struct {
 	MayUndoWrites, IsOverwrite bool
 	// MaxClockError is the most by which SentAt is too late. It is zero before rpc.GateClockErrorBound.
 	MaxClockError int64
+	// These fields are those of the RequestAge and the Change. They are false before rpc.GateUnawaitedWrites.
+	IsUnawaited, ReplacesValue bool
 }

@@ -62,8 +62,8 @@ func (z clockReading) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *requestTiming) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, z.SentAt.ClockID)
@@ -73,6 +73,8 @@ func (z *requestTiming) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.MayUndoWrites)
 	o = msgp.AppendBool(o, z.IsOverwrite)
 	o = msgp.AppendInt64(o, z.MaxClockError)
+	o = msgp.AppendBool(o, z.IsUnawaited)
+	o = msgp.AppendBool(o, z.ReplacesValue)
 	return
 }
 
@@ -159,6 +161,22 @@ func (z *requestTiming) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUnawaited, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnawaited")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReplacesValue, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacesValue")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -173,6 +191,6 @@ func (z *requestTiming) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *requestTiming) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
+	s = 1 + 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }

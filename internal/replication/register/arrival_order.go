@@ -24,7 +24,11 @@ const MaxReordering = 600 * time.Millisecond
 var errOvertaken = rpc.Errorf(rpc.CodeOverloaded, "the write was delayed, and a later request has since changed its key")
 
 // RequestAge holds the durations since the first and the last byte of a request reached the host of its gateway.
-type RequestAge struct{ SinceFirstByte, SinceLastByte time.Duration }
+type RequestAge struct {
+	SinceFirstByte, SinceLastByte time.Duration
+	// IsUnawaited means that the client continues without the response, so MaxReordering does not protect its later requests.
+	IsUnawaited bool
+}
 
 // ComputeMaxCheckDuration returns the time for which a check of the metadata of refs counts as work: 1 ms for each MiB.
 func ComputeMaxCheckDuration(refs []blob.Ref) time.Duration {
@@ -52,13 +56,18 @@ func (c *Client) makeTiming(m *catalog.Map, w *writeState, coordinator ring.Devi
 	age, node := w.request.MeasureAge(), c.getKnownNode(coordinator)
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
+	// age was measured between the two times.
 	bounds := node.clock.advanceTo(now)
+	bounds.upper = node.clock.advanceTo(c.environment.Runtime.BootNow()).upper
 	timing := &requestTiming{
-		SentAt: clockReading{bounds.clockID, bounds.upper.Milliseconds()}, MayUndoWrites: w.mayUndoWrites, IsOverwrite: w.isOverwrite,
-		SinceFirstByte: age.SinceFirstByte.Milliseconds(), SinceLastByte: age.SinceLastByte.Milliseconds(),
+		SentAt: clockReading{bounds.clockID, bounds.upper.Milliseconds()}, MayUndoWrites: w.mayUndoWrites,
+		IsOverwrite: w.isOverwrite && !age.IsUnawaited, SinceFirstByte: age.SinceFirstByte.Milliseconds(), SinceLastByte: age.SinceLastByte.Milliseconds(),
 	}
 	if m.ClusterVersion.Permits(rpc.GateClockErrorBound) {
 		timing.MaxClockError = bounds.upper.Milliseconds() - bounds.lower.Milliseconds()
+	}
+	if m.ClusterVersion.Permits(rpc.GateUnawaitedWrites) {
+		timing.IsUnawaited, timing.ReplacesValue = age.IsUnawaited, w.replacesValue
 	}
 	return timing
 }
@@ -105,8 +114,16 @@ func (c *coordinator) isOvertaken(history *History, update *queuedUpdate) bool {
 	if update.Timing == nil || !update.Timing.MayUndoWrites || history.LatestArrival == nil {
 		return false
 	}
-	overtakenAfter := update.getEarliestSendTime() - update.Timing.SinceLastByte + MaxReordering.Milliseconds()
+	overtakenAfter := update.getEarliestSendTime() - update.Timing.SinceLastByte
+	if !update.Timing.IsUnawaited || !c.isAwaitedReplacement(history.LatestArrival) {
+		overtakenAfter += MaxReordering.Milliseconds()
+	}
 	return c.convertArrival(history.LatestArrival, update, overtakenAfter) > overtakenAfter
+}
+
+// isAwaitedReplacement is false for an earlier ballot, because an error of its conversion would discard a write that nobody repeats.
+func (c *coordinator) isAwaitedReplacement(arrival *Arrival) bool {
+	return arrival.IsAwaitedReplacement && arrival.Ballot == c.ballot
 }
 
 // recordArrival follows the application of update to the record that has history.
@@ -114,10 +131,15 @@ func (c *coordinator) recordArrival(history *History, update *queuedUpdate) {
 	if update.Timing == nil {
 		return
 	}
-	latest := update.getSendTime() - update.Timing.SinceFirstByte
-	if history.LatestArrival != nil {
-		latest = max(latest, c.convertArrival(history.LatestArrival, update, latest))
+	latest := Arrival{
+		Ballot: c.ballot, CoordinatorTime: update.getSendTime() - update.Timing.SinceFirstByte,
+		IsAwaitedReplacement: update.Timing.ReplacesValue && !update.Timing.IsUnawaited,
 	}
-	offset := max(update.getReferenceOffset(), c.server.referenceOffsets.highestRecent.Load())
-	history.LatestArrival = &Arrival{Ballot: c.ballot, CoordinatorTime: latest, ReferenceTime: latest + offset}
+	if history.LatestArrival != nil {
+		if stored := c.convertArrival(history.LatestArrival, update, latest.CoordinatorTime); stored > latest.CoordinatorTime {
+			latest.CoordinatorTime, latest.IsAwaitedReplacement = stored, c.isAwaitedReplacement(history.LatestArrival)
+		}
+	}
+	latest.ReferenceTime = latest.CoordinatorTime + max(update.getReferenceOffset(), c.server.referenceOffsets.highestRecent.Load())
+	history.LatestArrival = &latest
 }

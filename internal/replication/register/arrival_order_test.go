@@ -13,6 +13,7 @@ import (
 	"ringstore/internal/replication/register/registertest"
 	"ringstore/internal/testing/sim"
 	"ringstore/internal/testing/sim/simtest"
+	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -331,7 +332,7 @@ func simulateAbandonedWrites(t *testing.T, isOverwrite bool, requiredCounter str
 	}, requiredCounter)
 }
 
-// This is the order of two uploads by a client that reads no response, such as ffmpeg.
+// The clients of both writes still wait, so either order is linearizable.
 func TestWritesThatArriveCloseTogetherCommitInAnyOrder(t *testing.T) {
 	c := newScriptedCluster(t, swapMachine{})
 	earlier := c.receiveRequest()
@@ -339,4 +340,50 @@ func TestWritesThatArriveCloseTogetherCommitInAnyOrder(t *testing.T) {
 	c.requireCommitCode(c.receiveRequest(), 2, 0)
 	c.requireCommitCode(earlier, 1, 0)
 	c.requireValue(firstKey, 1)
+}
+
+// unawaitedRequest is a request whose client reads no response.
+type unawaitedRequest struct{ timedRequest }
+
+func (r unawaitedRequest) MeasureAge() register.RequestAge {
+	age := r.timedRequest.MeasureAge()
+	age.IsUnawaited = true
+	return age
+}
+
+func TestUnawaitedWriteUndoesNoAwaitedReplacement(t *testing.T) {
+	commit := func(c *scriptedCluster, request register.TimedRequest, value uint64, replacesValue bool) error {
+		return c.runTask(c.gateway, func() error {
+			write, err := c.gateway.Records.Begin(firstKey, blob.Buffered)
+			if err == nil {
+				_, err = c.gateway.Records.Commit(write, register.Change{
+					Command: operation{value: value}.encode(), Authorizer: registertest.Authorizer{}, Request: request, MayUndoWrites: true,
+					ReplacesValue: replacesValue,
+				})
+			}
+			return err
+		})
+	}
+	for _, laterKind := range []string{"replacement", "edit", "unawaited replacement"} {
+		t.Run(laterKind, func(t *testing.T) {
+			c := newScriptedCluster(t, swapMachine{})
+			earlier := unawaitedRequest{c.receiveRequest()}
+			c.World.RunFor(10 * time.Millisecond)
+			var later register.TimedRequest = c.receiveRequest()
+			if laterKind == "unawaited replacement" {
+				later = unawaitedRequest{c.receiveRequest()}
+			}
+			c.requireNoError(commit(c, later, 2, laterKind != "edit"))
+			switch err := commit(c, earlier, 1, true); laterKind {
+			case "replacement":
+				c.requireCode(err, rpc.CodeOverloaded)
+			case "edit":
+				c.requireNoError(err)
+			default:
+				testutil.ExpectFailure(t, "of two unawaited writes at different gateways, the earlier can replace the later", err == nil)
+			}
+			c.World.RunFor(50 * time.Millisecond)
+			c.requireNoError(commit(c, unawaitedRequest{c.receiveRequest()}, 3, true))
+		})
+	}
 }

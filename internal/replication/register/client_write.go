@@ -61,12 +61,14 @@ type writeState struct {
 	request       TimedRequest
 	mayUndoWrites bool
 	isOverwrite   bool
+	replacesValue bool
 }
 
 // Commit implements Records.
 func (c *Client) Commit(write Write, change Change) ([]byte, error) {
 	w := writeState{authorization: authorization{authorizer: change.Authorizer}, checkCanceled: change.CheckCanceled, isOverwrite: change.IsOverwrite}
 	w.copies, w.request, w.mayUndoWrites = change.makeReceiptSet(write.Key), change.Request, change.MayUndoWrites
+	w.replacesValue = change.ReplacesValue
 	w.template = updateRequest{Key: write.Key, ID: write.ID, Command: change.Command}
 	result, err := c.runAttempts(&w, change)
 	switch {

@@ -70,6 +70,7 @@ func (c *call) answer() {
 }
 
 func (c *call) run() error {
+	defer c.request.releaseUnawaitedKey()
 	if err := cmp.Or(c.request.applyForwardedHeaders(c.handler.trustedProxies), c.request.parseTarget(c.handler.domains)); err != nil {
 		return err
 	}

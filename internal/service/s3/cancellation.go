@@ -32,6 +32,9 @@ var (
 // MeasureAge implements register.TimedRequest.
 func (a *authorizer) MeasureAge() (age register.RequestAge) {
 	age.SinceFirstByte, age.SinceLastByte = a.requester.request.exchange.MeasureAge()
+	if age.IsUnawaited = a.requester.request.exchange.IsResponseOptional; age.IsUnawaited {
+		age.SinceLastByte += http1.ArrivalResolution
+	}
 	return age
 }
 
@@ -39,7 +42,12 @@ func (a *authorizer) MeasureAge() (age register.RequestAge) {
 func (a *authorizer) StartWork() func(time.Duration) { return a.requester.request.exchange.StartWork() }
 
 // CheckCanceled implements object.Cancelable.
-func (a *authorizer) CheckCanceled() error { return a.requester.request.checkCanceled() }
+func (a *authorizer) CheckCanceled() error {
+	if err := a.acquireUnawaitedKey(); err != nil {
+		return err
+	}
+	return a.requester.request.checkCanceled()
+}
 
 // checkCanceled directly precedes each commit.
 func (r *request) checkCanceled() error {

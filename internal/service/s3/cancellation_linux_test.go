@@ -290,7 +290,6 @@ func testLateFFmpegUpload(f *fixture) {
 		exchange := paused.sendHeaders("PUT", "/key", "Transfer-Encoding: chunked", "user-agent: "+userAgent)
 		exchange.write("5\r\nvideo\r\n0\r\n\r\n")
 		testutil.RequireNoError(f, exchange.socket.(*net.TCPConn).CloseWrite())
-		time.Sleep(clientTimeout)
 		f.send("DELETE", "/key", "").expect("204")
 		f.send("GET", "/key", "").expect("404 NoSuchKey")
 		resumeGateway()
@@ -340,16 +339,15 @@ func testReorderedFFmpegUploads(f *fixture) {
 	}}
 	delayed.startServer(ServerOptions{})
 	sendAndClose := func(body string) *rawExchange {
-		exchange := delayed.sendHeaders("PUT", "/key", fmt.Sprint("Content-Length: ", len(body)), "user-agent: Lavf/62.3.100")
+		exchange := delayed.sendHeaders("PUT", "/playlist", fmt.Sprint("Content-Length: ", len(body)), "user-agent: Lavf/62.3.100")
 		exchange.write(body)
 		testutil.RequireNoError(f, exchange.socket.(*net.TCPConn).CloseWrite())
 		return exchange
 	}
 	earlier := sendAndClose("earlier")
 	<-started
-	time.Sleep(clientTimeout)
 	sendAndClose("final").readReply().expect("200")
 	resumeUpload()
 	earlier.readReply().expect("503 SlowDown")
-	f.send("GET", "/key", "").expect("200", "final")
+	f.send("GET", "/playlist", "").expect("200", "final")
 }

@@ -86,12 +86,13 @@ type Handler struct {
 	rateLimiter    *ratelimit.Limiter
 	applyChanges   func(*catalog.Bucket, []byte) ([]byte, error)
 
-	verifier  sigv4.Verifier
-	providers providerCache
-	admission *admission.Controller
-	sharings  *lru.Cache[catalog.BucketID, *sharing]
-	usages    usageCache
-	failures  failureLog
+	verifier      sigv4.Verifier
+	providers     providerCache
+	admission     *admission.Controller
+	sharings      *lru.Cache[catalog.BucketID, *sharing]
+	usages        usageCache
+	unawaitedKeys *lru.Cache[catalog.Key, *unawaitedKey]
+	failures      failureLog
 
 	recentSharings [recentSharingCount]atomic.Pointer[sharing]
 }
@@ -116,6 +117,7 @@ func NewHandler(dependencies Dependencies) *Handler {
 		usages:     usageCache{listings: dependencies.Listings, estimates: lru.New[quotaScope, *usageEstimate](maxCachedUsages, nil)},
 		failures:   failureLog{logger: cmp.Or(dependencies.Logger, slog.Default()), limiter: rate.Sometimes{Interval: time.Second}},
 	}
+	h.unawaitedKeys = lru.New[catalog.Key, *unawaitedKey](maxUnawaitedKeyCount, nil)
 	h.bucketLogs = accesslog.NewDeliverer(h.storeLogObject, h.failures.logger)
 	return h
 }

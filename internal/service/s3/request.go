@@ -25,7 +25,9 @@ type request struct {
 	bucketName, key string
 	signature       sigv4.Signature
 	operation       *operation
-	pacer           ratelimit.Pacer
+	// unawaitedKey is set while the request holds its commitMutex.
+	unawaitedKey *unawaitedKey
+	pacer        ratelimit.Pacer
 	// proxyAddress is the peer of the connection if applyForwardedHeaders has replaced exchange.RemoteAddress.
 	proxyAddress string
 	// document is the verified body of an operation that does not stream it.

@@ -116,6 +116,12 @@ const (
 	// GateWitnessSpread limits the witnesses in one rack, so that its outage leaves their majority.
 	GateWitnessSpread = Gate(ClusterVersion5)
 
+	// GateProposalLineage makes a re-proposal store the earlier versions of its contents.
+	GateProposalLineage = Gate(ClusterVersion5)
+
+	// GateUnawaitedWrites lets a PUT or DELETE overtake, without any tolerance, a write whose client awaits no response.
+	GateUnawaitedWrites = Gate(ClusterVersion5)
+
 	// GateTenantPurgeCancellation lets the cancellation for a tenant end the orders of its buckets, although the tenant has none.
 	GateTenantPurgeCancellation = Gate(ClusterVersion5)
 

@@ -90,6 +90,8 @@ type Arrival struct {
 	CoordinatorTime int64
 	// ReferenceTime, in Unix milliseconds, is for the coordinators of later ballots.
 	ReferenceTime int64
+	// IsAwaitedReplacement means that the write has put or deleted a value, and that its client awaits the response.
+	IsAwaitedReplacement bool
 }
 
 // AppliedWrite records that a write took effect.

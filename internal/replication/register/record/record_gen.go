@@ -104,8 +104,8 @@ func (z *AppliedWrite) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Arrival) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Ballot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ballot")
@@ -113,6 +113,7 @@ func (z *Arrival) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.CoordinatorTime)
 	o = msgp.AppendInt64(o, z.ReferenceTime)
+	o = msgp.AppendBool(o, z.IsAwaitedReplacement)
 	return
 }
 
@@ -149,6 +150,14 @@ func (z *Arrival) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsAwaitedReplacement, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsAwaitedReplacement")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -163,7 +172,7 @@ func (z *Arrival) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Arrival) Msgsize() (s int) {
-	s = 1 + z.Ballot.Msgsize() + msgp.Int64Size + msgp.Int64Size
+	s = 1 + z.Ballot.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -282,15 +291,11 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.LatestArrival == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.LatestArrival.Ballot.MarshalMsg(o)
+		o, err = z.LatestArrival.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "LatestArrival", "Ballot")
+			err = msgp.WrapError(err, "LatestArrival")
 			return
 		}
-		o = msgp.AppendInt64(o, z.LatestArrival.CoordinatorTime)
-		o = msgp.AppendInt64(o, z.LatestArrival.ReferenceTime)
 	}
 	return
 }
@@ -371,44 +376,10 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.LatestArrival == nil {
 				z.LatestArrival = new(Arrival)
 			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.LatestArrival.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LatestArrival")
 				return
-			}
-			for zb0004 > 0 {
-				bts, err = z.LatestArrival.Ballot.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "LatestArrival", "Ballot")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.LatestArrival.CoordinatorTime, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "LatestArrival", "CoordinatorTime")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.LatestArrival.ReferenceTime, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "LatestArrival", "ReferenceTime")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -440,7 +411,7 @@ func (z *History) Msgsize() (s int) {
 	if z.LatestArrival == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.LatestArrival.Ballot.Msgsize() + msgp.Int64Size + msgp.Int64Size
+		s += z.LatestArrival.Msgsize()
 	}
 	return
 }

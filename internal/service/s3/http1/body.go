@@ -45,7 +45,9 @@ func (e *Exchange) openBody(reader *bufio.Reader) {
 func (e *Exchange) Read(destination []byte) (byteCount int, err error) {
 	if e.awaitsContinue && !e.hasStarted {
 		e.awaitsContinue = false
-		if _, err := io.WriteString(e.connection.stream, "HTTP/1.1 100 Continue\r\n\r\n"); err != nil {
+		if err := e.connection.sendWithheldResponses(); err != nil {
+			e.readErr = err
+		} else if _, err := io.WriteString(e.connection.stream, "HTTP/1.1 100 Continue\r\n\r\n"); err != nil {
 			e.readErr = err
 		}
 	}

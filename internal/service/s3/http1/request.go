@@ -44,6 +44,7 @@ type Exchange struct {
 	response
 
 	// IsResponseOptional makes the server discard the response if the client has reset the connection, and serve the requests behind it.
+	// It may also withhold the response from a client that pipelines.
 	IsResponseOptional bool
 	// headReceivedAt is the kernel's last receipt of data before the handler of a write started.
 	headReceivedAt time.Time

@@ -134,8 +134,19 @@ func (e *Exchange) refuse(refusal *protocolError) {
 	_, _ = e.Write([]byte(refusal.message)[:e.unsentBytes])
 }
 
-// writeBytes joins the records that crypto/tls writes one at a time.
 func (c *connection) writeBytes(data []byte) error {
+	if c.exchange.mayWithholdResponse() {
+		c.withheld.addBytes(data)
+		return nil
+	}
+	if err := c.sendWithheldResponses(); err != nil {
+		return err
+	}
+	return c.writeToStream(data)
+}
+
+// writeToStream joins the records that crypto/tls writes one at a time.
+func (c *connection) writeToStream(data []byte) error {
 	if c.server.TLSConfig == nil {
 		return c.writeToSocket(data)
 	}

@@ -52,6 +52,8 @@ type Server struct {
 	mutex       sync.Mutex
 	listeners   []net.Listener
 	connections map[*connection]struct{}
+	// acceptedCount is the last connection.number.
+	acceptedCount uint64
 }
 
 // Serve accepts TCP connections from listener, and closes it. It returns nil after RefuseConnections, Shutdown or Close.
@@ -87,7 +89,8 @@ func (s *Server) startConnection(accepted net.Conn) error {
 	if err != nil || s.isClosing.Load() {
 		return errors.Join(err, accepted.Close())
 	}
-	c := &connection{server: s, socket: socket, stream: socket, remoteAddress: accepted.RemoteAddr().String()}
+	s.acceptedCount++
+	c := &connection{server: s, number: s.acceptedCount, socket: socket, stream: socket, remoteAddress: accepted.RemoteAddr().String()}
 	if s.TLSConfig != nil {
 		c.stream = tls.Server(socket, s.TLSConfig)
 	}
@@ -146,6 +149,10 @@ type connection struct {
 	stream        net.Conn
 	reader        *bufio.Reader
 	remoteAddress string
+	number        uint64
+	// isReused is set after the first request.
+	isReused bool
+	withheld withheldResponses
 	// isBusy is set during a request.
 	isBusy   atomic.Bool
 	exchange Exchange
@@ -178,6 +185,7 @@ func (c *connection) run() {
 		if value := recover(); value != nil {
 			s.Logger.Error("http: handler panicked", "remote_address", c.remoteAddress, "value", value, "stack", string(debug.Stack()))
 		}
+		_ = c.sendWithheldResponses() // The connection ends in any case.
 		c.socket.credit.waitUntilSent(s.StallTimeout)
 		_ = c.stream.Close()
 		s.mutex.Lock()
@@ -199,7 +207,9 @@ func (c *connection) run() {
 			c.drainInput()
 			return
 		}
+		c.isReused = true
 		c.isBusy.Store(false)
+		c.detectPipelining()
 	}
 }
 

@@ -1,0 +1,69 @@
+package s3
+
+import (
+	"sync"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/http1"
+)
+
+// ffmpeg sends the next upload of a playlist without waiting for the previous response, so the two can arrive less than a millisecond
+// apart. Only their gateway can order them. It commits one such write of a key at a time, and refuses one whose successor is ready.
+
+// maxUnawaitedKeyCount bounds the keys whose latest unawaited write a gateway remembers.
+const maxUnawaitedKeyCount = 16384
+
+var errSuperseded = newError(object.CodeSlowDown, "A later request has superseded this one.")
+
+// unawaitedKey orders the writes of one key whose client awaits no response.
+type unawaitedKey struct {
+	// commitMutex is held from the first commit attempt of a request until its end.
+	commitMutex sync.Mutex
+
+	mutex sync.Mutex
+	// latest is among the requests that have reached their commit.
+	latest http1.Arrival
+}
+
+// recordArrival reports whether no later request has reached its commit.
+func (k *unawaitedKey) recordArrival(arrival http1.Arrival) (isLatest bool) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if isLatest = !arrival.Precedes(k.latest); isLatest {
+		k.latest = arrival
+	}
+	return isLatest
+}
+
+func (k *unawaitedKey) isSuperseded(arrival http1.Arrival) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return arrival.Precedes(k.latest)
+}
+
+// acquireUnawaitedKey precedes each commit attempt. The wait lasts for at most one other commit.
+func (a *authorizer) acquireUnawaitedKey() error {
+	request := a.requester.request
+	if !request.exchange.IsResponseOptional || request.operation.subresource != "" || request.key == "" || request.unawaitedKey != nil {
+		return nil
+	}
+	key := a.requester.handler.unawaitedKeys.FindOrAdd(catalog.MakeObjectKey(a.bucket.ID, a.key), new(unawaitedKey), 1)
+	arrival := request.exchange.DescribeArrival()
+	if !key.recordArrival(arrival) {
+		return errSuperseded
+	}
+	key.commitMutex.Lock()
+	if request.unawaitedKey = key; key.isSuperseded(arrival) {
+		request.releaseUnawaitedKey()
+		return errSuperseded
+	}
+	return nil
+}
+
+func (r *request) releaseUnawaitedKey() {
+	if r.unawaitedKey != nil {
+		r.unawaitedKey.commitMutex.Unlock()
+		r.unawaitedKey = nil
+	}
+}
