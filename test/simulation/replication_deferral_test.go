@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/event"
 	"ringstore/internal/domain/importer"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/stream"
@@ -163,4 +164,58 @@ func TestLongTransferIsNotRepeatedWhileItsKeyChanges(t *testing.T) {
 		t.Fatalf("read_count=%d, expected 1", readCount)
 	}
 	s.requireResult("", s.checkSitesAreEqual)
+}
+
+// deliverEvent acts as the queue of site 0.
+func (s siteScenario) deliverEvent(e event.Event) {
+	node := s.hosts[0].node
+	node.Run(time.Minute, func() {
+		if err := s.sites.newSender(node, s.sites.buckets[0]).DeliverEvents(s.getMap(), []event.Event{e}); err != nil {
+			s.t.Error(err)
+		}
+	})
+}
+
+func TestStatusIsPendingUntilEditHasArrived(t *testing.T) {
+	s := newSiteScenario(t)
+	var ids []object.VersionID
+	for range 20 {
+		ids = append(ids, s.writeVersion(s.putVersion, 0, ""))
+	}
+	s.waitForSite(1)
+	s.s.dropRequests("stream.append")
+	s.setLegalHold(ids[0], true)
+	s.requireStatus(0, ids[0], "PENDING")
+	s.requireStatus(0, ids[1], "COMPLETED")
+	// The record cannot list so many edits, and their events are lost.
+	for _, id := range ids[1:] {
+		s.setLegalHold(id, true)
+	}
+	s.requireStatus(0, ids[1], "PENDING")
+	s.deliverEvent(event.Event{Name: siteKey})
+	s.requireStatus(0, ids[1], "COMPLETED")
+	s.requireResult("", s.checkSitesAreEqual)
+}
+
+// A paused node can repeat events after a failback. The new primary accepts no message.
+func TestReplicaDropsOnlyEventsThatItsPrimaryHas(t *testing.T) {
+	s := newSiteScenario(t)
+	deleted, held := s.writeVersion(s.putVersion, 0, ""), s.writeVersion(s.putVersion, 0, "")
+	s.waitForSite(1)
+	s.s.dropRequests("stream.append")
+	s.removeVersion(0, deleted)
+	s.setLegalHold(held, true)
+	s.deliverEvent(event.Event{Name: siteKey, Type: event.Deleted, Version: event.Version{ID: string(deleted)}})
+	s.changeMode(1, modePrimary)
+	s.changeMode(0, modeReplica)
+	s.s.dropRequests()
+	s.waitForSite(0)
+	s.world.RunFor(time.Minute)
+	if status, err := s.fetchLinkStatus(0); err != nil || status.EventCount != 0 {
+		t.Fatalf("status=%+v error=%v, expected an empty queue", status, err)
+	}
+	s.changeMode(0, modePrimary)
+	s.writeVersion(s.putVersion, 0, "")
+	s.changeMode(0, modeReplica)
+	s.requireDeferral("the primary lacks")
 }

@@ -99,6 +99,10 @@ func (s *Server) handleApplyChanges(_ rpc.Peer, request *changesRequest) (*batch
 	})
 }
 
+func (c *KeyChanges) isEdited(version object.SourceVersion) bool {
+	return !version.IsDeleteMarker && (slices.Contains(c.Edited, version.ID) || machine.HasPendingEdit(c.PendingEdits, new(version.MakeDescriptor())))
+}
+
 // applyKeyChanges applies the versions and edits of changes, which has keyIndex in its message. It reports each failure, because no
 // error shows whether its cause will end.
 func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) {
@@ -110,7 +114,7 @@ func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) {
 				defer t.transferBytes.Release(byteCount)
 				return t.copyVersion(index, false)
 			}
-			if !slices.Contains(changes.Edited, version.ID) {
+			if !changes.isEdited(version) {
 				return nil
 			}
 			// Equal values are written too, which fences a worker that has read others in between.

@@ -22,6 +22,7 @@ const (
 
 // Peer is the bucket at the other site of a catalog.Link.
 type Peer interface {
+	Source
 	// SendChanges returns the result of the other site's ApplyChanges, in bounded time.
 	SendChanges(message []byte) (reply []byte, _ error)
 	Close()
@@ -97,9 +98,6 @@ func groupEvents(events []event.Event) (keys []KeyChanges) {
 
 // DeliverEvents implements stream.Consumer.
 func (s *Sender) DeliverEvents(m *catalog.Map, events []event.Event) error {
-	if err := s.negotiateProtocol(m); err != nil {
-		return err
-	}
 	bucket, keys := m.FindBucket(s.Bucket), groupEvents(events)
 	histories := make([]object.History, len(keys))
 	err := sched.TryEach(s.Runtime, len(keys), maxChangedKeyConcurrency, func(index int) (err error) {
@@ -113,20 +111,26 @@ func (s *Sender) DeliverEvents(m *catalog.Map, events []event.Event) error {
 		if bucket.Import.IsOpen() {
 			// Otherwise the bucket is being purged, and the other site can fetch nothing.
 			keys[index].Versions, keys[index].ExpiredWrite = histories[index].Versions, histories[index].ExpiredWrite
+			keys[index].PendingEdits = histories[index].PendingEdits
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	outcome, err := s.sendKeys(m, keys)
-	if err == nil && bucket.Import.IsOpen() {
-		err = sched.TryEach(s.Runtime, len(keys), maxChangedKeyConcurrency, func(index int) error {
-			if name := keys[index].Name; !outcome.isIncomplete[name] {
-				return s.Objects.AcknowledgeHistory(catalog.MakeObjectKey(s.Bucket, name), bucket.Import.Link, histories[index])
-			}
-			return nil
-		})
+	var outcome deliveryOutcome
+	if bucket.Import.IsReplica() && !bucket.Import.IsPaused {
+		outcome = s.confirmKeys(keys)
+	} else {
+		outcome, err = s.sendKeys(m, keys)
+		if err == nil && bucket.Import.IsOpen() {
+			err = sched.TryEach(s.Runtime, len(keys), maxChangedKeyConcurrency, func(index int) error {
+				if name := keys[index].Name; !outcome.isIncomplete[name] {
+					return s.Objects.AcknowledgeHistory(catalog.MakeObjectKey(s.Bucket, name), bucket.Import.Link, histories[index])
+				}
+				return nil
+			})
+		}
 	}
 	deferral := &stream.DeferredError{Events: outcome.selectRemainingEvents(events), Causes: outcome.causes}
 	switch {
@@ -166,6 +170,9 @@ func (o *deliveryOutcome) selectRemainingEvents(events []event.Event) (remaining
 
 func (s *Sender) sendKeys(m *catalog.Map, keys []KeyChanges) (deliveryOutcome, error) {
 	outcome := deliveryOutcome{isIncomplete: map[string]bool{}, isUndeleted: map[change]bool{}}
+	if err := s.negotiateProtocol(m); err != nil {
+		return outcome, err
+	}
 	for _, message := range divideKeys(keys) {
 		reply, err := s.sendMessage(m, Changes{Keys: message})
 		if err != nil {

@@ -71,6 +71,8 @@ type KeyChanges struct {
 	Deleted []Deletion
 	// ExpiredWrite is object.History.ExpiredWrite.
 	ExpiredWrite uint64
+	// PendingEdits is object.History.PendingEdits, and adds to Edited.
+	PendingEdits []machine.PendingEdit
 }
 
 // Deletion is the removal of one version by a client or a lifecycle rule.

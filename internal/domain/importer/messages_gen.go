@@ -409,8 +409,8 @@ func (z *Finding) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *KeyChanges) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendBytes(o, z.Sequencer)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
@@ -434,6 +434,14 @@ func (z *KeyChanges) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.Deleted[za0003].IsExpiry)
 	}
 	o = msgp.AppendUint64(o, z.ExpiredWrite)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PendingEdits)))
+	for za0004 := range z.PendingEdits {
+		o, err = z.PendingEdits[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PendingEdits", za0004)
+			return
+		}
+	}
 	return
 }
 
@@ -603,6 +611,31 @@ func (z *KeyChanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PendingEdits")
+			return
+		}
+		if zb0009 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.PendingEdits) >= int(zb0009) {
+			z.PendingEdits = (z.PendingEdits)[:zb0009]
+		} else {
+			z.PendingEdits = make([]machine.PendingEdit, zb0009)
+		}
+		for za0004 := range z.PendingEdits {
+			bts, err = z.PendingEdits[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PendingEdits", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -629,7 +662,10 @@ func (z *KeyChanges) Msgsize() (s int) {
 	for za0003 := range z.Deleted {
 		s += 1 + msgp.StringPrefixSize + len(string(z.Deleted[za0003].ID)) + msgp.Int64Size + msgp.BoolSize
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0004 := range z.PendingEdits {
+		s += z.PendingEdits[za0004].Msgsize()
+	}
 	return
 }
 

@@ -171,9 +171,13 @@ func (w *worker) listUnlistedKeys(b *batch) (names []string, _ error) {
 }
 
 // listHistory returns the versions of one key of the source, oldest first.
-func (w *worker) listHistory(name string) (history []object.SourceVersion, _ error) {
+func (w *worker) listHistory(name string) ([]object.SourceVersion, error) {
+	return listSourceHistory(w.source, name)
+}
+
+func listSourceHistory(source Source, name string) (history []object.SourceVersion, _ error) {
 	for marker := (Marker{}); ; {
-		page, err := w.source.ListVersions(name, marker)
+		page, err := source.ListVersions(name, marker)
 		if err != nil {
 			return nil, err
 		}

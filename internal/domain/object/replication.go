@@ -14,6 +14,8 @@ type History struct {
 	Versions []SourceVersion
 	// ExpiredWrite is the source digest of the key's latest PUT or DELETE if a lifecycle rule has removed that, and otherwise 0.
 	ExpiredWrite uint64
+	// PendingEdits holds the changes of tags and locks that the other site has not confirmed, oldest first.
+	PendingEdits []machine.PendingEdit
 	// newest is the Timestamp of the last version or of ExpiredWrite, and mark that of the record.
 	newest int64
 	mark   *machine.ImportMark
@@ -49,6 +51,9 @@ func (s *Service) ReadHistory(key catalog.Key) (history History, _ error) {
 		})
 	}
 	history.newest, history.mark = writtenAt, value.ImportMark
+	if value.ImportMark != nil {
+		history.PendingEdits = value.ImportMark.PendingEdits
+	}
 	if current := value.FindCurrent(); current != nil {
 		history.newest = max(current.Timestamp, writtenAt)
 	}
@@ -59,10 +64,27 @@ func (s *Service) ReadHistory(key catalog.Key) (history History, _ error) {
 func (s *Service) AcknowledgeHistory(key catalog.Key, link *catalog.Link, history History) error {
 	h, err := s.openKey(key)
 	request := machine.Acknowledgment{LinkedAt: link.CreatedAt, Timestamp: history.newest}
-	if err == nil && history.newest != 0 && !(&machine.Value{ImportMark: history.mark}).IsAcknowledged(request) {
+	if count := len(history.PendingEdits); count > 0 {
+		request.EditCount = history.PendingEdits[count-1].Number
+	}
+	if err == nil && history.newest != 0 && (request.EditCount != 0 || !(&machine.Value{ImportMark: history.mark}).IsAcknowledged(request)) {
 		_, err = h.commitWithPaging(&mutation{key: key, command: machine.Command{Acknowledge: &request}})
 	}
 	return err
+}
+
+// HasSourceAttributes reports whether the version id of key has the tags and the protection of source. Only a node may call it.
+func (s *Service) HasSourceAttributes(key catalog.Key, id VersionID, source *SourceContents) (bool, error) {
+	h, err := s.openKey(key)
+	if err != nil {
+		return false, err
+	}
+	version, _, err := h.findVersion(id, false)
+	if err != nil {
+		return false, err
+	}
+	own, other := &version.Attributes, &source.Attributes
+	return HasEqualTags(own.Tags, other.Tags) && own.Lock.HasSameProtection(other.Lock, h.readClock().GetLockTime(version)), nil
 }
 
 // findDeletedVersion returns nil unless the key has the version id. A replicated bucket gets no new null version.

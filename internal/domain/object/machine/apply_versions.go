@@ -290,6 +290,7 @@ func (u *update) editVersion() error {
 		edit.SetsRetention && lock.Retention.Mode != NoRetention && requested.Retention.Mode == NoRetention
 	u.result.VersionID = u.configuration.FormatVisibleID(target.version)
 	u.noteAffectedVersion(target.version)
+	u.notePendingEdit(target.version)
 	if target.isPaged {
 		u.retireBlob(u.value.Pages[target.index].Blob)
 		u.value.Pages[target.index].Blob = u.command.Page.Replacement

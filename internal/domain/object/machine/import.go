@@ -14,7 +14,7 @@ import (
 )
 
 //go:generate go tool msgp -file import.go -io=false -tests=false -unexported
-//msgp:vartuple Source ImportMark removedSource ImportCondition MirroredDeletion Acknowledgment
+//msgp:vartuple Source ImportMark removedSource ImportCondition MirroredDeletion Acknowledgment PendingEdit
 //msgp:replace VersionID with:string
 //msgp:replace EditedFields with:uint8
 //msgp:limit arrays:4096 maps:16
@@ -72,10 +72,24 @@ type ImportMark struct {
 	MarkID catalog.Revision
 	// RelocationCount counts the imports that have changed the Selector of an ID. It outlasts the import.
 	RelocationCount uint64
+	// EditCount counts the changes of tags and locks at a primary, and PendingEdits holds the unacknowledged ones. They need
+	// rpc.GateSiteProtocol1.
+	EditCount    uint64
+	PendingEdits []PendingEdit
 }
 
-// Acknowledgment means that the other site of the catalog.Link that was created at LinkedAt has the versions up to Timestamp.
-type Acknowledgment struct{ LinkedAt, Timestamp int64 }
+// PendingEdit is the latest change of the tags or the lock of one version.
+type PendingEdit struct {
+	// Digest is the source digest of the version, or 0 for all versions. Number is the ImportMark.EditCount after the change.
+	Digest, Number uint64
+}
+
+// Acknowledgment means that the other site of the catalog.Link that was created at LinkedAt has the versions up to Timestamp,
+// and the edits up to EditCount.
+type Acknowledgment struct {
+	LinkedAt, Timestamp int64
+	EditCount           uint64
+}
 
 type removedSource struct {
 	Digest     uint64

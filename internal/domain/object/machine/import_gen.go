@@ -15,10 +15,11 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z Acknowledgment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.LinkedAt)
 	o = msgp.AppendInt64(o, z.Timestamp)
+	o = msgp.AppendUint64(o, z.EditCount)
 	return
 }
 
@@ -47,6 +48,14 @@ func (z *Acknowledgment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.EditCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EditCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -61,7 +70,7 @@ func (z *Acknowledgment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Acknowledgment) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 
@@ -161,8 +170,8 @@ func (z *ImportCondition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportMark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Removed)))
 	for za0001 := range z.Removed {
@@ -174,10 +183,11 @@ func (z *ImportMark) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.RemovedThrough)
 	o = msgp.AppendInt64(o, z.NullDeletedAt)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.Acknowledged.LinkedAt)
 	o = msgp.AppendInt64(o, z.Acknowledged.Timestamp)
+	o = msgp.AppendUint64(o, z.Acknowledged.EditCount)
 	o = msgp.AppendInt64(o, z.QueuedFor)
 	o, err = z.MarkID.MarshalMsg(o)
 	if err != nil {
@@ -185,6 +195,14 @@ func (z *ImportMark) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.RelocationCount)
+	o = msgp.AppendUint64(o, z.EditCount)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PendingEdits)))
+	for za0002 := range z.PendingEdits {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.PendingEdits[za0002].Digest)
+		o = msgp.AppendUint64(o, z.PendingEdits[za0002].Number)
+	}
 	return
 }
 
@@ -269,6 +287,14 @@ func (z *ImportMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0003--; zb0003 == 0 {
 				break
 			}
+			z.Acknowledged.EditCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Acknowledged", "EditCount")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
 			for ; zb0003 > 0; zb0003-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -304,6 +330,65 @@ func (z *ImportMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.EditCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EditCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PendingEdits")
+			return
+		}
+		if zb0004 > z974bb617limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.PendingEdits) >= int(zb0004) {
+			z.PendingEdits = (z.PendingEdits)[:zb0004]
+		} else {
+			z.PendingEdits = make([]PendingEdit, zb0004)
+		}
+		for za0002 := range z.PendingEdits {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PendingEdits", za0002)
+				return
+			}
+			for zb0005 > 0 {
+				z.PendingEdits[za0002].Digest, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PendingEdits", za0002, "Digest")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.PendingEdits[za0002].Number, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PendingEdits", za0002, "Number")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -322,7 +407,7 @@ func (z *ImportMark) Msgsize() (s int) {
 	for za0001 := range z.Removed {
 		s += z.Removed[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.MarkID.Msgsize() + msgp.Uint64Size
+	s += msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + z.MarkID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PendingEdits) * (15 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -449,6 +534,59 @@ func (z *MirroredDeletion) Msgsize() (s int) {
 		s += z.Permit.Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(string(z.DeclinedID))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z PendingEdit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Digest)
+	o = msgp.AppendUint64(o, z.Number)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PendingEdit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PendingEdit) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -123,10 +123,11 @@ func (u *update) acknowledgeVersions() error {
 	if !u.value.IsAcknowledged(*request) {
 		u.openImportMark().Acknowledged = *request
 	}
+	u.value.ImportMark.acknowledgeEdits(request.EditCount)
 	return nil
 }
 
-// IsAcknowledged reports whether an earlier Acknowledgment covers a.
+// IsAcknowledged reports whether an earlier Acknowledgment covers the versions of a.
 func (v *Value) IsAcknowledged(a Acknowledgment) bool {
 	return v.ImportMark != nil && v.ImportMark.Acknowledged.LinkedAt == a.LinkedAt && v.ImportMark.Acknowledged.Timestamp >= a.Timestamp
 }
@@ -140,7 +141,9 @@ func (v *Value) GetReplicationStatus(link *catalog.Link, version *Descriptor) st
 		v.ImportMark != nil && v.ImportMark.hasRemoved(version.ComputeSourceDigest()):
 		// The version has returned from the trash, which no event tells the other site.
 		return "FAILED"
-	case v.IsAcknowledged(Acknowledgment{link.CreatedAt, version.Timestamp}):
+	case v.ImportMark != nil && HasPendingEdit(v.ImportMark.PendingEdits, version):
+		return "PENDING"
+	case v.IsAcknowledged(Acknowledgment{LinkedAt: link.CreatedAt, Timestamp: version.Timestamp}):
 		return "COMPLETED"
 	case v.ImportMark != nil && v.ImportMark.QueuedFor == link.CreatedAt:
 		return "PENDING"

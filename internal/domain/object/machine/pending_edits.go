@@ -1,0 +1,37 @@
+package machine
+
+import (
+	"slices"
+
+	"ringstore/internal/transport/rpc"
+)
+
+// maxPendingEditCount bounds ImportMark.PendingEdits.
+const maxPendingEditCount = 16
+
+// notePendingEdit records that a client of a primary changes the tags or the lock of version.
+func (u *update) notePendingEdit(version *Descriptor) {
+	edit, link := u.command.Edit, u.configuration.Link
+	if link == nil || !link.IsPrimary || edit.Import != nil || edit.ReplacesACL || !u.input.Map.ClusterVersion.Permits(rpc.GateSiteProtocol1) {
+		return
+	}
+	mark, digest := u.openImportMark(), version.ComputeSourceDigest()
+	mark.EditCount++
+	mark.PendingEdits = slices.DeleteFunc(mark.PendingEdits, func(pending PendingEdit) bool { return pending.Digest == digest })
+	if len(mark.PendingEdits) == maxPendingEditCount {
+		mark.PendingEdits, digest = nil, 0
+	}
+	mark.PendingEdits = append(mark.PendingEdits, PendingEdit{Digest: digest, Number: mark.EditCount})
+}
+
+// HasPendingEdit reports whether edits may include one of version.
+func HasPendingEdit(edits []PendingEdit, version *Descriptor) bool {
+	return slices.ContainsFunc(edits, func(edit PendingEdit) bool { return edit.Digest == 0 || edit.Digest == version.ComputeSourceDigest() })
+}
+
+// acknowledgeEdits drops the pending edits up to editCount. It accepts a nil mark.
+func (mark *ImportMark) acknowledgeEdits(editCount uint64) {
+	if mark != nil {
+		mark.PendingEdits = slices.DeleteFunc(mark.PendingEdits, func(edit PendingEdit) bool { return edit.Number <= editCount })
+	}
+}
