@@ -43,7 +43,7 @@ type directoryEntry struct {
 
 type directoryFile struct {
 	ClusterID string `json:"cluster_id"`
-	// Configured is the list of the configuration file that Controllers has superseded. A join leaves it nil.
+	// Configured is the list of the configuration file that Controllers has superseded. A join that keeps an existing configuration leaves it nil.
 	Configured  []string              `json:"configured"`
 	Controllers catalog.ControllerSet `json:"controllers"`
 }
@@ -84,12 +84,13 @@ func OpenDirectory(credentials *pki.Credentials, addresses []string) *Directory 
 	return d
 }
 
-// WriteDirectory stores set for the process whose credentials are at credentialsPath.
-func WriteDirectory(credentialsPath, clusterID string, set catalog.ControllerSet) error {
+// WriteDirectory stores set for the process whose credentials are at credentialsPath. configured is the list in its configuration file,
+// or nil if that is unknown.
+func WriteDirectory(credentialsPath, clusterID string, set catalog.ControllerSet, configured []string) error {
 	if set.Version == 0 {
 		return nil
 	}
-	return directoryFile{ClusterID: clusterID, Controllers: set}.write(credentialsPath + directorySuffix)
+	return directoryFile{clusterID, configured, set}.write(credentialsPath + directorySuffix)
 }
 
 func (f directoryFile) write(path string) error {

@@ -83,7 +83,8 @@ func (i *Issuer) WriteFiles(name string, peer rpc.Peer, file config.File) (strin
 		return "", err
 	}
 	set := catalog.ControllerSet{Version: i.ControllerVersion, Addresses: i.Controllers}
-	if err := cmp.Or(controlapi.WriteDirectory(prefix+".pem", credentials.ClusterID(), set), credentials.Save(prefix+".pem")); err != nil {
+	directoryErr := controlapi.WriteDirectory(prefix+".pem", credentials.ClusterID(), set, i.Controllers)
+	if err := cmp.Or(directoryErr, credentials.Save(prefix+".pem")); err != nil {
 		return "", err
 	}
 	file.SetCluster(config.Cluster{CredentialsPath: filepath.Base(name) + ".pem", Controllers: i.Controllers})

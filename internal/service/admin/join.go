@@ -203,8 +203,13 @@ func (h *Host) writeFiles(membership *enrollment.Membership) (*JoinResult, error
 		prefix := filepath.Join(h.Directory, role.String())
 		file.SetCluster(config.Cluster{CredentialsPath: role.String() + ".pem", Controllers: membership.Controllers})
 		set := catalog.ControllerSet{Version: membership.ControllerVersion, Addresses: membership.Controllers}
-		err := cmp.Or(controlapi.WriteDirectory(prefix+".pem", first.ClusterID(), set), credentials.Save(prefix+".pem"))
-		if _, statErr := os.Stat(prefix + ".toml"); err == nil && statErr != nil {
+		var configured []string
+		_, statErr := os.Stat(prefix + ".toml")
+		if statErr != nil {
+			configured = membership.Controllers
+		}
+		err := cmp.Or(controlapi.WriteDirectory(prefix+".pem", first.ClusterID(), set, configured), credentials.Save(prefix+".pem"))
+		if err == nil && statErr != nil {
 			err = saveNewConfiguration(prefix+".toml", file, membership)
 		}
 		if err != nil {

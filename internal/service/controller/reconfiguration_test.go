@@ -115,7 +115,7 @@ func (c *changingCluster) addMember() uint32 {
 	set := c.changeControllers("", address, 0)
 	id := set.FindID(address)
 	c.addresses = append(slices.Clip(c.addresses), address)
-	testutil.RequireNoError(c.t, controlapi.WriteDirectory(c.getCredentialsPath(id), c.authority.ClusterID(), set))
+	testutil.RequireNoError(c.t, controlapi.WriteDirectory(c.getCredentialsPath(id), c.authority.ClusterID(), set, nil))
 	return id
 }
 

@@ -58,6 +58,8 @@ func TestGateway(t *testing.T) {
 		"acls": testACLs, "key-expiry": testKeyExpiry, "suspension": testTenantSuspension,
 		"sessions": testSessions, "session-policy": testSessionPolicy, "session-lifetime": testSessionLifetime, "query-calls": testInvalidQueryCalls,
 		"unknown-address": testUnknownAddress, "denied-rate": testDeniedRequestsTakeNoTokens, "log-target-scope": testLogTargetScope,
+		"repeated-encryption": testRepeatedEncryptionHeader, "logged-part-copy": testLoggedPartCopy, "stale-logging": testLoggingAtStaleGateway,
+		"upload-details": testUploadDetails,
 		"logged-secrets": testLogHoldsNoSecret, "conditional-absence": testConditionalWriteHidesAbsence,
 		"web-identity": testWebIdentity, "tenant-keys": testTenantKeys,
 		"query-encodings": testQueryEncodings, "copy-sources": testCopySources, "part-lists": testPartListForms,

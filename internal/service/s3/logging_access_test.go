@@ -1,9 +1,12 @@
 package s3
 
 import (
+	"cmp"
 	"strings"
+	"sync/atomic"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/testing/testutil"
 )
 
 func testLogTargetScope(f *fixture) {
@@ -42,4 +45,41 @@ func testConditionalWriteHidesAbsence(f *fixture) {
 		requester.send("PUT", "/absent", "content", `if-match: "0"`).expect(expected)
 		requester.send("PUT", "/absent", "", `if-match: "0"`, copySourceHeader+": "+f.bucket+"/source").expect(expected)
 	}
+}
+
+func testLoggedPartCopy(f *fixture) {
+	target, destination := f.createLogTarget("logs"), f.createLogTarget("destination")
+	f.send("PUT", "/source", "0123456789").expect("200")
+	f.send("PUT", "?logging", formatLoggingStatus(target.bucket, "")).expect("200")
+	log := target.waitForLog(destination.send("PUT", destination.createUpload("/copy")+"&partNumber=1", "",
+		copySourceHeader+": "+f.bucket+"/source", "x-amz-copy-source-range: bytes=0-2").expect("200"))
+	if !strings.Contains(log, `REST.COPY.PART_GET source "-" 200 - - - `) {
+		f.Errorf("expected no object size in:\n%s", log)
+	}
+}
+
+// frozenCatalog has frozen as its current Map, unless that is nil.
+type frozenCatalog struct {
+	Catalog
+	frozen atomic.Pointer[catalog.Map]
+}
+
+func (c *frozenCatalog) Current() *catalog.Map { return cmp.Or(c.frozen.Load(), c.Catalog.Current()) }
+func (c *frozenCatalog) HoldsCatalogLease() bool {
+	return c.frozen.Load() == nil && c.Catalog.HoldsCatalogLease()
+}
+
+func testLoggingAtStaleGateway(f *fixture) {
+	target, stale, maps := f.createLogTarget("logs"), f.withKey(f.key), &frozenCatalog{Catalog: f.dependencies.Catalog}
+	maps.frozen.Store(maps.Current())
+	stale.dependencies.Catalog = maps
+	stale.startServer(ServerOptions{})
+	f.send("PUT", "?logging", formatLoggingStatus(target.bucket, "")).expect("200")
+	refused := stale.withKey(catalog.AccessKey{ID: f.key.ID, Secret: "wrong"}).send("GET", "/key", "").expect("403 SignatureDoesNotMatch")
+	// The gateway logs a request before it reads the next one of the connection.
+	stale.withKey(catalog.AccessKey{}).withBucket("").send("OPTIONS", "", "")
+	maps.frozen.Store(nil)
+	log := target.waitForLog(stale.send("GET", "/key", ""))
+	testutil.ExpectFailure(f, "a gateway that has missed PutBucketLogging omits a request with invalid credentials",
+		!strings.Contains(log, refused.header.Get("x-amz-request-id")))
 }

@@ -70,6 +70,10 @@ func (c *call) logToBuckets(result string, duration time.Duration) {
 	if source := c.findLoggedBucket(name, nil); err == nil && source != nil {
 		entry := c.makeBucketEntry(result, duration)
 		entry.Operation, entry.Key, entry.VersionID = r.formatLoggedOperation()+"_GET", key, versionID
+		if r.operation.subresource == "uploadId" && r.header("x-amz-copy-source-range") != "" {
+			// The response has only the size of the part.
+			entry.ObjectSize = accesslog.UnknownSize
+		}
 		c.handler.recordBucketEntry(source, &entry)
 	}
 }

@@ -143,8 +143,10 @@ var operations = []operation{
 		handle:  bindMultipart(multipartHandler.createUpload),
 		headers: slices.Concat(attributeHeaders, []string{"x-amz-checksum-algorithm", "x-amz-checksum-type"})},
 	{name: completeUploadName, resource: objectResource, method: "POST", subresource: "uploadId", action: "PutObject",
-		handle:          bindMultipart(multipartHandler.completeUpload),
-		headers:         slices.Concat(writeConditionHeaders, targetKeyHeaders.listNames(), []string{"x-amz-checksum-type", "x-amz-mp-object-size"}),
+		handle: bindMultipart(multipartHandler.completeUpload),
+		headers: slices.Concat(writeConditionHeaders, targetKeyHeaders.listNames(), []string{
+			"x-amz-checksum-type", "x-amz-mp-object-size", encryptionHeader, kmsKeyHeader,
+		}),
 		maxDocumentSize: largeDocumentSize},
 
 	{

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"ringstore/internal/base/encryption"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/access"
@@ -35,6 +36,9 @@ func (w *writeConstraints) checkCatalog(m *catalog.Map, current *sharing) error 
 
 // AuthorizeUpload implements object.UploadAuthorizer: an upload's tags, lock and ACL take effect when it completes.
 func (a *authorizer) AuthorizeUpload(attributes *object.Attributes) (err error) {
+	if err := a.requester.request.checkRepeatedEncryption(attributes.Envelope.Describe()); err != nil {
+		return err
+	}
 	if len(listAttributeActions(attributes)) == 0 && len(attributes.ACL) == 0 {
 		return a.AuthorizePart(attributes)
 	}
@@ -45,4 +49,14 @@ func (a *authorizer) AuthorizeUpload(attributes *object.Attributes) (err error) 
 	a.constraints.setsACL = a.constraints.acl.IsShared(a.bucket.Tenant)
 	a.constraints.upload = a.newUploadAccess(attributes, a.constraints.acl)
 	return a.AuthorizePart(attributes)
+}
+
+// checkRepeatedEncryption accepts the encryption headers with which minio-go completes an upload, if they describe that upload.
+func (r *request) checkRepeatedEncryption(upload encryption.Description) error {
+	switch algorithm, keyName := r.header(encryptionHeader), r.header(kmsKeyHeader); {
+	case algorithm == "", algorithm == aesAlgorithm && upload.Mode == encryption.ModeCluster,
+		algorithm == kmsAlgorithm && upload.Mode == encryption.ModeService && (keyName == "" || keyName == upload.KeyName):
+		return nil
+	}
+	return newError(object.CodeInvalidArgument, "The header %s does not describe the encryption of the upload.", encryptionHeader)
 }
