@@ -84,7 +84,7 @@ func (s siteClient) SendChanges(message []byte) ([]byte, error) {
 	if err := s.crossNetwork(nil); err != nil {
 		return nil, err
 	}
-	reply, err := importer.ApplyChanges(s.environment, s.environment.Maps.Current().FindBucket(s.bucket), message)
+	reply, err := importer.ApplyChanges(s.environment, s.environment.Maps.Current().FindBucket(s.bucket), siteAccessKeyID, message)
 	if err == nil && s.hasBaseProtocol {
 		// The tuple of such a reply has three fields.
 		reply[0] = msgp.AppendArrayHeader(nil, 3)[0]

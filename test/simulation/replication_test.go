@@ -152,7 +152,7 @@ func (m *siteModel) listSite(site int, name string) ([]object.Info, error) {
 
 // repeatMessage acts as a Sender that was paused since message.
 func (m *siteModel) repeatMessage(message siteMessage) error {
-	_, err := importer.ApplyChanges(m.getEnvironment(), m.getMap().FindBucket(message.destination), message.encoded)
+	_, err := importer.ApplyChanges(m.getEnvironment(), m.getMap().FindBucket(message.destination), siteAccessKeyID, message.encoded)
 	return err
 }
 

@@ -28,6 +28,11 @@ const (
 
 const acceptDifferencesFlag = "accept-differences"
 
+const (
+	weakerEncryptionFlag = "allow-weaker-encryption"
+	weakerEncryptionHelp = "store a version under the receiving bucket's default encryption, even if that is weaker than at its source"
+)
+
 // importFlags holds the flags of `import`.
 type importFlags struct {
 	address       s3source.Address
@@ -47,6 +52,7 @@ func newImportCommand() *cobra.Command {
 	flags.BoolVar(&f.address.IsVirtualHosted, "virtual-hosted", false, "put the source's bucket in the host name, not in the path")
 	flags.IntVar(&f.run.Concurrency, "concurrency", 256, "most `keys` in transfer in the whole cluster")
 	flags.BoolVar(&f.run.IsDryRun, "verify", false, "only compare the buckets, and change nothing")
+	flags.BoolVar(&f.address.AllowsWeakerEncryption, weakerEncryptionFlag, false, weakerEncryptionHelp)
 	flags.Bool("wait", false, "show the progress, and fail unless every version has arrived")
 	return addAcceptanceFlag(command)
 }

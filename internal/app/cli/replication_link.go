@@ -44,6 +44,7 @@ func newLinkCommand() *cobra.Command {
 	flags.StringVar(&f.replica.address.Bucket, "peer-bucket", "", "`name` of the replica (default: the same)")
 	flags.StringVar(&f.primary.authorityPath, "ca-file", "", "PEM `file` with the certificate authority of --endpoint (default: the system's)")
 	flags.StringVar(&f.replica.authorityPath, "peer-ca-file", "", "the same `file` for --peer-endpoint")
+	flags.BoolVar(&f.primary.address.AllowsWeakerEncryption, weakerEncryptionFlag, false, weakerEncryptionHelp)
 	flags.IntVar(&f.concurrency, "concurrency", 256, "most `keys` in transfer during a backfill")
 	return command
 }
@@ -108,6 +109,7 @@ func (f *linkFlags) makeChange(other *linkedSite, link catalog.Link) controlapi.
 }
 
 func (f *linkFlags) linkSites(in *invocation) error {
+	f.replica.address.AllowsWeakerEncryption = f.primary.address.AllowsWeakerEncryption
 	if f.primary.address.Endpoint == "" || f.replica.address.Endpoint == "" {
 		return newUsageError("pass --endpoint and --peer-endpoint")
 	}

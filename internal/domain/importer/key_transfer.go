@@ -111,7 +111,7 @@ func (t *keyTransfer) openKey() (err error) {
 	if t.key == nil {
 		// The default encryption may change during a run.
 		bucket := t.environment.Maps.Current().FindBucket(t.bucket.ID)
-		target := object.Target{Bucket: bucket.ID, Name: t.name, Encryption: t.SelectEncryption(bucket)}
+		target := object.Target{Bucket: bucket.ID, Name: t.name, Authorizer: t.sender, Encryption: t.SelectEncryption(bucket)}
 		t.key, err = t.Objects.OpenImport(target, t.bucket.Import.Run, t.SelectEncryption)
 	}
 	if err != nil {

@@ -46,7 +46,7 @@ func decodeChanges(bucket *catalog.Bucket, message []byte) (changes Changes, _ e
 
 // ApplyChanges has a node execute the message of the other site's Sender. A reply with IsDone means that all is durable,
 // except for the keys that it names. Without IsDone it asks for the same message again.
-func ApplyChanges(environment catalog.Environment, bucket *catalog.Bucket, message []byte) ([]byte, error) {
+func ApplyChanges(environment catalog.Environment, bucket *catalog.Bucket, accessKeyID string, message []byte) ([]byte, error) {
 	changes, err := decodeChanges(bucket, message)
 	protocol := SelectProtocol(environment.Maps.Current())
 	if err = cmp.Or(err, checkReceiverProtocol(changes.Protocol, protocol)); err != nil {
@@ -54,6 +54,10 @@ func ApplyChanges(environment catalog.Environment, bucket *catalog.Bucket, messa
 	}
 	runtime, run := environment.Runtime, bucket.Import.Run
 	request := changesRequest{ID: xxh3.HashSeed(message, uint64(run)), Bucket: bucket.ID, Run: run, Changes: changes}
+	if environment.Maps.Current().ClusterVersion.Permits(rpc.GateLinkAccess) {
+		request.AccessKeyID, request.BucketRevision = accessKeyID, bucket.Revision
+		request.ID = xxh3.HashStringSeed(accessKeyID, request.ID+uint64(bucket.Revision))
+	}
 	nodes, deadline := listServingNodes(environment.Maps.Current()), runtime.Now().Add(changesTimeout)
 	cause := errors.New("no node is in service")
 	for failureCount, isOverdue := 0, false; failureCount < min(len(nodes), maxChangesNodeCount) && !isOverdue; {
@@ -78,6 +82,12 @@ func ApplyChanges(environment catalog.Environment, bucket *catalog.Bucket, messa
 
 func (s *Server) handleApplyChanges(_ rpc.Peer, request *changesRequest) (*batchReply, error) {
 	return s.pollWorker(&batchRequest{ID: request.ID, Bucket: request.Bucket, Run: request.Run}, func(w *worker) error {
+		if request.AccessKeyID != "" {
+			w.sender = senderAuthorizer{request}
+		}
+		if err := w.checkActive(); err != nil {
+			return err
+		}
 		if request.Changes.NeedsBackfill {
 			return s.Controller.Report(controlapi.Report{Backfill: request.Bucket})
 		}

@@ -90,6 +90,9 @@ type changesRequest struct {
 	Bucket  catalog.BucketID
 	Run     catalog.Revision
 	Changes Changes
+	// AccessKeyID has signed Changes, and a gateway has authorized it under BucketRevision. Both need rpc.GateLinkAccess.
+	AccessKeyID    string           `msg:",omitempty"`
+	BucketRevision catalog.Revision `msg:",omitempty"`
 }
 
 type progressRequest struct {

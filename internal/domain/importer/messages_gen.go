@@ -1513,8 +1513,8 @@ func (z change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *changesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.ID)
 	o, err = z.Bucket.MarshalMsg(o)
 	if err != nil {
@@ -1529,6 +1529,12 @@ func (z *changesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Changes.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Changes")
+		return
+	}
+	o = msgp.AppendString(o, z.AccessKeyID)
+	o, err = z.BucketRevision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "BucketRevision")
 		return
 	}
 	return
@@ -1575,6 +1581,22 @@ func (z *changesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AccessKeyID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AccessKeyID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.BucketRevision.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BucketRevision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1589,7 +1611,7 @@ func (z *changesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *changesRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Bucket.Msgsize() + z.Run.Msgsize() + z.Changes.Msgsize()
+	s = 1 + msgp.Uint64Size + z.Bucket.Msgsize() + z.Run.Msgsize() + z.Changes.Msgsize() + msgp.StringPrefixSize + len(z.AccessKeyID) + z.BucketRevision.Msgsize()
 	return
 }
 

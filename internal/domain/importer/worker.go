@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -28,6 +29,8 @@ type worker struct {
 	*Server
 	bucket *catalog.Bucket
 	source Source
+	// sender is nil unless the worker executes a message of the other site.
+	sender register.Authorizer
 	done   sched.Event
 	// err is set before done.
 	err error
@@ -101,7 +104,11 @@ func (w *worker) checkActive() error {
 	if w.environment.Runtime.Now().Sub(polledAt) > abandonmentTimeout || w.findRunningBucket(w.bucket.ID, w.bucket.Import.Run) == nil {
 		return &object.Error{Code: object.CodeImportFenced, Message: "the run or its driver has ended"}
 	}
-	return nil
+	if w.sender == nil {
+		return nil
+	}
+	_, err := w.sender.Authorize(w.environment.Maps.Current())
+	return err
 }
 
 func (w *worker) addReport(report Report) {

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"ringstore/internal/base/checksum"
+	"ringstore/internal/base/encryption"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object/machine"
+	"ringstore/internal/replication/register"
 )
 
 // The refusals of a KeyImport.
@@ -33,6 +35,8 @@ type SourceContents struct {
 	PartSizes []int64
 	// IsETagOpaque means that the ETag need not follow from the MD5 of the bytes, or of the parts.
 	IsETagOpaque bool
+	// RequiredEncryption is ModeNone, ModeCluster for any encryption, or ModeService.
+	RequiredEncryption encryption.Mode
 	// OpenRange is called once for each part that is missing, concurrently, or once for the whole version.
 	OpenRange func(offset, length int64) (io.ReadCloser, error)
 }
@@ -42,6 +46,8 @@ type SourceContents struct {
 type KeyImport struct {
 	request   objectRequest
 	condition machine.ImportCondition
+	// hasMasterKey is that of the runAuthorizer.
+	hasMasterKey bool
 	// value is as OpenImport has read it.
 	value machine.Value
 	// imported holds the imported versions of the key, or all in a replicated bucket, by their source digest.
@@ -57,6 +63,10 @@ type runAuthorizer struct {
 	// encryption is the result of selectEncryption with which the writes are prepared.
 	encryption       Encryption
 	selectEncryption func(*catalog.Bucket) Encryption
+	// hasMasterKey is false if the writes may be prepared as plaintext.
+	hasMasterKey bool
+	// sender is nil unless the writes are the request of another site.
+	sender register.Authorizer
 }
 
 func (a *runAuthorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
@@ -67,18 +77,25 @@ func (a *runAuthorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
 	if a.selectEncryption(bucket) != a.encryption {
 		return catalog.Access{}, machine.NewError(CodeImportStale, "the default encryption of bucket_id=%d has changed", a.bucket)
 	}
+	if !a.hasMasterKey && m.MasterKey != 0 {
+		return catalog.Access{}, machine.NewError(CodeImportStale, "encryption was enabled during the transfer")
+	}
+	if a.sender != nil {
+		return a.sender.Authorize(m)
+	}
 	return catalog.Access{Tenant: bucket.Tenant, Revision: m.Revision}, nil
 }
 
-// OpenImport reads all versions of target for the catalog.Import.Run run. It ignores target.Authorizer. Only a node may write.
+// OpenImport reads all versions of target for the catalog.Import.Run run. target.Authorizer may be nil. Only a node may write.
 // A write fails with CodeImportStale unless selectEncryption still returns target.Encryption for the bucket.
 func (s *Service) OpenImport(target Target, run catalog.Revision, selectEncryption func(*catalog.Bucket) Encryption) (*KeyImport, error) {
-	target.Authorizer = &runAuthorizer{target.Bucket, run, target.Encryption, selectEncryption}
+	hasMasterKey := s.maps.Current().MasterKey != 0
+	target.Authorizer = &runAuthorizer{target.Bucket, run, target.Encryption, selectEncryption, hasMasterKey, target.Authorizer}
 	h, err := s.openTarget(target)
 	if err != nil {
 		return nil, err
 	}
-	k := &KeyImport{request: h, condition: machine.ImportCondition{Run: run}, imported: map[uint64]*machine.Descriptor{}}
+	k := &KeyImport{request: h, hasMasterKey: hasMasterKey, condition: machine.ImportCondition{Run: run}, imported: map[uint64]*machine.Descriptor{}}
 	if k.value, err = h.readValue(); err != nil {
 		return nil, err
 	}
@@ -181,7 +198,7 @@ func (k *KeyImport) PutVersion(pending PendingVersion, contents *SourceContents)
 		put.Version.Attributes = contents.Attributes
 		put.Version.Attributes.Source = source
 		put.Version.Attributes.Lock, err = k.convertLock(&put.Version, contents)
-		err = cmp.Or(err, put.Version.Attributes.Validate())
+		err = cmp.Or(err, k.checkEncryption(contents.RequiredEncryption), put.Version.Attributes.Validate())
 	}
 	switch {
 	case err != nil:

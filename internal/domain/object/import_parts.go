@@ -75,7 +75,7 @@ func (k *KeyImport) openUpload(version *machine.Descriptor, expected checksum.Va
 	}
 	index := slices.IndexFunc(uploads, func(open machine.OpenUpload) bool {
 		return open.Attributes.Source != nil && *open.Attributes.Source == *upload.Attributes.Source &&
-			open.ChecksumAlgorithm == upload.ChecksumAlgorithm && open.ChecksumType == upload.ChecksumType
+			open.ChecksumAlgorithm == upload.ChecksumAlgorithm && open.ChecksumType == upload.ChecksumType && k.hasCurrentEncryption(&open)
 	})
 	if index >= 0 {
 		return &uploads[index], nil

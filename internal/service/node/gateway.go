@@ -102,8 +102,8 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 		IsReady: func() bool { return ctx.Err() == nil && isReady() }, Keys: c.keys, TrustedProxies: trustedProxies,
 		Domains: settings.Domains, AccessLog: accessLog, Limits: admission.Limits{MaxBufferedBytes: int64(settings.MaxBufferedBytes)},
 		RateLimiter: ratelimit.NewLimiter(c.connection.Environment), Meter: meter,
-		ApplyChanges: func(bucket *catalog.Bucket, message []byte) ([]byte, error) {
-			return importer.ApplyChanges(c.connection.Environment, bucket, message)
+		ApplyChanges: func(bucket *catalog.Bucket, accessKeyID string, message []byte) ([]byte, error) {
+			return importer.ApplyChanges(c.connection.Environment, bucket, accessKeyID, message)
 		},
 	})
 	defer handler.Close()

@@ -53,7 +53,7 @@ type Dependencies struct {
 	// Keys opens the sealed secrets of the catalog.
 	Keys *keyring.Cache
 	// ApplyChanges is importer.ApplyChanges. It is used only for a replicated bucket.
-	ApplyChanges func(bucket *catalog.Bucket, message []byte) (reply []byte, _ error)
+	ApplyChanges func(bucket *catalog.Bucket, accessKeyID string, message []byte) (reply []byte, _ error)
 	// IsReady answers GET /-/ready.
 	IsReady func() bool
 	// Domains holds the domains under which the host BUCKET.DOMAIN names a bucket.
@@ -84,7 +84,7 @@ type Handler struct {
 	maxSilence     time.Duration
 	trustedProxies addressRanges
 	rateLimiter    *ratelimit.Limiter
-	applyChanges   func(*catalog.Bucket, []byte) ([]byte, error)
+	applyChanges   func(*catalog.Bucket, string, []byte) ([]byte, error)
 
 	verifier      sigv4.Verifier
 	providers     providerCache

@@ -4,13 +4,20 @@ import "ringstore/internal/domain/object"
 
 // replicateChanges takes a message of the other site of a replicated bucket. An empty one asks for the identity of the bucket.
 func (c *call) replicateChanges() error {
+	// The body may have been slow, and no node tells this gateway that its catalog is outdated.
+	if err := c.requester.confirmCatalog(c.target.bucket); err != nil {
+		return err
+	}
+	if err := c.target.authorize(); err != nil {
+		return err
+	}
 	if len(c.request.document) == 0 {
 		return c.sendBytes([]byte(c.requester.catalog.FormatBucketIdentity(c.target.bucket.ID)))
 	}
 	if c.target.bucket.Import.FindLink() == nil {
 		return newError(object.CodeInvalidBucketState, "The bucket is not replicated.")
 	}
-	reply, err := c.handler.applyChanges(c.target.bucket, c.request.document)
+	reply, err := c.handler.applyChanges(c.target.bucket, c.requester.credential.ID, c.request.document)
 	if err != nil {
 		return err
 	}

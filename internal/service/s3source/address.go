@@ -49,6 +49,8 @@ type Address struct {
 	IsUnversioned bool `json:"unversioned,omitempty"`
 	// LacksLock is the opposite of Properties.HasLock. A link leaves it false, because it outlasts a change of that.
 	LacksLock bool `json:"lacks_lock,omitempty"`
+	// AllowsWeakerEncryption lets a version arrive without the kind of encryption that it has at the source.
+	AllowsWeakerEncryption bool `json:"allows_weaker_encryption,omitempty"`
 	// Identity, for the other site of a catalog.Link, is the result of catalog.Map.FormatBucketIdentity.
 	Identity string `json:"identity,omitempty"`
 }
@@ -90,6 +92,8 @@ type Source struct {
 	lacksLock     bool
 	hasLock       *atomic.Bool
 	identity      string
+
+	allowsWeakerEncryption bool
 }
 
 // Open validates address, and sends no request. The client takes nothing from the configuration of its host, and repeats a request only
@@ -123,7 +127,7 @@ func Open(address Address) (*Source, error) {
 	})
 	return &Source{
 		client: client, bucket: &address.Bucket, isUnversioned: address.IsUnversioned, lacksLock: address.LacksLock, hasLock: new(atomic.Bool),
-		identity: address.Identity,
+		identity: address.Identity, allowsWeakerEncryption: address.AllowsWeakerEncryption,
 	}, nil
 }
 

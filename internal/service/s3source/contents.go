@@ -21,6 +21,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"ringstore/internal/base/checksum"
+	"ringstore/internal/base/encryption"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/domain/importer"
 	"ringstore/internal/domain/object"
@@ -239,6 +240,7 @@ func (s *Source) parseMetadata(name string, version object.SourceVersion, header
 	contents := &object.SourceContents{IsETagOpaque: !etagPattern.MatchString(version.ETag) || headers.Get(gateway.OpaqueETagHeader) == "true"}
 	if mode := headers.Get("x-amz-server-side-encryption"); mode != "" {
 		contents.IsETagOpaque = contents.IsETagOpaque || mode != string(types.ServerSideEncryptionAes256) || headers.Get("server") == "MinIO"
+		contents.RequiredEncryption = s.selectRequiredEncryption(mode)
 	}
 	attributes := &contents.Attributes
 	attributes.Headers, attributes.StorageClass = gateway.SelectStoredHeaders(headers), lifecycle.ParseStorageClass(headers.Get("x-amz-storage-class"))
@@ -267,6 +269,17 @@ func (s *Source) parseMetadata(name string, version object.SourceVersion, header
 		attributes.Tags, err = s.readTags(name, version)
 	}
 	return contents, err
+}
+
+// selectRequiredEncryption counts every mode other than SSE-S3 as one of a key service, such as aws:kms:dsse.
+func (s *Source) selectRequiredEncryption(mode string) encryption.Mode {
+	switch {
+	case s.allowsWeakerEncryption:
+		return encryption.ModeNone
+	case mode == string(types.ServerSideEncryptionAes256):
+		return encryption.ModeCluster
+	}
+	return encryption.ModeService
 }
 
 func parseLock(headers http.Header) (lock object.Lock, _ error) {
