@@ -26,12 +26,20 @@ type Buffer struct {
 // getClassSize returns a power of two plus 1/64, which leaves room for block checksums.
 func getClassSize(class int) int { return 65 << (minSizeShift + class - 6) }
 
-// Get returns a Buffer of size bytes with one reference.
-func Get(size int) *Buffer {
+func findClass(size int) int {
 	class := max(bits.Len(uint(size))-1-minSizeShift, 0)
 	if size > getClassSize(class) {
 		class++
 	}
+	return class
+}
+
+// GetCapacity returns an upper bound of the memory of a Buffer of size bytes.
+func GetCapacity(size int64) int64 { return int64(getClassSize(findClass(int(size)))) }
+
+// Get returns a Buffer of size bytes with one reference.
+func Get(size int) *Buffer {
+	class := findClass(size)
 	var b *Buffer
 	if class >= classCount {
 		b = &Buffer{Data: make([]byte, size), class: class}

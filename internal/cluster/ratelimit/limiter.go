@@ -7,6 +7,7 @@ package ratelimit
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -37,7 +38,10 @@ type Limiter struct {
 // tokenCache holds the reserved tokens of one limit.
 type tokenCache struct {
 	key limitKey
-	// lock guards the other fields, and is held during a call.
+	// ratePerSecond is the limit that the latest request has seen, which also applies to the transfers in progress.
+	ratePerSecond atomic.Int64
+	transfers     transferQueue
+	// lock guards the following fields, and is held during a call.
 	lock               *sched.Semaphore
 	balance, batchSize time.Duration
 	// usableAt is the time from which balance may be used.
@@ -49,12 +53,13 @@ func NewLimiter(environment catalog.Environment) *Limiter {
 	return &Limiter{environment: environment, local: newTokenBuckets(), caches: map[limitKey]*tokenCache{}}
 }
 
-func (l *Limiter) getCache(key limitKey) *tokenCache {
+func (l *Limiter) getCache(key limitKey, ratePerSecond int64) *tokenCache {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.caches[key] == nil {
 		l.caches[key] = &tokenCache{key: key, lock: sched.NewSemaphore(l.environment.Runtime, 1)}
 	}
+	l.caches[key].ratePerSecond.Store(ratePerSecond)
 	return l.caches[key]
 }
 
@@ -81,10 +86,10 @@ func (l *Limiter) reserveTokens(request reserveRequest) *reserveReply {
 	return l.local.reserveTokens(&request, runtime.Now())
 }
 
-// takeTokens returns the time from which count requests or bytes may pass applied.
-func (l *Limiter) takeTokens(applied limit, count int) (usableAt time.Time, isGranted bool) {
-	runtime, cache := l.environment.Runtime, applied.cache
-	amount := time.Duration(count) * time.Second / time.Duration(applied.ratePerSecond)
+// takeTokens returns the time from which count requests or bytes may pass the limit of cache.
+func (l *Limiter) takeTokens(cache *tokenCache, count int) (usableAt time.Time, isGranted bool) {
+	runtime := l.environment.Runtime
+	amount := time.Duration(count) * time.Second / time.Duration(cache.ratePerSecond.Load())
 	cache.lock.Acquire(1, time.Time{})
 	defer cache.lock.Release(1)
 	if cache.balance < amount {
@@ -115,15 +120,10 @@ func (l *Limiter) sleepUntil(moment time.Time) {
 	}
 }
 
-type limit struct {
-	cache         *tokenCache
-	ratePerSecond int64
-}
-
 // Pacer applies bandwidth limits to the bodies of one request. The zero Pacer has none.
 type Pacer struct {
 	limiter *Limiter
-	limits  []limit
+	limits  []*tokenCache
 }
 
 // AdmitRequest waits until the limits of bucket, which may be nil, and of its owner admit a request, or reports that they refuse it.
@@ -143,7 +143,7 @@ func (p *Pacer) applyQuota(key limitKey, quota catalog.Quota) (isAdmitted bool) 
 	if quota.MaxBytesPerSecond > 0 {
 		bandwidthKey := key
 		bandwidthKey.IsBandwidth = true
-		bandwidth := limit{l.getCache(bandwidthKey), quota.MaxBytesPerSecond}
+		bandwidth := l.getCache(bandwidthKey, quota.MaxBytesPerSecond)
 		usableAt, _ := l.takeTokens(bandwidth, 0)
 		if usableAt.Sub(l.environment.Runtime.Now()) > maxTransferDelay {
 			return false
@@ -153,26 +153,33 @@ func (p *Pacer) applyQuota(key limitKey, quota catalog.Quota) (isAdmitted bool) 
 	if quota.MaxRequestsPerSecond == 0 {
 		return true
 	}
-	usableAt, isGranted := l.takeTokens(limit{l.getCache(key), quota.MaxRequestsPerSecond}, 1)
+	usableAt, isGranted := l.takeTokens(l.getCache(key, quota.MaxRequestsPerSecond), 1)
 	l.sleepUntil(usableAt)
 	return isGranted
 }
 
+// HasLimits reports whether WaitForBytes can wait.
+func (p Pacer) HasLimits() bool { return len(p.limits) > 0 }
+
 // LimitChunk returns the prefix of data that may be transferred for one call of WaitForBytes.
 func (p Pacer) LimitChunk(data []byte) []byte {
-	if len(p.limits) == 0 {
+	if !p.HasLimits() {
 		return data
 	}
 	return data[:min(len(data), maxChunkSize)]
 }
 
-// WaitForBytes waits until each bandwidth limit has yielded byteCount bytes.
-func (p Pacer) WaitForBytes(byteCount int) {
+// WaitForBytes waits until each bandwidth limit has yielded byteCount bytes. During a backlog it returns the error of checkClient.
+func (p Pacer) WaitForBytes(byteCount int, checkClient func() error) error {
 	if byteCount == 0 {
-		return
+		return nil
 	}
-	for _, applied := range p.limits {
-		usableAt, _ := p.limiter.takeTokens(applied, byteCount)
+	for _, cache := range p.limits {
+		usableAt, err := p.limiter.reserveBytes(cache, byteCount, checkClient)
+		if err != nil {
+			return err
+		}
 		p.limiter.sleepUntil(usableAt)
 	}
+	return nil
 }

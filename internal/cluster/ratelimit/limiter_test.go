@@ -2,6 +2,7 @@ package ratelimit
 
 import (
 	"fmt"
+	"net"
 	"testing"
 	"time"
 
@@ -137,7 +138,7 @@ func (c *testCluster) startTransfers(owner *catalog.Tenant, count int) []int {
 			pacer, isAdmitted := gateway.AdmitRequest(owner, nil, false)
 			for isAdmitted {
 				size := len(pacer.LimitChunk(data))
-				pacer.WaitForBytes(size)
+				_ = pacer.WaitForBytes(size, func() error { return nil })
 				byteCounts[index] += size
 			}
 		})
@@ -169,5 +170,26 @@ func TestBandwidthBacklogRefusesNewRequests(t *testing.T) {
 	c.world.RunFor(loadDuration)
 	if report.refusedCount == 0 {
 		t.Errorf("report=%+v, expected refusals", *report)
+	}
+}
+
+func TestTransfersThatHaveEndedLeaveNoBacklog(t *testing.T) {
+	c, owner := newTestCluster(t, 5), &catalog.Tenant{ID: 1, Quota: catalog.Quota{MaxBytesPerSecond: catalog.MinBytesPerSecond}}
+	var clientErr error
+	for index := range 3000 {
+		gateway := c.gateways[index%len(c.gateways)]
+		gateway.environment.Runtime.Go(func() {
+			pacer, _ := gateway.AdmitRequest(owner, nil, false)
+			gateway.environment.Runtime.Sleep(time.Millisecond)
+			_ = pacer.WaitForBytes(maxChunkSize, func() error { return clientErr })
+		})
+	}
+	c.world.RunFor(3 * time.Second)
+	clientErr = net.ErrClosed
+	c.world.RunFor(maxTransferDelay)
+	report := c.startLoad(10, owner, nil, false)
+	c.world.RunFor(time.Second)
+	if report.admittedCount == 0 || report.refusedCount > 0 {
+		t.Errorf("report=%+v, expected no refusal", *report)
 	}
 }

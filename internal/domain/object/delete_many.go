@@ -2,6 +2,8 @@ package object
 
 import (
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
@@ -10,7 +12,11 @@ import (
 )
 
 const (
-	deleteConcurrency = 32
+	// DeleteConcurrency is the number of updates that DeleteMany runs at once.
+	DeleteConcurrency = 32
+	// deleteRetryTimeout is the time after which DeleteMany starts no further deletion if one has failed for lack of devices. Each such
+	// failure can take as long.
+	deleteRetryTimeout = 20 * time.Second
 	// deleteBatchSize is the limit of versions in one update.
 	deleteBatchSize = 256
 )
@@ -27,6 +33,7 @@ type Deletion struct {
 // DeleteMany is Delete for each of deletions that has no Err, in no particular order. The paged versions of one
 // key share their updates.
 func (s *Service) DeleteMany(deletions []Deletion) {
+	deadline := s.runtime.Now().Add(deleteRetryTimeout)
 	var groups [][]*Deletion
 	groupIndexes := map[catalog.Key]int{}
 	for index := range deletions {
@@ -39,14 +46,28 @@ func (s *Service) DeleteMany(deletions []Deletion) {
 		}
 	}
 	groups = slices.DeleteFunc(groups, func(group []*Deletion) bool { return len(group) <= machine.KeptVersionCount })
-	sched.ForEach(s.runtime, len(groups), deleteConcurrency, func(index int) {
+	sched.ForEach(s.runtime, len(groups), DeleteConcurrency, func(index int) {
 		for batch := range slices.Chunk(groups[index], deleteBatchSize) {
 			s.deletePagedVersions(batch)
 		}
 	})
-	sched.ForEach(s.runtime, len(deletions), deleteConcurrency, func(index int) {
-		if deletion := &deletions[index]; deletion.Err == nil && !deletion.isDone {
-			deletion.Output, deletion.Err = s.Delete(deletion.Input)
+	var hasFailed atomic.Bool
+	sched.ForEach(s.runtime, len(deletions), DeleteConcurrency, func(index int) {
+		deletion := &deletions[index]
+		if deletion.Err != nil || deletion.isDone {
+			return
+		}
+		if hasFailed.Load() && s.runtime.Now().After(deadline) {
+			deletion.Err = machine.NewError(CodeSlowDown, "other keys of the request were unavailable for timeout=%v", deleteRetryTimeout)
+		} else if cancelable, found := deletion.Input.Authorizer.(Cancelable); found {
+			deletion.Err = cancelable.CheckCanceled()
+		}
+		if deletion.Err != nil {
+			return
+		}
+		deletion.Output, deletion.Err = s.Delete(deletion.Input)
+		if code := GetCode(deletion.Err); code == CodeServiceUnavailable || code == CodeSlowDown {
+			hasFailed.Store(true)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"ringstore/internal/base/buffer"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object/machine"
@@ -9,7 +10,12 @@ import (
 
 // EstimateGetMemory returns the number of bytes that a Body of size bytes buffers.
 func EstimateGetMemory(policy ring.Policy, size int64) int64 {
-	return min(size, blob.GetReadMemory(policy))
+	memorySize := buffer.GetCapacity(min(size, MaxPutSize))
+	if policy == ring.Cold {
+		// The fragments are joined in a further buffer.
+		memorySize += ring.DataFragmentCount * buffer.GetCapacity(memorySize/ring.DataFragmentCount)
+	}
+	return min(memorySize, blob.GetReadMemory(policy))
 }
 
 // EstimatePutMemory returns the number of bytes that a Payload of size bytes buffers. size may be UnknownSize.
@@ -18,7 +24,12 @@ func EstimatePutMemory(policy ring.Policy, size int64) int64 {
 	if size == UnknownSize {
 		return maxBufferedSize + hasherSize + blob.GetUploadMemory(policy, false)
 	}
-	return min(size, hasherSize+blob.GetUploadMemory(policy, true))
+	// The body is held twice: whole or in the chunks of the hasher, and in stored form.
+	storedSize := buffer.GetCapacity(size)
+	if policy == ring.Cold {
+		storedSize = (ring.DataFragmentCount + ring.ParityFragmentCount) * buffer.GetCapacity(size/ring.DataFragmentCount)
+	}
+	return min(buffer.GetCapacity(size), hasherSize) + min(storedSize, blob.GetUploadMemory(policy, true))
 }
 
 // EstimateCopyMemory returns the number of bytes that a copy of size bytes buffers. size may be UnknownSize.
@@ -27,7 +38,7 @@ func EstimateCopyMemory(source, destination ring.Policy, size int64) int64 {
 		size = MaxPutSize
 	}
 	chunkSize := min(size, copyChunkSize)
-	return chunkSize + EstimateGetMemory(source, chunkSize) + EstimatePutMemory(destination, size)
+	return min(buffer.GetCapacity(chunkSize), copyChunkSize) + EstimateGetMemory(source, chunkSize) + EstimatePutMemory(destination, size)
 }
 
 // maxMetadataReadBytes bounds the encoded pages and manifests that a Service reads at a time for one tenant's buckets.

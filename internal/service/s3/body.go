@@ -50,7 +50,10 @@ func (r *bodyReader) Read(destination []byte) (byteCount int, err error) {
 	r.permit.BeginClientCall()
 	byteCount, err = r.source.Read(r.request.pacer.LimitChunk(destination))
 	r.permit.EndClientCall(byteCount)
-	r.request.pacer.WaitForBytes(byteCount)
+	r.err = r.request.waitForBandwidth(byteCount)
+	if r.err != nil {
+		return 0, r.err
+	}
 	if r.payloadHash != nil {
 		r.payloadHash.Write(destination[:byteCount])
 	}
@@ -211,6 +214,13 @@ func (r *request) readDocument(permit *admission.Permit, estimateResponseMemory 
 		return newError(object.CodeIncompleteBody, "The body does not have the declared length of %d bytes.", payload.Size)
 	}
 	return verifyDocument(r.document, payload)
+}
+
+func reserveTransferMemory(permit *admission.Permit, size, transferSize int64) error {
+	if !permit.ReserveTransferMemory(size, transferSize) {
+		return errSlowDown
+	}
+	return nil
 }
 
 func reserveDocumentMemory(permit *admission.Permit, size int64) error {

@@ -77,3 +77,18 @@ func (r *response) runWithKeepAlive(interval time.Duration, work func()) {
 	}()
 	work()
 }
+
+// runCompletion runs CompleteMultipartUpload, which replaces the lost copies of all parts. Only the SDK for C++ gets spaces
+// meanwhile. An error then closes the connection, so that no 200 contains one, and the retry of the SDK gets its status.
+func (r *response) runCompletion(interval time.Duration, complete func() error) (err error) {
+	if !r.request.isFromCppSDK() {
+		return complete()
+	}
+	r.runWithKeepAlive(interval, func() { err = complete() })
+	if err != nil && r.isKeptAlive {
+		r.hasResponded = true
+		r.status, _ = r.describeError(err)
+		r.exchange.Abort()
+	}
+	return err
+}

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"ringstore/internal/cluster/activity"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 )
 
@@ -15,6 +16,9 @@ func (c *call) meterRequest(operationName string) {
 		accessKeyID = c.requester.credential.ID
 	}
 	traffic := controlapi.Traffic{ReceivedBytes: c.request.exchange.ReceivedBytes, SentBytes: c.response.sentBytes}
+	if payer != 0 && traffic.SentBytes > 0 {
+		traffic.SentBytes -= c.meterUnsentBytes(payer)
+	}
 	switch classifyOperation(operationName) {
 	case activity.ClassRead:
 		traffic.ReadCount = 1
@@ -28,4 +32,15 @@ func (c *call) meterRequest(operationName string) {
 		traffic.OtherCount = 1
 	}
 	c.handler.meter.RecordRequest(payer, traffic, accessKeyID, c.request.startedAt)
+}
+
+// meterUnsentBytes returns the bytes of the response that are still in the socket, and adds them to the Meter as far as they leave it.
+func (c *call) meterUnsentBytes(payer catalog.TenantID) int64 {
+	unsentBytes := c.request.exchange.MeasureUnsentBytes(c.response.sentBytes)
+	if meter, startedAt := c.handler.meter, c.request.startedAt; unsentBytes > 0 {
+		c.request.exchange.ReportWhenSent(unsentBytes, func(byteCount int64) {
+			meter.RecordRequest(payer, controlapi.Traffic{SentBytes: byteCount}, "", startedAt)
+		})
+	}
+	return unsentBytes
 }

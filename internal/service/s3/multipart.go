@@ -151,12 +151,19 @@ func (h multipartHandler) completeUpload() error {
 	if input.Checksum.Digest == nil {
 		input.Checksum = checksum.Value{}
 	}
-	output, err := h.objects.CompleteUpload(input)
+	var output object.PutOutput
+	err := h.response.runCompletion(h.maxSilence, func() (err error) {
+		output, err = h.objects.CompleteUpload(input)
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	h.reportVersion(&output)
 	writer := h.request.newUploadWriter("CompleteMultipartUploadResult")
+	if h.response.isKeptAlive {
+		writer.AddOptionalText("VersionId", string(output.VersionID))
+	}
 	writer.AddText("Location", h.request.formatObjectURL())
 	addPutOutput(writer, &output)
 	return h.response.sendXML(200, writer)

@@ -92,7 +92,9 @@ func (h objectHandler) deleteObjects() error {
 	if err := h.requester.confirmDenyingBucket(); err != nil {
 		return err
 	}
-	h.objects.DeleteMany(deletions)
+	if err := h.runDeletions(deletions); err != nil {
+		return err
+	}
 	h.request.deletions = deletions
 	writer := s3xml.NewResultWriter("DeleteResult")
 	for index := range deletions {
@@ -101,6 +103,20 @@ func (h objectHandler) deleteObjects() error {
 		}
 	}
 	return h.response.sendXML(200, writer)
+}
+
+// runDeletions admits the updates that DeleteMany runs at once. After an error no deletion has begun.
+func (h objectHandler) runDeletions(deletions []object.Deletion) error {
+	if len(deletions) > 1 {
+		isCanceled := func() bool { return h.request.checkConnection() != nil }
+		release, isAdmitted := h.request.permit.AcquireUpdates(min(len(deletions), object.DeleteConcurrency), isCanceled)
+		if !isAdmitted {
+			return cmp.Or(h.request.checkConnection(), errSlowDown)
+		}
+		defer release()
+	}
+	h.objects.DeleteMany(deletions)
+	return nil
 }
 
 // authorizeDeletion completes input.

@@ -33,7 +33,7 @@ func bindRead(method func(readHandler) error) func(*call) error {
 
 // ReserveMemory admits a download of size bytes.
 func (c *call) ReserveMemory(policy ring.Policy, size int64) error {
-	return reserveMemory(&c.permit, object.EstimateGetMemory(policy, size))
+	return reserveTransferMemory(&c.permit, object.EstimateGetMemory(policy, size), size)
 }
 
 func (h readHandler) parseGetInput() (input object.GetInput, err error) {

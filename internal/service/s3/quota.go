@@ -4,23 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"ringstore/internal/base/lru"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/service/s3/s3xml"
-	"ringstore/internal/transport/rpc"
-)
-
-const (
-	// usageLifetime bounds how long a gateway misses deletions and the writes of other gateways.
-	usageLifetime           = 2 * time.Second
-	maxCachedUsages         = 16384
-	maxConcurrentUsageReads = 16
 )
 
 // quotaScope names a bucket, or all buckets of tenant if bucket is 0.
@@ -41,21 +29,8 @@ func makeQuotaUsage(usage listing.Usage) quotaUsage {
 	}
 }
 
-// usageEstimate is the usage in the listing index at fetchedAt, plus this gateway's later writes.
-type usageEstimate struct {
-	mutex     sync.Mutex
-	usage     quotaUsage
-	fetchedAt time.Time
-	// fetchErr is the failure of the read at fetchedAt, which leaves usage unknown.
-	fetchErr error
-	// hasLocalWrites means that usage may count an overwritten key twice.
-	hasLocalWrites bool
-}
-
-// usageCache holds the estimates of the scopes that have a quota.
-type usageCache struct {
-	listings  Listings
-	estimates *lru.Cache[quotaScope, *usageEstimate]
+func (u quotaUsage) add(other quotaUsage) quotaUsage {
+	return quotaUsage{u.objectCount + other.objectCount, u.byteCount + other.byteCount}
 }
 
 // quotaChecker applies the quotas of a bucket and of its owner to one write.
@@ -92,27 +67,6 @@ func listTenantBuckets(m *catalog.Map, tenant catalog.TenantID) (buckets []*cata
 	return buckets
 }
 
-func (c *usageCache) fetchUsages(buckets []*catalog.Bucket) (usages []listing.Usage, total listing.Usage, err error) {
-	usages = make([]listing.Usage, len(buckets))
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentUsageReads)
-	for index, bucket := range buckets {
-		group.Go(func() (err error) {
-			usages[index], err = c.listings.GetUsage(bucket.ID)
-			if rpc.GetCode(err) == rpc.CodeNotFound {
-				// The bucket has been deleted since it was listed.
-				return nil
-			}
-			return err
-		})
-	}
-	err = group.Wait()
-	for _, usage := range usages {
-		total.Add(usage, 1)
-	}
-	return usages, total, err
-}
-
 // listQuotas returns the quotas that m has for the owner of q.target.bucket and for that bucket.
 func (q quotaChecker) listQuotas(m *catalog.Map) [2]catalog.Quota {
 	return listBucketQuotas(m, q.target.bucket)
@@ -122,17 +76,14 @@ func listBucketQuotas(m *catalog.Map, bucket *catalog.Bucket) [2]catalog.Quota {
 	return [...]catalog.Quota{dereference(m.FindTenant(bucket.Tenant)).Quota, findEntry(m, bucket).Quota}
 }
 
-// visitQuotas calls visit, with the estimate locked, for each quota of m that applies to q.target.bucket.
+// visitQuotas calls visit for each quota of m that applies to q.target.bucket.
 func (q quotaChecker) visitQuotas(m *catalog.Map, visit func(quotaScope, catalog.Quota, *usageEstimate)) {
 	for index, quota := range q.listQuotas(m) {
 		if !quota.LimitsStorage() {
 			continue
 		}
 		scope := quotaScope{q.target.bucket.Tenant, [...]catalog.BucketID{0, q.target.bucket.ID}[index]}
-		estimate := q.usages.estimates.FindOrAdd(scope, &usageEstimate{}, 1)
-		estimate.mutex.Lock()
-		visit(scope, quota, estimate)
-		estimate.mutex.Unlock()
+		visit(scope, quota, q.usages.estimates.FindOrAdd(scope, &usageEstimate{}, 1))
 	}
 }
 
@@ -146,14 +97,13 @@ func (q quotaChecker) checkQuotasUnder(m *catalog.Map, size int64) (err error) {
 	if size < 0 {
 		size = 1
 	}
+	deadline := time.Now().Add(usageTimeout)
 	q.visitQuotas(m, func(scope quotaScope, quota catalog.Quota, estimate *usageEstimate) {
-		added := q.target.request.computeAddedUsage(size)
-		isOutdated := q.target.request.startedAt.Sub(estimate.fetchedAt) > usageLifetime
-		if err == nil && (isOutdated || estimate.hasLocalWrites && exceedsQuota(estimate.usage, added, quota)) {
-			estimate.fetchErr = q.refreshUsage(scope, estimate)
+		isExceeded := false
+		if err == nil {
+			isExceeded, err = q.compareUsage(scope, quota, estimate, q.target.request.computeAddedUsage(size), deadline)
 		}
-		err = cmp.Or(err, estimate.fetchErr)
-		if err == nil && exceedsQuota(estimate.usage, added, quota) {
+		if isExceeded {
 			q.target.requester.exceededQuotas.Store(new(q.listQuotas(m)))
 			q.target.requester.denyingBucket.Store(findEntry(m, q.target.bucket))
 			// The right to write does not include s3:GetBucketUsage, so the message has no figures.
@@ -183,41 +133,42 @@ func (r *quotaReader) Read(destination []byte) (int, error) {
 }
 
 // listScopeBuckets confirms the buckets of a tenant, because nodes check the revision of a write only against its own bucket.
-func (q quotaChecker) listScopeBuckets(scope quotaScope) ([]*catalog.Bucket, error) {
+func (h *Handler) listScopeBuckets(scope quotaScope, bucket *catalog.Bucket) ([]*catalog.Bucket, error) {
 	if scope.bucket != 0 {
-		return []*catalog.Bucket{q.target.bucket}, nil
+		return []*catalog.Bucket{bucket}, nil
 	}
-	handler := q.target.requester.handler
-	if !handler.catalog.HoldsCatalogLease() {
-		if err := handler.confirmTenantBuckets(scope.tenant); err != nil {
+	if !h.catalog.HoldsCatalogLease() {
+		if err := h.confirmTenantBuckets(scope.tenant); err != nil {
 			return nil, err
 		}
 	}
-	return listTenantBuckets(handler.catalog.Current(), scope.tenant), nil
+	return listTenantBuckets(h.catalog.Current(), scope.tenant), nil
 }
 
-// refreshUsage sets fetchedAt also after a failure, so that
-// requests do not queue behind an unavailable index.
-func (q quotaChecker) refreshUsage(scope quotaScope, estimate *usageEstimate) error {
-	var total listing.Usage
-	buckets, err := q.listScopeBuckets(scope)
-	if err == nil {
-		_, total, err = q.usages.fetchUsages(buckets)
+// compareUsage reports whether added exceeds quota. It reads the usage again before a refusal that local writes may have caused.
+func (q quotaChecker) compareUsage(
+	scope quotaScope, quota catalog.Quota, estimate *usageEstimate, added quotaUsage, deadline time.Time,
+) (isExceeded bool, _ error) {
+	handler, bucket, now := q.target.requester.handler, q.target.bucket, time.Now()
+	fetch := func() (quotaUsage, error) {
+		buckets, err := handler.listScopeBuckets(scope, bucket)
+		if err != nil {
+			return quotaUsage{}, err
+		}
+		_, total, err := handler.usages.fetchUsages(buckets)
+		return makeQuotaUsage(total), err
 	}
-	estimate.fetchedAt, estimate.hasLocalWrites = time.Now(), false
-	if err == nil {
-		estimate.usage = makeQuotaUsage(total)
+	usage, hasLocalWrites, err := estimate.waitForUsage(now.Add(-usageLifetime), deadline, fetch, q.target.request.checkConnection)
+	if err == nil && hasLocalWrites && exceedsQuota(usage, added, quota) {
+		usage, _, err = estimate.waitForUsage(now, deadline, fetch, q.target.request.checkConnection)
 	}
-	return err
+	return err == nil && exceedsQuota(usage, added, quota), err
 }
 
 // recordUsage counts a write of size bytes.
 func (q quotaChecker) recordUsage(size int64) {
 	q.visitQuotas(q.target.requester.handler.catalog.Current(), func(_ quotaScope, _ catalog.Quota, estimate *usageEstimate) {
-		added := q.target.request.computeAddedUsage(size)
-		estimate.usage.objectCount += added.objectCount
-		estimate.usage.byteCount += added.byteCount
-		estimate.hasLocalWrites = true
+		estimate.recordWrite(q.target.request.computeAddedUsage(size))
 	})
 }
 

@@ -44,3 +44,12 @@ func (c *call) chargeOwner() error {
 }
 
 var errRateExceeded = newError("SlowDown", "The request rate or bandwidth exceeds the quota of the bucket or of its owner.")
+
+// waitForBandwidth applies the bandwidth limits to byteCount bytes of a body. That wait is no silence of the client.
+func (r *request) waitForBandwidth(byteCount int) error {
+	if !r.pacer.HasLimits() {
+		return nil
+	}
+	defer r.exchange.RecordServerDelay()
+	return r.pacer.WaitForBytes(byteCount, r.checkConnection)
+}

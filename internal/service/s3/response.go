@@ -88,7 +88,7 @@ func (r *response) setETagHeader(etag string) {
 
 func (r *response) send(status int, body []byte) error {
 	r.permit.ReleaseSlots(true)
-	r.hasResponded, r.status, r.sentBytes = true, status, int64(len(body))
+	r.hasResponded, r.status = true, status
 	if r.isKeptAlive {
 		body = body[len(s3xml.Declaration):]
 		if r.request.isFromCppSDK() {
@@ -104,11 +104,13 @@ func (r *response) send(status int, body []byte) error {
 func (r *response) writeBody(data []byte) (total int, err error) {
 	for {
 		chunk := r.request.pacer.LimitChunk(data[total:min(len(data), total+maxResponseWriteSize)])
-		r.request.pacer.WaitForBytes(len(chunk))
+		if err := r.request.waitForBandwidth(len(chunk)); err != nil {
+			return total, err
+		}
 		r.permit.BeginClientCall()
 		byteCount, err := r.exchange.Write(chunk)
 		r.permit.EndClientCall(byteCount)
-		total += byteCount
+		total, r.sentBytes = total+byteCount, r.sentBytes+int64(byteCount)
 		if err != nil || total == len(data) {
 			return total, err
 		}
@@ -147,7 +149,6 @@ func (s *responseStream) Write(data []byte) (int, error) {
 	}
 	byteCount, err := s.response.writeBody(data)
 	s.hasSendFailed = err != nil
-	s.response.sentBytes += int64(byteCount)
 	return byteCount, err
 }
 

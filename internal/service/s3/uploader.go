@@ -14,6 +14,9 @@ import (
 	"ringstore/internal/service/s3/admission"
 )
 
+// copySlotFactor is the multiple of its size for which a copy takes slots.
+const copySlotFactor = 3
+
 // uploader has the steps that single and multipart uploads share.
 type uploader struct {
 	request    *request
@@ -132,11 +135,15 @@ func (u uploader) admitCopySource(byteRange *object.Range) (source object.CopySo
 		return source, err
 	}
 	memoryBytes := object.EstimateCopyMemory(sourcePolicy, u.getContentPolicy(), size)
+	transferSize := memoryBytes
+	if size != object.UnknownSize {
+		transferSize = copySlotFactor * size
+	}
 	// Other clients outlast this wait, and must get its refusal with status 503.
 	if !u.request.isFromCppSDK() {
-		return source, reserveMemory(u.permit, memoryBytes)
+		return source, reserveTransferMemory(u.permit, memoryBytes, transferSize)
 	}
-	u.response.runWithKeepAlive(u.maxSilence, func() { err = reserveMemory(u.permit, memoryBytes) })
+	u.response.runWithKeepAlive(u.maxSilence, func() { err = reserveTransferMemory(u.permit, memoryBytes, transferSize) })
 	return source, err
 }
 

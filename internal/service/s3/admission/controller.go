@@ -3,7 +3,7 @@
 // A request counts as a request in progress, and reserves the memory that it buffers. While it waits for nodes it holds slots or, if it
 // is a large transfer, the bytes of its pieces. Each of these is a pool. A tenant that finds one exhausted waits in its own queue, and
 // the tenant that uses least is served first. A request that would join a long and delayed queue is refused at once. Only Admit,
-// ReserveMemory and AcquireSlots refuse, and callers use them before a request has any effect.
+// ReserveMemory, AcquireSlots and AcquireUpdates refuse, and callers use them before a request has any effect.
 package admission
 
 import (
@@ -62,6 +62,7 @@ type Controller struct {
 	requests, memory pool
 	slots            slotPool
 	pieces           piecePool
+	updates          pool
 	abortedCount     uint64
 	rateRefusalCount uint64
 	// isTimerPending means that runTimer will be called.
@@ -70,8 +71,8 @@ type Controller struct {
 
 // Tenant holds the accounts of one tenant.
 type Tenant struct {
-	controller                      *Controller
-	requests, memory, slots, pieces account
+	controller                               *Controller
+	requests, memory, slots, pieces, updates account
 	// documents is the sibling of memory for documents and responses, which therefore do not queue behind transfers.
 	documents        account
 	refusalDebt      int
@@ -87,6 +88,7 @@ func NewController(limits Limits) *Controller {
 		memory:   pool{capacity: cmp.Or(limits.MaxBufferedBytes, 2<<30), canGrant: canGrantMemory},
 		slots:    slotPool{pool: pool{privateAmount: privateSlotCount, canGrant: canGrantSlots}},
 		pieces:   newPiecePool(),
+		updates:  pool{capacity: maxUpdateCount, canGrant: canGrantUpdates},
 	}
 }
 
@@ -189,7 +191,7 @@ func (c *Controller) waitAndUnlock(exhausted *pool, entry *claim, now time.Time)
 }
 
 func (c *Controller) startTimerLocked() {
-	if !c.isTimerPending && c.slots.waiterCount+c.pieces.waiterCount+c.memory.waiterCount > 0 {
+	if !c.isTimerPending && c.slots.waiterCount+c.pieces.waiterCount+c.memory.waiterCount+c.updates.waiterCount > 0 {
 		c.isTimerPending = true
 		time.AfterFunc(timerInterval, c.runTimer)
 	}
@@ -203,6 +205,7 @@ func (c *Controller) runTimer() {
 	c.slots.applyTimeouts(now)
 	c.startPiecesLocked(now)
 	c.applyMemoryTimeoutsLocked(now)
+	c.applyUpdateTimeoutsLocked(now)
 	c.isTimerPending = false
 	c.startTimerLocked()
 }
@@ -211,7 +214,7 @@ func (c *Controller) runTimer() {
 func (c *Controller) CollectMetrics(samples telemetry.Samples) {
 	c.mutex.Lock()
 	requests, memory, slots, pieces, abortedCount := c.requests, c.memory, c.slots.pool, c.pieces.pool, c.abortedCount
-	rateRefusalCount := c.rateRefusalCount
+	rateRefusalCount, updates := c.rateRefusalCount, c.updates
 	pieces.capacity = max(pieces.capacity, 1)
 	slots.capacity = max(int64(c.slots.limit.estimate), minConcurrency)
 	c.mutex.Unlock()
@@ -219,6 +222,7 @@ func (c *Controller) CollectMetrics(samples telemetry.Samples) {
 	memory.collectMetrics(samples.WithLabel("resource", "bytes"))
 	slots.collectMetrics(samples.WithLabel("resource", "slots"))
 	pieces.collectMetrics(samples.WithLabel("resource", "pieces"))
+	updates.collectMetrics(samples.WithLabel("resource", "updates"))
 	samples.AddGauge("s3_admission_slots", "Adaptive limit of the work that waits for nodes.", float64(slots.capacity))
 	samples.AddCounter("s3_admission_aborted_transfers_total", "Stalled transfers whose memory another tenant needed.", abortedCount)
 	samples.AddCounter("s3_rate_limit_refusals_total", "Requests that got SlowDown from the rate limit of a quota.", rateRefusalCount)

@@ -47,14 +47,19 @@ func canGrantMemory(p *pool, entry *claim) bool {
 
 // ReserveMemory reports whether the request may buffer size bytes. It replaces an earlier reservation. A request that
 // holds slots is charged for the bytes. It gives its slots up if it must wait, or if size exceeds MaxSlotBytes.
-func (p *Permit) ReserveMemory(size int64) bool { return p.reserveInAccount(&p.tenant.memory, size) }
+func (p *Permit) ReserveMemory(size int64) bool { return p.ReserveTransferMemory(size, size) }
+
+// ReserveTransferMemory is ReserveMemory for size bytes of buffers, of which the slots are charged for only transferSize.
+func (p *Permit) ReserveTransferMemory(size, transferSize int64) bool {
+	return p.reserveInAccount(&p.tenant.memory, size, transferSize)
+}
 
 // ReserveDocumentMemory is ReserveMemory for the document and the response of a request that transfers no object.
 func (p *Permit) ReserveDocumentMemory(size int64) bool {
-	return p.reserveInAccount(&p.tenant.documents, size)
+	return p.reserveInAccount(&p.tenant.documents, size, size)
 }
 
-func (p *Permit) reserveInAccount(a *account, size int64) bool {
+func (p *Permit) reserveInAccount(a *account, size, transferSize int64) bool {
 	if size <= maxUnreservedSize && !p.hasMemory {
 		return true
 	}
@@ -69,8 +74,8 @@ func (p *Permit) reserveInAccount(a *account, size int64) bool {
 	isAvailable := c.memory.mayBypassQueue(&p.memory)
 	switch {
 	case !p.hasSlots:
-	case isAvailable && size <= MaxSlotBytes:
-		c.slots.chargeBytes(&p.slots, size, now)
+	case isAvailable && transferSize <= MaxSlotBytes:
+		c.slots.chargeBytes(&p.slots, transferSize, now)
 	default:
 		p.hasSlots = false
 		c.slots.finishClaim(&p.slots, false, now)

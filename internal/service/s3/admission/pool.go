@@ -74,6 +74,8 @@ type claim struct {
 	// permit is set in a claim of memory, and sample in a claim of slots.
 	permit *Permit
 	sample latencySample
+	// isCanceled is set in a claim of updates.
+	isCanceled func() bool
 }
 
 func (p *pool) addUsage(a *account, amount int64, now time.Time) {

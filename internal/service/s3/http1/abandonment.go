@@ -42,6 +42,9 @@ func (e *Exchange) CheckAbandoned(mayRunLong bool) error {
 	c.expiryMutex.Lock()
 	defer c.expiryMutex.Unlock()
 	state, maxAge := readPeerState(c.socket.credit.raw), c.server.MaxRequestAge
+	if endedAt := c.socket.delayEndedAt.Load(); endedAt != nil {
+		state.idleDuration = min(state.idleDuration, time.Since(*endedAt))
+	}
 	if maxAge > 0 && !e.isExpired {
 		e.isExpired = !mayRunLong && state.idleDuration+c.measureSuspensions() > maxAge ||
 			e.mayWrite() && c.server.measurePauses()-e.initialPausedDuration > maxAge
@@ -54,6 +57,15 @@ func (e *Exchange) CheckAbandoned(mayRunLong bool) error {
 	}
 	return nil
 }
+
+// IsClientClosed reports whether the client has closed or half-closed the connection. Any goroutine may call it until the handler returns.
+func (e *Exchange) IsClientClosed() bool {
+	return readPeerState(e.connection.socket.credit.raw).isClosed
+}
+
+// RecordServerDelay follows a deliberate delay of a transfer. The connection counts as idle only from now on. A pause of the
+// process during that delay still expires the request.
+func (e *Exchange) RecordServerDelay() { e.connection.socket.delayEndedAt.Store(new(time.Now())) }
 
 // RecordExpiry precedes a transfer that would hide from CheckAbandoned how long the connection has been idle.
 func (e *Exchange) RecordExpiry() {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -28,6 +29,11 @@ type socket struct {
 	clock         inputClock
 	// batch, if not nil, collects the writes.
 	batch *buffer.Buffer
+	// writtenBytes counts the output, and acceptedBytes is its value after the last Write that succeeded.
+	writtenBytes, acceptedBytes int64
+	unsent                      unsentBodies
+	// delayEndedAt is the time of the last Exchange.RecordServerDelay, or nil.
+	delayEndedAt atomic.Pointer[time.Time]
 }
 
 // direction is the reading or the writing half of a socket.
@@ -112,6 +118,10 @@ func (s *socket) Write(data []byte) (total int, err error) {
 	}
 	for byteCount := 0; total < len(data) && err == nil; total += byteCount {
 		byteCount, err = s.output.transferOnce(data[total:])
+	}
+	s.writtenBytes += int64(total)
+	if err == nil {
+		s.acceptedBytes = s.writtenBytes
 	}
 	return total, err
 }
