@@ -30,7 +30,7 @@ func (h *Handler) newCall(exchange *http1.Exchange) *call {
 	c.request.Method, c.request.RawPath, c.request.Headers = exchange.Method, exchange.RawPath, exchange.Headers
 	c.request.exchange, c.request.id, c.request.startedAt = exchange, c.response.makeRequestID(), time.Now()
 	c.request.permit = &c.permit
-	exchange.IsResponseOptional = c.request.isFFmpegUpload()
+	exchange.IsResponseOptional = c.request.isFFmpegWrite()
 	c.requester.handler, c.requester.request = h, &c.request
 	c.target.request, c.target.requester = &c.request, &c.requester
 	c.response.exchange, c.response.request, c.response.permit, c.response.failures = exchange, &c.request, &c.permit, &h.failures

@@ -17,11 +17,11 @@ import (
 // defaultMaxRequestAge exceeds the longest wait for admission and the interval of a copy's spaces, which are both 20 s.
 const defaultMaxRequestAge = 25 * time.Second
 
-// ffmpegUserAgent names libavformat, which closes the connection after every upload, without waiting for the response.
+// ffmpegUserAgent names libavformat, which closes the connection after every upload and deletion, without waiting for the response.
 const ffmpegUserAgent = "Lavf/"
 
-func (r *request) isFFmpegUpload() bool {
-	return r.Method == "PUT" && strings.HasPrefix(r.header("user-agent"), ffmpegUserAgent)
+func (r *request) isFFmpegWrite() bool {
+	return (r.Method == "PUT" || r.Method == "DELETE") && strings.HasPrefix(r.header("user-agent"), ffmpegUserAgent)
 }
 
 var (
