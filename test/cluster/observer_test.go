@@ -31,6 +31,7 @@ var observerMethods = map[rpc.MethodID]string{
 	rpc.RegisterMethods + 0:    "register.status",
 	rpc.RegisterMethods + 32:   "register.observe",
 	rpc.RegisterMethods + 66:   "register.list_undecided",
+	rpc.RegisterMethods + 80:   "register.list_changed",
 	rpc.BlobMethods + 73:       "redundancy.list_degraded",
 	rpc.ListingMethods + 2:     "listing.usage",
 	rpc.ListingMethods + 5:     "listing.get_boundaries",

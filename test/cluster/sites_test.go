@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"testing"
 
+	"ringstore/internal/service/admin"
 	"ringstore/internal/tools/bench"
 	"ringstore/internal/tools/devcluster"
 )
@@ -14,6 +15,7 @@ func TestBothPoliciesStayWritableWithoutASite(t *testing.T) {
 		options.Workload, options.Sizes, options.OperationCount = "get=4,put=4,delete=1,list=1", "1KiB-96KiB", 1000
 	})
 	h.waitUntilHealthy()
+	h.waitForReport(func(report *admin.Report) bool { return !report.FaultTolerance.HasUnconfirmedObjects })
 	h.runCommand("status", 0, "or of any one zone, or of any one site\n")
 	h.runCommand("node can-stop --zone a --wait 1m", 0, "node-0, node-3, node-6, node-9, node-12, node-15 can stop")
 	h.runCommand("node set-zone node-0 a/1/2", 1, "rack")

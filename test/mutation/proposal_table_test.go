@@ -15,7 +15,7 @@ var proposalGroups = []mutationGroup{
 		{"predecessor-has-omitted-writes", "replication/register/rules", "IsPredecessor",
 			"version.Max(history.DiscardedThrough, history.AcknowledgedThrough)", "version.Version{}"},
 		{"proposal-may-add-no-write", "replication/register", "findOwnWrites",
-			"!rules.IsProvenObsolete(c.getObsoleteRanges(), key, own, through)", "false"},
+			"!rules.IsProvenObsolete(c.getObsoleteRanges(), key, own, through)", "through.IsZero()"},
 		{"predecessor-keeps-fences", "replication/register", "restorePredecessor",
 			"blob.Class(class), fence)", "blob.Class(class), version.Min(fence, version.Version{}))"},
 		{"declared-range-is-no-proof", "replication/register/rules", "IsProvenObsolete", "r.IsProvenFor(key) && ", ""},

@@ -1,6 +1,10 @@
 package mutation_test
 
 var siteGroups = []mutationGroup{
+	{[]string{"test/simulation"}, []mutation{
+		{"site-verdict-inspects-recent-objects", "service/admin", "ConfirmFaultTolerance", "r.inspectRecentObjects(environment) != nil", "false"},
+		{"site-verdict-needs-every-receipt", "replication/register", "handleListChanged", " && confirmed.After.IsZero()", ""},
+	}},
 	{[]string{"internal/cluster/ring"}, []mutation{
 		{"site-limit", "cluster/ring", "computeLimits", "t.survivesSiteLoss()", "false"},
 		{"rack-limit", "cluster/ring", "computeLimits", "t.survivesZoneLoss()", "false"},

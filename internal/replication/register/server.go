@@ -87,6 +87,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	moveMethod.Handle(mux, s.handleMove)
 	rewriteMethod.Handle(mux, s.handleRewrite)
 	workMethod.Handle(mux, s.handleListWork)
+	changedMethod.Handle(mux, s.handleListChanged)
 	bucketMethod.Handle(mux, s.handleFindBucket)
 }
 

@@ -33,32 +33,40 @@ func (j *stopJudge) listEndangeredPartitions(runtime sched.Runtime, placements [
 
 func makeChangeInspector(stack *client.Stack) changeInspector {
 	return func(placement ring.Placement, isStopping func(ring.DeviceID) bool) bool {
-		generation, areReadable := register.ComputeGeneration(stack.Environment.Maps.Current(), placement), true
-		checkObjects := func(objects []repair.Object) {
-			for index := range objects {
-				areReadable = areReadable && staysReadable(&objects[index], isStopping)
-			}
-		}
-		for page := (&register.ChangePage{HasMore: true}); page.HasMore && areReadable; {
-			var err error
-			page, err = stack.Records.ListUnconfirmedChanges(placement.Partition, page.Through, generation)
-			if err == nil {
-				err = stack.Inspector.InspectKeys(placement, page.Keys, repair.ReadIndexes, checkObjects)
-			}
-			if err != nil {
-				return false
-			}
-		}
-		return areReadable
+		return inspectChanges(stack, placement, func(inspected *repair.Object) bool { return staysReadable(inspected, isStopping) })
 	}
 }
 
-// staysReadable removes the copies on stopping devices from the statuses of inspected.
+// inspectChanges reports whether isSafe is known to hold for each object of placement with an unconfirmed change.
+func inspectChanges(stack *client.Stack, placement ring.Placement, isSafe func(*repair.Object) bool) bool {
+	generation, areSafe := register.ComputeGeneration(stack.Environment.Maps.Current(), placement), true
+	checkObjects := func(objects []repair.Object) {
+		for index := range objects {
+			areSafe = areSafe && isSafe(&objects[index])
+		}
+	}
+	for page := (&register.ChangePage{HasMore: true}); page.HasMore && areSafe; {
+		var err error
+		page, err = stack.Records.ListUnconfirmedChanges(placement.Partition, page.Through, generation)
+		if err == nil {
+			err = stack.Inspector.InspectKeys(placement, page.Keys, repair.ReadIndexes, checkObjects)
+		}
+		if err != nil {
+			return false
+		}
+	}
+	return areSafe
+}
+
+// staysReadable reports whether inspected has enough copies without the stopping devices.
 func staysReadable(inspected *repair.Object, isStopping func(ring.DeviceID) bool) bool {
-	for _, status := range inspected.Blobs {
+	isOmitted := func(location blob.Location) bool { return isStopping(location.Device) }
+	for _, complete := range inspected.Blobs {
+		status := *complete
+		status.Extents = slices.Clone(status.Extents)
 		for index := range status.Extents {
 			extent := &status.Extents[index]
-			extent.Locations = slices.DeleteFunc(extent.Locations, func(location blob.Location) bool { return isStopping(location.Device) })
+			extent.Locations = slices.DeleteFunc(slices.Clone(extent.Locations), isOmitted)
 		}
 		if status.ComputeMargin() < 0 {
 			return false

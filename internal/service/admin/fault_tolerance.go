@@ -24,11 +24,16 @@ type FaultTolerance struct {
 	RequiredSites map[string][]string `json:"required_sites,omitempty"`
 	// SitesRequiredForWrites maps a site to the policies of which some list has too few other devices for the write rule.
 	SitesRequiredForWrites map[string][]string `json:"sites_required_for_writes,omitempty"`
+	// HasUnconfirmedObjects means that some object is not known to survive each zone and site that the lists do.
+	HasUnconfirmedObjects bool `json:"unconfirmed_objects,omitempty"`
 }
 
 // String returns the object of "survives".
 func (f *FaultTolerance) String() string {
 	text := fmt.Sprintf("the loss of any %d nodes", f.NodeCount)
+	if f.HasUnconfirmedObjects {
+		return text + "; some objects are not yet confirmed to survive more"
+	}
 	text += describeDomainLoss("zone", f.ZoneCount, f.RequiredZones)
 	if len(f.RequiredZones) == 0 {
 		text += describeDomainLoss("site", f.SiteCount, f.RequiredSites)

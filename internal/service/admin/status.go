@@ -89,7 +89,7 @@ func (c *Client) GetReport(ctx context.Context) (*Report, error) {
 	return c.AssessStatus(ctx, status)
 }
 
-// AssessStatus calls BuildReport with the current catalog.
+// AssessStatus calls BuildReport and ConfirmFaultTolerance with the current catalog.
 func (c *Client) AssessStatus(ctx context.Context, status *controlapi.Status) (*Report, error) {
 	if status.Revision == 0 || status.IsHalted() {
 		return Assess(status, catalog.NewMap()), nil
@@ -98,7 +98,9 @@ func (c *Client) AssessStatus(ctx context.Context, status *controlapi.Status) (*
 	if err != nil {
 		return nil, err
 	}
-	return BuildReport(connection.Environment, status), nil
+	report := BuildReport(connection.Environment, status)
+	report.ConfirmFaultTolerance(connection.Environment)
+	return report, nil
 }
 
 // BuildReport is Assess with the findings that need requests to nodes. The Map of environment must be

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"fmt"
 	"net/http/httptest"
 	"path"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"ringstore/internal/base/telemetry"
 	"ringstore/internal/cluster/vault"
 	"ringstore/internal/cluster/vault/vaulttest"
+	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/tools/devcluster"
 	"ringstore/internal/tools/devcluster/devclustertest"
@@ -79,19 +81,18 @@ func testServiceKeyRecreatedDuringUpload(f *fixture, server *vaulttest.Server) {
 }
 
 func testWaitForKeyServiceHoldsNoSlots(f *fixture, server *vaulttest.Server) {
-	f.startServerWithVault(server)
 	defer telemetry.RegisterSource(f.handler.admission.CollectMetrics)()
-	// The last request has a cached key, and waits for its verification.
-	for _, method := range []string{"GET", "PUT", "PUT"} {
-		received, release := server.HoldReplies(f.T)
-		exchange := f.sendHeaders(method, "/key", "Content-Length: 0", map[string][]string{"PUT": {kmsHeader}}[method]...)
-		<-received
-		metrics := httptest.NewRecorder()
-		promhttp.Handler().ServeHTTP(metrics, httptest.NewRequest("GET", "/metrics", nil))
-		if expected := `s3_admission_utilization_ratio{resource="slots"} 0` + "\n"; !strings.Contains(metrics.Body.String(), expected) {
-			f.Errorf("while a %s waits for the key service, the metrics lack %q", method, expected)
-		}
-		release()
-		exchange.readReply().expect("200")
+	received, release := server.HoldReplies(f.T)
+	// This size needs more slots than a tenant has for itself.
+	body := strings.Repeat("x", admission.MaxSlotBytes)
+	exchange := f.sendHeaders("PUT", "/key", fmt.Sprint("Content-Length: ", len(body)), kmsHeader)
+	exchange.write(body)
+	<-received
+	metrics := httptest.NewRecorder()
+	promhttp.Handler().ServeHTTP(metrics, httptest.NewRequest("GET", "/metrics", nil))
+	if expected := `s3_admission_utilization_ratio{resource="slots"} 0` + "\n"; !strings.Contains(metrics.Body.String(), expected) {
+		f.Errorf("while a request waits for the key service, the metrics lack %q", expected)
 	}
+	release()
+	exchange.readReply().expect("200")
 }
