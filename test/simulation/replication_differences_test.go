@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/importer"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/testing/testutil"
@@ -19,20 +20,43 @@ func (s siteScenario) waitForCounts(site int) (counts importer.Counts) {
 	return counts
 }
 
-func TestBackfillReportsVersionWhoseDeletionIsLost(t *testing.T) {
-	s := newSiteScenario(t)
-	s.writeVersion(s.putVersion, 0, "")
-	id := s.writeVersion(s.putVersion, 0, "")
-	s.waitForSite(1)
-	s.s.dropRequests("stream.append")
-	s.removeVersion(0, id)
-	s.changeMode(1, modeReplica)
-	if counts := s.waitForCounts(1); counts.Extra != 1 || counts.CountDifferences() != 1 {
-		t.Fatalf("counts=%+v, expected one extra version", counts)
+func (s siteScenario) requireExtraCount(expected int64) {
+	s.t.Helper()
+	if counts := s.waitForCounts(1); counts.Extra != expected || counts.CountDifferences() != expected {
+		s.t.Fatalf("counts=%+v, expected only extra_count=%d", counts, expected)
 	}
 }
 
-func TestBackfillIgnoresChangesInFlight(t *testing.T) {
+func TestBackfillRepeatsLostDeletion(t *testing.T) {
+	s := newSiteScenario(t)
+	s.writeVersion(s.putVersion, 0, "")
+	ids := []object.VersionID{s.writeVersion(s.putVersion, 0, ""), s.writeVersion(s.putMarker, 0, "")}
+	s.waitForSite(1)
+	s.s.dropRequests("stream.append")
+	for _, id := range ids {
+		s.removeVersion(0, id)
+	}
+	s.changeMode(1, controlapi.LinkMode{IsDryRun: true})
+	s.requireExtraCount(2)
+	s.applyChange(controlapi.AdminChange{PauseRemovals: true})
+	s.changeMode(1, modeReplica)
+	s.requireExtraCount(2)
+	s.applyChange(controlapi.AdminChange{ResumeRemovals: true})
+	s.changeMode(1, modeReplica)
+	s.requireExtraCount(0)
+	s.requireResult("", s.checkSitesAreEqual)
+}
+
+func TestBackfillReportsVersionThatNoClientHasDeleted(t *testing.T) {
+	s := newSiteScenario(t)
+	s.changeMode(1, modePrimary)
+	id := s.writeVersion(s.putVersion, 1, "")
+	s.changeMode(1, modeReplica)
+	s.requireExtraCount(1)
+	s.requireStatus(1, id, "PENDING")
+}
+
+func TestComparisonIgnoresDeletionInFlight(t *testing.T) {
 	s := newSiteScenario(t)
 	s.writeVersion(s.putVersion, 0, "")
 	id := s.writeVersion(s.putVersion, 0, "")
@@ -41,10 +65,8 @@ func TestBackfillIgnoresChangesInFlight(t *testing.T) {
 	s.removeVersion(0, id)
 	isComparing := false
 	s.sites.beforeRead = func(siteClient, object.SourceVersion) { isComparing = true }
-	s.setMode(1, modeReplica)
+	s.setMode(1, controlapi.LinkMode{IsDryRun: true})
 	s.world.RunUntil(time.Minute, func() bool { return isComparing })
 	s.s.dropRequests()
-	if counts := s.waitForCounts(1); counts.CountDifferences() != 0 {
-		t.Fatalf("counts=%+v, expected no difference", counts)
-	}
+	s.requireExtraCount(0)
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"crypto/md5"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -133,7 +134,9 @@ func (s siteClient) OpenVersion(name string, version object.SourceVersion) (*obj
 		defer output.Body.Close()
 		_, err = output.Body.WriteTo(&data)
 	}
-	if object.GetCode(err) == object.CodeNoSuchVersion {
+	if failure, found := errors.AsType[*object.Error](err); found && failure.DeletedAt != 0 {
+		return nil, nil, s.crossNetwork(&importer.DeletedError{Time: failure.DeletedAt})
+	} else if object.GetCode(err) == object.CodeNoSuchVersion {
 		return nil, nil, s.crossNetwork(importer.ErrVanished)
 	} else if err != nil {
 		return nil, nil, errSourceUnavailable

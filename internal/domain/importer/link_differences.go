@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -33,6 +34,7 @@ func (e *extraVersions) compareAgain() error {
 	return e.retryStep(func() error {
 		history, err := e.listHistory(e.name)
 		if err == nil {
+			e.history = history
 			current := e.key.ListOtherVersions(history)
 			e.ids = slices.DeleteFunc(e.ids, func(id object.VersionID) bool { return !slices.Contains(current, id) })
 		}
@@ -40,17 +42,49 @@ func (e *extraVersions) compareAgain() error {
 	})
 }
 
-// reportExtraVersions follows the last key of a batch. At a replica it omits the versions whose deletions were only in flight.
-func (w *worker) reportExtraVersions() error {
-	keys, delays := w.extraKeys, []time.Duration{0}
-	if w.bucket.Import.IsReplica() {
-		delays = append(delays, deletionLagTimeout)
+// fetchDeletions returns the deletions of e.ids for which the source has evidence.
+func (e *extraVersions) fetchDeletions() *keyDeletions {
+	var changes KeyChanges
+	for _, id := range e.ids {
+		// After any other result the version remains a finding.
+		_, err := e.source.ReadMetadata(e.name, object.SourceVersion{ID: id})
+		if deleted, found := errors.AsType[*DeletedError](err); found {
+			changes.Deleted = append(changes.Deleted, Deletion{ID: id, Time: deleted.Time})
+		}
 	}
-	for _, delay := range delays {
+	return newKeyDeletions(e.keyTransfer, &changes)
+}
+
+// repeatLostDeletions applies the deletes of clients whose events a gap has discarded. Each that fails is a finding, and leaves keys.
+func (w *worker) repeatLostDeletions(keys []*extraVersions) {
+	remaining := make([]*keyDeletions, len(keys))
+	sched.ForEach(w.environment.Runtime, len(keys), maxKeyConcurrency, func(index int) {
+		remaining[index] = keys[index].fetchDeletions()
+		remaining[index].applyDeletions(&deletionBudget{})
+	})
+	w.applyPermittedDeletions(remaining)
+	for _, key := range keys {
+		key.ids = slices.DeleteFunc(key.ids, func(id object.VersionID) bool {
+			return slices.Contains(w.failedDeletions, change{key.name, string(id)})
+		})
+	}
+}
+
+// reportExtraVersions follows the last key of a batch. At a replica it omits the versions whose deletions were in flight or lost.
+func (w *worker) reportExtraVersions() error {
+	keys, imported := w.extraKeys, w.bucket.Import
+	steps := []func(){func() {}}
+	if imported.IsReplica() && !imported.IsDryRun {
+		steps = append(steps, func() { w.repeatLostDeletions(keys) })
+	}
+	if imported.IsReplica() {
+		steps = append(steps, func() { w.environment.Runtime.Sleep(deletionLagTimeout) })
+	}
+	for _, step := range steps {
 		if len(keys) == 0 {
 			return nil
 		}
-		w.environment.Runtime.Sleep(delay)
+		step()
 		err := sched.TryEach(w.environment.Runtime, len(keys), maxKeyConcurrency, func(index int) error { return keys[index].compareAgain() })
 		if err != nil {
 			return err

@@ -22,6 +22,16 @@ var (
 	ErrSourceRefused = errors.New("the source lacks the bucket or denies access to it")
 )
 
+// DeletedError is an ErrVanished with the evidence that a client of the other site has deleted the version.
+type DeletedError struct {
+	// Time is Deletion.Time.
+	Time int64
+}
+
+func (*DeletedError) Error() string { return "a client of the other site has deleted the version" }
+
+func (*DeletedError) Unwrap() error { return ErrVanished }
+
 // Source is a bucket of another store. It is safe for concurrent use. Each call ends in bounded time.
 type Source interface {
 	// ListVersions returns the page that follows marker, of the keys with prefix.

@@ -178,7 +178,7 @@ func (h *objectRequest) findVersion(id VersionID, withBlob bool) (*machine.Descr
 		index = machine.FindVersionIndex(versions, s)
 	}
 	if index < 0 {
-		return nil, nil, machine.CheckReadable(nil, s)
+		return nil, nil, value.ExplainAbsence(h.configuration.Link, id, s)
 	}
 	if link := h.configuration.Link; link != nil {
 		value.DropVoidMark(link)

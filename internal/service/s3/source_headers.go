@@ -12,6 +12,8 @@ const (
 	LockTimeHeader = "x-ringstore-lock-time"
 	// GovernanceUntilHeader is the date of a GOVERNANCE retention that follows the COMPLIANCE retention of the response.
 	GovernanceUntilHeader = "x-ringstore-governance-until"
+	// DeletedAtHeader is object.Error.DeletedAt.
+	DeletedAtHeader = "x-ringstore-deleted-at"
 	// OpaqueETagHeader is "true" if the ETag is that of another store, and may be no MD5.
 	OpaqueETagHeader = "x-ringstore-opaque-etag"
 )

@@ -56,6 +56,9 @@ func (s *Source) classifyError(err error) error {
 				return identityErr
 			}
 		}
+		if deletedAt, parseErr := strconv.ParseInt(findErrorHeader(err, gateway.DeletedAtHeader), 10, 64); parseErr == nil {
+			return &importer.DeletedError{Time: deletedAt}
+		}
 		return fmt.Errorf("%w: %w", importer.ErrVanished, err)
 	case status == http.StatusBadRequest && code == "InvalidRequest", code == "InvalidObjectState":
 		return fmt.Errorf("%w: %w", importer.ErrUnreadable, err)
@@ -63,9 +66,16 @@ func (s *Source) classifyError(err error) error {
 	return err
 }
 
+// findErrorHeader returns "" unless err has a response with the header name.
+func findErrorHeader(err error, name string) string {
+	if failure, found := errors.AsType[*smithyhttp.ResponseError](err); found && failure.Response != nil {
+		return failure.Response.Header.Get(name)
+	}
+	return ""
+}
+
 func isDeleteMarkerResponse(err error) bool {
-	failure, found := errors.AsType[*smithyhttp.ResponseError](err)
-	return found && failure.Response != nil && failure.Response.Header.Get("x-amz-delete-marker") == "true"
+	return findErrorHeader(err, "x-amz-delete-marker") == "true"
 }
 
 // getHeaders fails unless the response describes version. Not every store evaluates If-Match.

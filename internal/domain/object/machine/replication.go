@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"errors"
 	"slices"
 
 	"ringstore/internal/base/encryption"
@@ -149,4 +150,22 @@ func (v *Value) GetReplicationStatus(link *catalog.Link, version *Descriptor) st
 		return "PENDING"
 	}
 	return ""
+}
+
+// ExplainAbsence returns the error of a read of the version id, which s selects and v lacks. link may be nil.
+func (v *Value) ExplainAbsence(link *catalog.Link, id VersionID, s Selector) error {
+	err := CheckReadable(nil, s)
+	v.DropVoidMark(link)
+	failure, _ := errors.AsType[*Error](err)
+	if link == nil || v.ImportMark == nil || id == "" || id == NullVersion {
+		return err
+	}
+	digest := new(SourceVersion{ID: id}.MakeDescriptor()).ComputeSourceDigest()
+	for _, removed := range v.ImportMark.Removed {
+		// An expiry is valid only in the history in which it was due.
+		if removed.Digest == digest && removed.Expiry == 0 {
+			failure.DeletedAt = max(failure.DeletedAt, removed.DeletedAt)
+		}
+	}
+	return failure
 }
