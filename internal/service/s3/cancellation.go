@@ -32,7 +32,8 @@ var (
 // MeasureAge implements register.TimedRequest.
 func (a *authorizer) MeasureAge() (age register.RequestAge) {
 	age.SinceFirstByte, age.SinceLastByte = a.requester.request.exchange.MeasureAge()
-	if age.IsUnawaited = a.requester.request.exchange.IsResponseOptional; age.IsUnawaited {
+	age.IsUnawaited = a.requester.request.exchange.IsResponseOptional
+	if age.IsUnawaited {
 		age.SinceLastByte += http1.ArrivalResolution
 	}
 	return age

@@ -30,7 +30,8 @@ type unawaitedKey struct {
 func (k *unawaitedKey) recordArrival(arrival http1.Arrival) (isLatest bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if isLatest = !arrival.Precedes(k.latest); isLatest {
+	isLatest = !arrival.Precedes(k.latest)
+	if isLatest {
 		k.latest = arrival
 	}
 	return isLatest
@@ -54,7 +55,8 @@ func (a *authorizer) acquireUnawaitedKey() error {
 		return errSuperseded
 	}
 	key.commitMutex.Lock()
-	if request.unawaitedKey = key; key.isSuperseded(arrival) {
+	request.unawaitedKey = key
+	if key.isSuperseded(arrival) {
 		request.releaseUnawaitedKey()
 		return errSuperseded
 	}

@@ -40,7 +40,8 @@ func (c *connection) sendWithheldResponses() error {
 		return errResponsesDiscarded
 	}
 	data := c.withheld.data
-	if c.withheld.data = nil; len(data) == 0 {
+	c.withheld.data = nil
+	if len(data) == 0 {
 		return nil
 	}
 	return c.writeToStream(data)
@@ -53,7 +54,8 @@ func (c *connection) detectPipelining() {
 	}
 	c.socket.limitReads(pipelineTimeout, false)
 	_, err := c.reader.Peek(1)
-	if c.withheld.isPipelining = err == nil; err != nil {
+	c.withheld.isPipelining = err == nil
+	if err != nil {
 		_ = c.sendWithheldResponses() // After a failure, the next read fails too.
 	}
 }

@@ -27,7 +27,8 @@ func TestPipelinedUploadsOutlastTheCloseOfTheirClient(t *testing.T) {
 	started, closed, sizes := make(chan struct{}), make(chan struct{}), make(chan int64, 1<<16)
 	requestCount := 0
 	dial, startServing := prepareServer(t, &Server{Handle: func(e *Exchange) {
-		if requestCount++; requestCount == 2 {
+		requestCount++
+		if requestCount == 2 {
 			close(started)
 			<-closed
 		}
