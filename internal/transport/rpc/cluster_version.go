@@ -152,6 +152,12 @@ const (
 	// GateConditionalChange makes the change of a quota or a target fail if another command has replaced the value that it edits.
 	GateConditionalChange = Gate(ClusterVersion5)
 
+	// GateSpaceQuery lets an inventory report the space of its device, which a transition checks before it copies.
+	GateSpaceQuery = Gate(ClusterVersion5)
+
+	// GateEventDetails adds the storage class to the event of a transition, and the ID of a new bucket to its sequencers.
+	GateEventDetails = Gate(ClusterVersion5)
+
 	// GateSiteProtocol1 adds importer.Protocol1, and the deferred events of a queue.
 	GateSiteProtocol1 = Gate(ClusterVersion5)
 
