@@ -34,6 +34,7 @@ type receiver struct {
 	// failureRate is the probability that a call fails. Half of those calls have delivered their events.
 	failureRate float64
 	isDown      bool
+	callDelay   time.Duration
 	// events holds the events of each key by sequencer.
 	events                     map[catalog.Key]map[string]modelEvent
 	eventCount, duplicateCount int
@@ -86,7 +87,7 @@ func (c *cluster) makeConsumerOpener(f *follower) stream.ConsumerOpener {
 }
 
 func (c receiverClient) callReceiver(receive func()) error {
-	c.runtime.Sleep(c.world.DrawDuration(20 * time.Millisecond))
+	c.runtime.Sleep(c.callDelay + c.world.DrawDuration(20*time.Millisecond))
 	if c.isDown || c.world.DrawBool(c.failureRate/2) {
 		return errors.New("the request was lost")
 	}

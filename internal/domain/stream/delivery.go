@@ -162,6 +162,9 @@ func (d *delivery) erasePassedSegments() error {
 
 // discardExcess ignores the events that arrive during the call, so that each round reaches the Consumer.
 func (d *delivery) discardExcess(maxBacklog int64) error {
+	if isWithinLimit, err := d.discardFromWindow(maxBacklog); isWithinLimit || err != nil {
+		return err
+	}
 	h := d.getHeader()
 	for excessCount := h.EventCount - maxBacklog; excessCount > 0 && !h.isEmpty(); h = d.getHeader() {
 		w, err := d.readWindow(h, int(min(excessCount, 4*maxWindowEventCount)))
@@ -177,6 +180,51 @@ func (d *delivery) discardExcess(maxBacklog int64) error {
 		excessCount -= int64(len(w.events))
 	}
 	return nil
+}
+
+// discardFromWindow applies the limit to a partly delivered window, whose progress a move of the head would lose. The delivered
+// events are no backlog. It returns false if there is no such window, or none remains.
+func (d *delivery) discardFromWindow(maxBacklog int64) (isWithinLimit bool, _ error) {
+	undeliveredCount := 0
+	for _, group := range d.groups {
+		undeliveredCount += len(group)
+	}
+	if d.current == nil || undeliveredCount == len(d.current.events) {
+		return false, nil
+	}
+	excessCount := d.getHeader().EventCount - int64(len(d.current.events)-undeliveredCount) - maxBacklog
+	if excessCount <= 0 {
+		return true, nil
+	}
+	remaining, discarded := cutOldestEvents(d.groups, int(min(excessCount, int64(undeliveredCount))))
+	if len(discarded) > 0 {
+		if err := d.updateHeader(func(h *header) { h.extendGap(d.runtime.Uint64(), discarded, false) }); err != nil {
+			return false, err
+		}
+	}
+	d.groups = remaining
+	if len(discarded) < undeliveredCount {
+		return true, nil
+	}
+	if err := d.storeDeferral(); err != nil {
+		return false, err
+	}
+	return false, d.advanceHead(*d.current, false)
+}
+
+// cutOldestEvents takes count events from the starts of groups, which hold at least as many and stay unchanged.
+func cutOldestEvents(groups [][]event.Event, count int) (remaining [][]event.Event, oldest []event.Event) {
+	remaining = slices.Clone(groups)
+	for range count {
+		selected := -1
+		for index, group := range remaining {
+			if len(group) > 0 && (selected < 0 || group[0].Time < remaining[selected][0].Time) {
+				selected = index
+			}
+		}
+		oldest, remaining[selected] = append(oldest, remaining[selected][0]), remaining[selected][1:]
+	}
+	return remaining, oldest
 }
 
 func (d *delivery) loadWindow(target *catalog.Target) error {
