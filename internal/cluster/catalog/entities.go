@@ -237,6 +237,9 @@ type Bucket struct {
 	// Unconfirmed is set from the restore of a catalog that may be outdated until an administrator confirms the bucket. It
 	// needs rpc.GateRestoreConfirmation.
 	Unconfirmed *UnconfirmedOrders `msg:",omitempty"`
+	// HasSequencerPrefix puts ID before the sequencers of its events, so that they exceed those of earlier buckets of its name. It
+	// never changes, and needs rpc.GateEventDetails.
+	HasSequencerPrefix bool `msg:",omitempty"`
 	// RecoveredEpoch is 0 unless a restore had dropped the bucket. It then is the ring.Epoch of a restore since which its listing
 	// index must have been rebuilt. It needs rpc.GateBucketRecovery.
 	RecoveredEpoch uint32 `msg:",omitempty"`

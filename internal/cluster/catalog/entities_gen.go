@@ -360,8 +360,8 @@ func (z *AccessKey) Msgsize() (s int) {
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Import == nil {
 		zb0001Len--
@@ -371,9 +371,13 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.RecoveredEpoch == 0 {
+	if z.HasSequencerPrefix == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.RecoveredEpoch == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -452,6 +456,11 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "HasSequencerPrefix"
+			o = append(o, 0xb2, 0x48, 0x61, 0x73, 0x53, 0x65, 0x71, 0x75, 0x65, 0x6e, 0x63, 0x65, 0x72, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
+			o = msgp.AppendBool(o, z.HasSequencerPrefix)
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "RecoveredEpoch"
 			o = append(o, 0xae, 0x52, 0x65, 0x63, 0x6f, 0x76, 0x65, 0x72, 0x65, 0x64, 0x45, 0x70, 0x6f, 0x63, 0x68)
 			o = msgp.AppendUint32(o, z.RecoveredEpoch)
@@ -616,6 +625,12 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "HasSequencerPrefix":
+			z.HasSequencerPrefix, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasSequencerPrefix")
+				return
+			}
 		case "RecoveredEpoch":
 			z.RecoveredEpoch, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
@@ -655,7 +670,7 @@ func (z *Bucket) Msgsize() (s int) {
 	} else {
 		s += z.Unconfirmed.Msgsize()
 	}
-	s += 15 + msgp.Uint32Size
+	s += 19 + msgp.BoolSize + 15 + msgp.Uint32Size
 	return
 }
 

@@ -30,11 +30,11 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Request.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
 	for za0001 := range z.Versions {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Versions[za0001].ID)
-		o = msgp.AppendString(o, z.Versions[za0001].ETag)
-		o = msgp.AppendInt64(o, z.Versions[za0001].Size)
+		o, err = z.Versions[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Versions", za0001)
+			return
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Destinations)))
 	for za0002 := range z.Destinations {
@@ -137,78 +137,44 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Versions = make([]Version, zb0004)
 		}
 		for za0001 := range z.Versions {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Versions[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Versions", za0001)
 				return
-			}
-			for zb0005 > 0 {
-				z.Versions[za0001].ID, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Versions", za0001, "ID")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.Versions[za0001].ETag, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Versions", za0001, "ETag")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.Versions[za0001].Size, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Versions", za0001, "Size")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Destinations")
 			return
 		}
-		if zb0006 > zd9e37b5dlimitArrays {
+		if zb0005 > zd9e37b5dlimitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Destinations) >= int(zb0006) {
-			z.Destinations = (z.Destinations)[:zb0006]
+		if cap(z.Destinations) >= int(zb0005) {
+			z.Destinations = (z.Destinations)[:zb0005]
 		} else {
-			z.Destinations = make([]Destination, zb0006)
+			z.Destinations = make([]Destination, zb0005)
 		}
 		for za0002 := range z.Destinations {
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Destinations", za0002)
 				return
 			}
-			for zb0007 > 0 {
+			for zb0006 > 0 {
 				bts, err = z.Destinations[za0002].Target.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Destinations", za0002, "Target")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
 				z.Destinations[za0002].RuleID, bts, err = msgp.ReadStringBytes(bts)
@@ -216,10 +182,10 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Destinations", za0002, "RuleID")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
-				for ; zb0007 > 0; zb0007-- {
+				for ; zb0006 > 0; zb0006-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -247,7 +213,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Change) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + msgp.Int64Size + 1 + z.Request.Tenant.Msgsize() + msgp.StringPrefixSize + len(z.Request.SourceIP) + msgp.StringPrefixSize + len(z.Request.ID) + msgp.ArrayHeaderSize
 	for za0001 := range z.Versions {
-		s += 1 + msgp.StringPrefixSize + len(z.Versions[za0001].ID) + msgp.StringPrefixSize + len(z.Versions[za0001].ETag) + msgp.Int64Size
+		s += z.Versions[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Destinations {
@@ -407,11 +373,11 @@ func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Request.SourceIP)
 	o = msgp.AppendString(o, z.Request.ID)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendString(o, z.Version.ID)
-	o = msgp.AppendString(o, z.Version.ETag)
-	o = msgp.AppendInt64(o, z.Version.Size)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
 	o = msgp.AppendString(o, z.RuleID)
 	return
 }
@@ -527,44 +493,10 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Version.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Version")
 			return
-		}
-		for zb0005 > 0 {
-			z.Version.ID, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Version", "ID")
-				return
-			}
-			if zb0005--; zb0005 == 0 {
-				break
-			}
-			z.Version.ETag, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Version", "ETag")
-				return
-			}
-			if zb0005--; zb0005 == 0 {
-				break
-			}
-			z.Version.Size, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Version", "Size")
-				return
-			}
-			if zb0005--; zb0005 == 0 {
-				break
-			}
-			for ; zb0005 > 0; zb0005-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -591,7 +523,7 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Event) Msgsize() (s int) {
-	s = 1 + z.Bucket.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BytesPrefixSize + len(z.Sequencer) + msgp.Uint8Size + msgp.Int64Size + 1 + z.Request.Tenant.Msgsize() + msgp.StringPrefixSize + len(z.Request.SourceIP) + msgp.StringPrefixSize + len(z.Request.ID) + 1 + msgp.StringPrefixSize + len(z.Version.ID) + msgp.StringPrefixSize + len(z.Version.ETag) + msgp.Int64Size + msgp.StringPrefixSize + len(z.RuleID)
+	s = 1 + z.Bucket.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BytesPrefixSize + len(z.Sequencer) + msgp.Uint8Size + msgp.Int64Size + 1 + z.Request.Tenant.Msgsize() + msgp.StringPrefixSize + len(z.Request.SourceIP) + msgp.StringPrefixSize + len(z.Request.ID) + z.Version.Msgsize() + msgp.StringPrefixSize + len(z.RuleID)
 	return
 }
 
@@ -834,13 +766,14 @@ func (z Type) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Version) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Version) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendString(o, z.ETag)
 	o = msgp.AppendInt64(o, z.Size)
+	o = msgp.AppendString(o, z.StorageClass)
 	return
 }
 
@@ -877,6 +810,14 @@ func (z *Version) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StorageClass, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StorageClass")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -890,7 +831,7 @@ func (z *Version) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Version) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.StringPrefixSize + len(z.ETag) + msgp.Int64Size
+func (z *Version) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.StringPrefixSize + len(z.ETag) + msgp.Int64Size + msgp.StringPrefixSize + len(z.StorageClass)
 	return
 }

@@ -39,6 +39,12 @@ type Record struct {
 	} `json:"responseElements"`
 	S3  Entity `json:"s3,omitzero"`
 	Gap *Gap   `json:"gap,omitempty"`
+	// Lifecycle is set for a transition.
+	Lifecycle struct {
+		Transition struct {
+			StorageClass string `json:"destinationStorageClass"`
+		} `json:"transitionEventData"`
+	} `json:"lifecycleEventData,omitzero"`
 }
 
 // Identity names a tenant by its ID.
@@ -106,6 +112,11 @@ func makeRecord(m *catalog.Map, e *event.Event) Record {
 	r.S3.Bucket.Name, r.S3.Bucket.OwnerIdentity.PrincipalID, r.S3.Bucket.ARN = bucket.Name, bucket.Tenant.String(), "arn:aws:s3:::"+bucket.Name
 	object.Key = strings.ReplaceAll(url.QueryEscape(e.Name), "%2F", "/")
 	object.ETag, object.VersionID, object.Sequencer = e.Version.ETag, e.Version.ID, fmt.Sprintf("%X", e.Sequencer)
+	if bucket.HasSequencerPrefix {
+		// Bucket IDs ascend, and no sequencer without a prefix begins with FF.
+		object.Sequencer = fmt.Sprintf("FF%016X%s", uint64(bucket.ID), object.Sequencer)
+	}
+	r.Lifecycle.Transition.StorageClass = e.Version.StorageClass
 	if object.ETag != "" {
 		object.Size = &e.Version.Size
 	}

@@ -127,7 +127,8 @@ func addNotificationFilter(writer *s3xml.Writer, rule *event.Rule) {
 	writer.CloseElement()
 }
 
-// getBucketNotification omits the rules of removed targets: a later target with the same ARN gets none of their events.
+// getBucketNotification omits the rules that send nothing: those of removed targets, since a later one with the same ARN gets none
+// of their events, and those of targets that no longer name the bucket's tenant.
 func (h configurationHandler) getBucketNotification() error {
 	configuration, err := h.objects.GetConfiguration(h.target.bucket)
 	if err != nil {
@@ -135,7 +136,8 @@ func (h configurationHandler) getBucketNotification() error {
 	}
 	writer := s3xml.NewResultWriter("NotificationConfiguration")
 	for _, rule := range configuration.Notifications.Rules {
-		if h.requester.catalog.IsTargetRemoved(rule.Target) {
+		target := h.requester.catalog.FindTarget(rule.Target)
+		if h.requester.catalog.IsTargetRemoved(rule.Target) || target != nil && !target.PermitsTenant(h.target.bucket.Tenant) {
 			continue
 		}
 		writer.OpenElement(rule.Element)

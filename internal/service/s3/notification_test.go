@@ -89,6 +89,13 @@ func testNotificationRules(f *fixture) {
 	f.putNotificationRules().expect("200")
 	checkEqual(f, "events without rules", f.send("GET", "?notification", "").expect("200").joinElements("Event"), "")
 	f.putNotificationRules(topic).expect("200")
+	f.administer(controlapi.AdminChange{PutTarget: &catalog.Target{
+		Name: "own", Tenants: []catalog.TenantID{other.key.Tenant}, MaxBacklog: 100, BatchSize: 2,
+		Credential: (&notification.Address{WebhookURL: f.endpoint}).MakeCredential(),
+	}})
+	checkEqual(f, "events of a former tenant", f.send("GET", "?notification", "").expect("200").joinElements("Event"), "")
+	f.addWebhook("own")
+	f.send("GET", "?notification", "").expect("200", topic)
 	f.administer(controlapi.AdminChange{RemoveTarget: "own"})
 	checkEqual(f, "events without a target", f.send("GET", "?notification", "").expect("200").joinElements("Event"), "")
 }

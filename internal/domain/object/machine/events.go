@@ -3,6 +3,7 @@ package machine
 import (
 	"ringstore/internal/domain/event"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/transport/rpc"
 )
 
 func (c *Configuration) hasDestinations() bool {
@@ -20,6 +21,9 @@ func (u *update) describeVersion(version *Descriptor) event.Version {
 	described := event.Version{ID: string(u.configuration.FormatVisibleID(version))}
 	if u.command.Put != nil || u.command.Edit != nil || u.command.isTransition() {
 		described.ETag, described.Size = version.FormatETag(), version.Size
+	}
+	if u.command.isTransition() && u.input.Map.ClusterVersion.Permits(rpc.GateEventDetails) {
+		described.StorageClass = version.Attributes.StorageClass.String()
 	}
 	return described
 }

@@ -64,6 +64,7 @@ func (t *transaction) createBucket(creation *controlapi.BucketCreation) error {
 		ID:   t.persistent.LastBucket + 1 + catalog.BucketID(t.command.SkippedIDCount),
 		Name: creation.Name, Tenant: creation.Tenant, Policy: creation.Policy,
 		CreatedAt: t.command.ReferenceTime, StateSince: t.persistent.ClusterTime, Configurations: creation.Configurations,
+		HasSequencerPrefix: t.current.ClusterVersion.Permits(rpc.GateEventDetails),
 	}
 	if err := t.checkCatalogLimits(bucket); err != nil {
 		return err

@@ -24,6 +24,7 @@ func (t *transaction) recoverBucket(recovery *controlapi.BucketRecovery) error {
 	bucket := &catalog.Bucket{
 		ID: recovery.Bucket, Name: recovery.Name, Tenant: recovery.Tenant, Policy: recovery.Policy, CreatedAt: t.command.ReferenceTime,
 		StateSince: t.persistent.ClusterTime, Unconfirmed: new(catalog.UnconfirmedOrders), RecoveredEpoch: uint32(t.current.GetRestoreEpoch()),
+		HasSequencerPrefix: t.current.ClusterVersion.Permits(rpc.GateEventDetails),
 	}
 	if err := t.checkCatalogLimits(bucket); err != nil {
 		return err
