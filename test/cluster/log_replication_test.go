@@ -1,9 +1,7 @@
 package cluster_test
 
 import (
-	"bytes"
 	"context"
-	"io"
 	"os/exec"
 	"testing"
 	"time"
@@ -17,7 +15,7 @@ import (
 	"ringstore/internal/tools/devcluster/devclustertest"
 )
 
-func TestReplicatedBucketThatLogsToItselfKeepsGrowing(t *testing.T) {
+func TestReplicatedBucketThatLogsToItselfStopsGrowing(t *testing.T) {
 	t.Parallel()
 	const policy = `{"Statement": {"Effect": "Allow", "Principal": {"Service": "logging.s3.amazonaws.com"},
 		"Action": "s3:PutObject", "Resource": "arn:aws:s3:::hot/*"}}`
@@ -43,27 +41,21 @@ func TestReplicatedBucketThatLogsToItselfKeepsGrowing(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
-	err := admin.PollUntil(ctx, time.Second, func() (bool, error) { return hasLoggedVersionRead(ctx, client, bucket), nil })
-	testutil.ExpectFailure(t, "the replica's read of each log object causes another log object", err == nil)
-}
-
-// hasLoggedVersionRead reports whether an object of bucket logs a request with a version ID, which only the replica sends.
-// It returns false after an error.
-func hasLoggedVersionRead(ctx context.Context, client *s3.Client, bucket *string) bool {
-	listing, err := client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: bucket})
-	if err != nil {
-		return false
-	}
-	for _, entry := range listing.Contents {
-		object, err := client.GetObject(ctx, &s3.GetObjectInput{Bucket: bucket, Key: entry.Key})
+	// A listing at the primary would be logged. stableDuration covers three deliveries.
+	const stableDuration = 15 * time.Second
+	replicaClient := devclustertest.NewS3Client(replica.Endpoints[0], replica.AccessKey, replica.SecretKey)
+	objectCount, changedAt := 0, time.Now()
+	err := admin.PollUntil(ctx, time.Second, func() (bool, error) {
+		listing, err := replicaClient.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: bucket})
 		if err != nil {
-			return false
+			return false, err
 		}
-		content, _ := io.ReadAll(object.Body)
-		_ = object.Body.Close()
-		if bytes.Contains(content, []byte("?versionId=")) {
-			return true
+		if len(listing.Contents) != objectCount {
+			objectCount, changedAt = len(listing.Contents), time.Now()
 		}
+		return objectCount > 0 && time.Since(changedAt) > stableDuration, nil
+	})
+	if err != nil {
+		t.Errorf("object_count=%d at the replica is 0 or still growing: %v", objectCount, err)
 	}
-	return false
 }

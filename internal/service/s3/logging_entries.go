@@ -84,6 +84,7 @@ func (c *call) logRequest(bucket *catalog.Bucket, entry accesslog.BucketEntry) {
 	main.RawPath, main.Key, main.VersionID = c.getLoggedResource(cmp.Or(entry.ErrorCode, resultOK))
 	main.Operation, main.Method, main.RawQuery, main.SentBytes = r.formatLoggedOperation(), r.Method, r.exchange.RawQuery, c.response.sentBytes
 	main.Host = r.header("host")
+	main.IsPassive = c.mayReplicateOwnLog(bucket, &main)
 	c.handler.recordBucketEntry(bucket, &main)
 	for index := range r.deletions {
 		deletion := &r.deletions[index]
@@ -151,4 +152,15 @@ func (h *Handler) recordBucketEntry(bucket *catalog.Bucket, entry *accesslog.Buc
 	}
 	destination.Target, entry.BucketOwner, entry.Bucket = *sharing.logTarget, bucket.Tenant.String(), bucket.Name
 	h.bucketLogs.Record(&destination, entry)
+}
+
+// mayReplicateOwnLog reports whether entry may be the replica's read of a log object that bucket has stored in itself. If that line
+// caused another log object, the bucket would grow forever. The replica uses an ordinary key of the owner.
+func (c *call) mayReplicateOwnLog(bucket *catalog.Bucket, entry *accesslog.BucketEntry) bool {
+	if bucket.Import.FindLink() == nil || entry.Method != "GET" && entry.Method != "HEAD" || entry.VersionID == "" ||
+		!c.requester.isAuthenticated || c.requester.tenant() != bucket.Tenant {
+		return false
+	}
+	sharing, err := c.handler.getSharing(bucket)
+	return err == nil && sharing.logTarget.Bucket == bucket.Name && strings.HasPrefix(entry.Key, sharing.logTarget.Prefix)
 }

@@ -34,6 +34,8 @@ type BucketEntry struct {
 	AuthenticationType, Host      string
 	TLSVersion                    string
 	IsACLRequired                 bool
+	// IsPassive means that the line causes no log object, but waits for one that another line causes.
+	IsPassive bool
 }
 
 // appendLine appends 26 fields that consist of printable ASCII, and a newline.

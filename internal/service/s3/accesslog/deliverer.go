@@ -78,6 +78,9 @@ type batch struct {
 	content   []byte
 	lineCount int64
 	full      chan struct{}
+	// active is closed, and isActive set, by the first line that is not BucketEntry.IsPassive.
+	active   chan struct{}
+	isActive bool
 }
 
 type tenantBacklog struct {
@@ -97,12 +100,12 @@ func NewDeliverer(store StoreFunc, logger *slog.Logger) *Deliverer {
 // Record queues the line of entry, or counts it as lost. It never waits for a write, and retains no string of entry.
 func (d *Deliverer) Record(destination *Destination, entry *BucketEntry) {
 	key := batchKey{*destination, destination.getEventDay(entry.StartedAt)}
-	if err := d.queueLine(&key, entry.appendLine(make([]byte, 0, typicalLineBytes))); err != nil {
+	if err := d.queueLine(&key, entry.appendLine(make([]byte, 0, typicalLineBytes)), entry.IsPassive); err != nil {
 		d.ReportLoss(destination, 1, err)
 	}
 }
 
-func (d *Deliverer) queueLine(key *batchKey, line []byte) error {
+func (d *Deliverer) queueLine(key *batchKey, line []byte, isPassive bool) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	open, backlog, addedBytes := d.openBatches[*key], d.backlogs[key.Tenant], len(line)
@@ -119,12 +122,16 @@ func (d *Deliverer) queueLine(key *batchKey, line []byte) error {
 		d.backlogs[key.Tenant] = backlog
 	}
 	if open == nil {
-		created := &batch{key: *key, backlog: backlog, full: make(chan struct{})}
+		created := &batch{key: *key, backlog: backlog, full: make(chan struct{}), active: make(chan struct{})}
 		open, d.openBatches[*key] = created, created
 		d.deliveries.Go(func() { d.deliverBatch(created) })
 	}
 	open.content = append(open.content, line...)
 	open.lineCount++
+	if !isPassive && !open.isActive {
+		open.isActive = true
+		close(open.active)
+	}
 	d.pendingLineCount++
 	d.pendingBytes += addedBytes
 	backlog.pendingBytes += addedBytes
@@ -137,6 +144,17 @@ func (d *Deliverer) queueLine(key *batchKey, line []byte) error {
 
 func (d *Deliverer) deliverBatch(b *batch) {
 	defer d.releaseBatch(b)
+	// No line joins the batch of an earlier day, so that one cannot wait for an active line.
+	var dayEnd <-chan time.Time
+	if !b.key.eventDay.IsZero() {
+		dayEnd = time.After(time.Until(b.key.eventDay.AddDate(0, 0, 1)))
+	}
+	select {
+	case <-b.active:
+	case <-dayEnd:
+	case <-b.full:
+	case <-d.closing:
+	}
 	select {
 	case <-time.After(deliveryDelay):
 	case <-b.full:

@@ -214,3 +214,16 @@ func TestCloseDeliversOrCounts(t *testing.T) {
 		f.checkCounts(0, 2, 4)
 	})
 }
+
+func TestPassiveLineWaitsForAnotherLine(t *testing.T) {
+	runDeliveryTest(t, func(f *deliveryFixture) {
+		destination := &Destination{Target: Target{Bucket: "logs"}, Tenant: 1}
+		f.Record(destination, &BucketEntry{IsPassive: true})
+		f.checkCounts(time.Hour, 0, 0)
+		f.Record(destination, &BucketEntry{})
+		f.checkCounts(deliveryDelay, 2, 0)
+		f.Record(destination, &BucketEntry{IsPassive: true})
+		f.Close()
+		f.checkCounts(0, 3, 0)
+	})
+}
