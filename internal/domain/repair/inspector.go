@@ -15,6 +15,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/domain/object/lifecycle"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/transport/rpc"
@@ -166,9 +167,8 @@ func (i *Inspector) inspectEntries(placement ring.Placement, entries []register.
 		if err != nil {
 			return err
 		}
-		// Devices refuse a survey under an old placement, and so appear silent.
-		if current, _ := i.environment.Maps.Current().FindPlacement(placement.Partition); current.Epoch != placement.Epoch {
-			return rpc.Errorf(rpc.CodeConflict, "partition=%v has changed from epoch=%d to %d", placement.Partition, placement.Epoch, current.Epoch)
+		if err := checkPlacementsAreCurrent(i.environment.Maps.Current(), placement, objects); err != nil {
+			return err
 		}
 		entries = entries[len(objects):]
 		visit(objects)
@@ -176,8 +176,29 @@ func (i *Inspector) inspectEntries(placement ring.Placement, entries []register.
 	return nil
 }
 
+// checkPlacementsAreCurrent covers the cold partitions of anchored blobs too. Devices refuse a survey under an old placement, and so
+// appear silent.
+func checkPlacementsAreCurrent(m *catalog.Map, placement ring.Placement, objects []Object) error {
+	checkEpoch := func(surveyed ring.Placement) error {
+		if current, _ := m.FindPlacement(surveyed.Partition); current.Epoch != surveyed.Epoch {
+			return rpc.Errorf(rpc.CodeConflict, "partition=%v has changed from epoch=%d to %d", surveyed.Partition, surveyed.Epoch, current.Epoch)
+		}
+		return nil
+	}
+	err := checkEpoch(placement)
+	for _, inspected := range objects {
+		for _, status := range inspected.Blobs {
+			if err == nil && status.Ref.IsAnchored {
+				err = checkEpoch(status.Placement)
+			}
+		}
+	}
+	return err
+}
+
 // inspectPrefix returns the objects of the first entries, at least one. A manifest or page may be unreadable only because a write
-// has replaced it, so such an object is inspected again with its later record, up to retryCount times.
+// has replaced it, and replicas may be missing only because a transition has. So such an object is inspected again with its later
+// record, up to retryCount times.
 func (i *Inspector) inspectPrefix(placement ring.Placement, entries []register.Entry, depth Depth, retryCount int) ([]Object, error) {
 	objects, references := i.listPrefix(entries)
 	statuses := i.surveyBlobs(placement, references, blob.SurveyOptions(depth))
@@ -287,12 +308,27 @@ func (i *Inspector) dropRetiredBlobs(partition ring.PartitionID, objects []Objec
 		if err != nil {
 			continue
 		}
-		incomplete[index].Blobs = slices.DeleteFunc(incomplete[index].Blobs, func(status *blob.Status) bool {
+		inspected, surveyedCount := incomplete[index], len(incomplete[index].Blobs)
+		inspected.Blobs = slices.DeleteFunc(inspected.Blobs, func(status *blob.Status) bool {
 			_, isReferenced := listed.FindBlob(status.Ref.ID)
 			return !isReferenced
 		})
+		if i.followsAnchors && inspected.Err == nil && len(inspected.Blobs) < surveyedCount && i.hasTransitionedVersion(inspected, entry) {
+			inspected.Err = rpc.Errorf(rpc.CodeUnavailable, "a version of key=%v has changed its storage class during the inspection", entry.Key)
+		}
 	}
 	return latest, nil
+}
+
+// hasTransitionedVersion reports whether a version of inspected has another storage class in latest.
+func (i *Inspector) hasTransitionedVersion(inspected *Object, latest register.Entry) bool {
+	classes := map[object.VersionID]lifecycle.StorageClass{}
+	for _, version := range i.objects.ListVersionBlobs(latest.Key, latest.Record) {
+		classes[version.VersionID] = version.StorageClass
+	}
+	return slices.ContainsFunc(i.objects.ListVersionBlobs(inspected.Key, inspected.Record), func(version object.VersionBlobs) bool {
+		return classes[version.VersionID] > version.StorageClass
+	})
 }
 
 func getRepairWeight(status *blob.Status) int64 {
