@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
 )
 
 // An anchored blob is referenced by a record in the hot ring, and stored as fragments under its anchor key in the cold ring.
@@ -64,16 +66,27 @@ func (s *ReceiptSet) separateAnchored() {
 	*s = ReceiptSet{Owner: s.Owner, Refs: own, anchored: anchored}
 }
 
-// refreshBothRings ends only if the receipts in neither ring have aged during the confirmation in the other.
+// refreshBothRings succeeds only if the receipts in neither ring have aged while copies were added in the other.
 func (c *Client) refreshBothRings(set *ReceiptSet, deadline time.Time) error {
 	runtime := c.environment.Runtime
-	for {
+	for timeout := ensurePageTimeout; ; timeout *= 2 {
 		if err := c.refreshPartition(set.anchored, deadline); err != nil {
 			return err
 		}
 		startedAt := runtime.BootNow()
 		if err := c.refreshPartition(set, deadline); err != nil || runtime.BootNow().Sub(startedAt) <= MaxReceiptAge/8 {
 			return err
+		}
+		// Two slow confirmations in sequence would age each other's receipts every time.
+		sets, isConfirmed := [...]*ReceiptSet{set.anchored, set}, [2]bool{}
+		sched.ForEach(runtime, len(sets), len(sets), func(index int) {
+			isConfirmed[index] = len(sets[index].Refs) == 0 || c.confirmReceipts(sets[index], timeout)
+		})
+		if isConfirmed[0] && isConfirmed[1] {
+			return nil
+		}
+		if !runtime.Now().Before(deadline) {
+			return rpc.Errorf(rpc.CodeUnavailable, "the copies of owner=%v in both rings were not confirmed before the deadline", set.Owner)
 		}
 	}
 }
