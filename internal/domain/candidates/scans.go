@@ -62,8 +62,8 @@ type bucketScan struct {
 	finishedAt  time.Time
 	recordCount int
 	hasFailed   bool
-	// isRefused means that the controller has refused a permit, which ends the bucket's pass.
-	isRefused bool
+	// isRefused means that the controller has refused a permit, which ends the bucket's pass unless it findsTransitions.
+	isRefused, findsTransitions bool
 	// isPartitionLive means that the current partition has, or may have, a live record of the bucket.
 	isPartitionLive bool
 	emptyPartitions []controlapi.PartitionEpoch
@@ -81,6 +81,7 @@ type scanPlanner struct {
 	pass       []*bucketScan
 	partitions []ring.PartitionID
 	cursor     catalog.Key
+	revisit    keyRevisit
 	// No scan was due under idleRevision. While that is current, IsDue reads no bucket before idleUntil.
 	idleRevision catalog.Revision
 	idleUntil    time.Time
@@ -147,6 +148,10 @@ func (p *scanPlanner) startPass(m *catalog.Map) {
 	p.pass = p.listDueScans(m, 0.5)
 	for _, scan := range p.pass {
 		*scan = bucketScan{Bucket: scan.Bucket}
+		if p.rules.job == removal.JobExpiry {
+			configuration, err := p.Objects.GetConfiguration(scan.Bucket)
+			scan.findsTransitions = err == nil && configuration.Lifecycle.HasTransitions()
+		}
 	}
 	var partitions []ring.PartitionID
 	for policy, policyRing := range m.Rings {
@@ -193,7 +198,8 @@ func (p *scanPlanner) scanPage(m *catalog.Map, plan *removal.PendingPlan) (first
 	placement, _ := m.FindPlacement(p.partitions[0])
 	var lower, upper catalog.Key
 	for _, scan := range p.pass {
-		if start, end := catalog.MakeObjectRange(scan.ID); scan.Policy == placement.Partition.Policy() && !scan.isRefused && p.cursor < end {
+		start, end := catalog.MakeObjectRange(scan.ID)
+		if scan.Policy == placement.Partition.Policy() && (!scan.isRefused || scan.findsTransitions) && p.cursor < end {
 			lower, upper = cmp.Or(lower, max(start, p.cursor)), end
 		}
 	}
@@ -212,7 +218,12 @@ func (p *scanPlanner) scanPage(m *catalog.Map, plan *removal.PendingPlan) (first
 			next = entry.Key
 			break
 		}
-		firstErr = cmp.Or(firstErr, p.planEntry(entry, plan))
+		needsRevisit, err := p.planEntry(entry, plan)
+		firstErr = cmp.Or(firstErr, err)
+		if needsRevisit {
+			next = entry.Key
+			break
+		}
 	}
 	p.cursor = next
 	if next == "" {
@@ -221,16 +232,17 @@ func (p *scanPlanner) scanPage(m *catalog.Map, plan *removal.PendingPlan) (first
 	return firstErr
 }
 
-func (p *scanPlanner) planEntry(entry register.Entry, plan *removal.PendingPlan) error {
+// planEntry reports whether the next Plan must begin with entry again, because its key has more due removals.
+func (p *scanPlanner) planEntry(entry register.Entry, plan *removal.PendingPlan) (needsRevisit bool, _ error) {
 	index, found := slices.BinarySearchFunc(p.pass, entry.Key.Bucket(), func(scan *bucketScan, id catalog.BucketID) int {
 		return cmp.Compare(scan.ID, id)
 	})
 	if !found {
-		return nil
+		return false, nil
 	}
-	scan := p.pass[index]
+	scan, earlierCount := p.pass[index], len(plan.Versions)
 	removals, err := p.Objects.PlanRemovals(entry.Key, entry.Record)
-	if p.rules.job == removal.JobExpiry {
+	if p.rules.job == removal.JobExpiry && p.revisit.first.Key != entry.Key {
 		due, transitionErr := p.Objects.PlanTransitions(entry.Key, entry.Record)
 		p.transitions.countTransitions(&scan.dueTransitions, due)
 		err = cmp.Or(err, transitionErr)
@@ -243,7 +255,31 @@ func (p *scanPlanner) planEntry(entry register.Entry, plan *removal.PendingPlan)
 			plan.Versions = append(plan.Versions, planned)
 		}
 	}
-	return err
+	if planned := plan.Versions[earlierCount:]; object.MayBeTruncated(planned) {
+		needsRevisit = p.revisit.recordProgress(planned[0])
+		scan.hasFailed = scan.hasFailed || !needsRevisit
+	}
+	if !needsRevisit {
+		p.revisit = keyRevisit{}
+	}
+	return needsRevisit, err
+}
+
+// maxRevisitCount keeps a key whose writes outpace its removals from delaying the pass forever.
+const maxRevisitCount = 256
+
+// keyRevisit describes the consecutive truncated plans of one key.
+type keyRevisit struct {
+	// first is the first removal of the latest one.
+	first object.Removal
+	count int
+}
+
+// recordProgress takes the first removal of another truncated plan. It returns false if the previous plan has not executed that one.
+func (r *keyRevisit) recordProgress(first object.Removal) bool {
+	hasAdvanced := first != r.first
+	r.first, r.count = first, r.count+1
+	return hasAdvanced && r.count <= maxRevisitCount
 }
 
 func (p *scanPlanner) finishPartition(placement ring.Placement, isComplete bool) {
@@ -261,7 +297,7 @@ func (p *scanPlanner) finishPartition(placement ring.Placement, isComplete bool)
 		}
 		scan.isPartitionLive, scan.hasFailed = false, scan.hasFailed || !isComplete
 	}
-	p.partitions, p.cursor = p.partitions[1:], ""
+	p.partitions, p.cursor, p.revisit = p.partitions[1:], "", keyRevisit{}
 }
 
 func (p *scanPlanner) finishPass() (err error) {

@@ -11,8 +11,11 @@ import (
 	"ringstore/internal/replication/register"
 )
 
-// maxPlannedVersionCount is the limit of versions, and of uploads, of one key in one plan. The next pass plans the rest.
+// maxPlannedVersionCount is the limit of versions, and of uploads, of one key in one plan. The next plan holds the rest.
 const maxPlannedVersionCount = 1024
+
+// MayBeTruncated reports whether the key of removals, a result of PlanRemovals, may have further due removals.
+func MayBeTruncated(removals []Removal) bool { return len(removals) >= maxPlannedVersionCount }
 
 // PlanRemovals returns the removals that are due for record, the chosen record of an object or part
 // key, in the order in which to execute them. It changes nothing. Locked versions are left out.
