@@ -103,6 +103,10 @@ func (p *retiredAnchorsPlanner) FillPlan(m *catalog.Map, plan *removal.PendingPl
 	var planned []anchorOwner
 	plan.Retired = map[blob.ID]struct{}{}
 	plan.Finish = func(served *removal.Outcome) error {
+		for _, key := range served.AbandonedAnchors {
+			placement, _ := m.Locate(key)
+			p.recordAbandonment(placement.Partition, blob.Name{Owner: key, ID: key.AnchoredBlobID()}, blob.Streamed)
+		}
 		for _, owner := range slices.CompactFunc(planned, func(a, b anchorOwner) bool { return a.key == b.key }) {
 			if _, hasFailed := served.FailedBuckets[owner.key.Bucket()]; hasFailed {
 				p.scheduleRetry(m, owner)

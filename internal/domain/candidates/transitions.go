@@ -2,6 +2,7 @@ package candidates
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -130,11 +131,12 @@ func (p *transitionPlanner) startTask(index int) {
 	})
 }
 
-// finishAttempt keeps the copies of t for a retry, or else offers them to removal.JobAnchors. That finds them referenced if a
-// commit with an unknown outcome has taken effect.
+// finishAttempt keeps the copies of t for a retry, or else abandons them. After a commit with an unknown outcome it only offers them
+// to removal.JobAnchors, which finds them referenced if that commit has taken effect.
 func (p *transitionPlanner) finishAttempt(m *catalog.Map, t *openTransition) {
 	now, backoff := p.Runtime.Now(), sched.Backoff{Initial: jobs.GetRetryDelay(m) / 4, Max: maxRetryDelayFactor * jobs.GetRetryDelay(m)}
-	if !t.IsCommitted && !t.IsFenced && !t.isObsolete && t.retryCount < maxTransitionRetryCount {
+	lacksSpace := errors.Is(t.err, blob.ErrNoFragmentSpace)
+	if !t.IsCommitted && !t.IsFenced && !t.isObsolete && !lacksSpace && t.retryCount < maxTransitionRetryCount {
 		t.retryAt, t.retryCount, p.waiting = now.Add(backoff.Delay(t.retryCount)), t.retryCount+1, append(p.waiting, t)
 		return
 	}
@@ -144,6 +146,12 @@ func (p *transitionPlanner) finishAttempt(m *catalog.Map, t *openTransition) {
 	}
 	if !t.isObsolete {
 		p.transitions.returnTransition(t.entry, t.CopySize())
+	}
+	if lacksSpace {
+		p.scanAt = now.Add(4 * jobs.GetRetryDelay(m))
+	}
+	if p.Objects.AbandonTransition(t.Transition.Transition) {
+		return
 	}
 	for _, ref := range t.ListCopies() {
 		p.retiredAnchors.addNames(t.entry.partition, now, blob.Name{Owner: t.Key, ID: ref.ID})
@@ -162,11 +170,12 @@ func (p *transitionPlanner) scanPage(m *catalog.Map, plan *removal.PendingPlan) 
 	lower, upper := catalog.MakeObjectRange(first.bucket)
 	entries, next, firstErr := p.Records.Scan(first.partition, cmp.Or(p.cursor, lower), upper, scanPageLength, register.ReadOptions{})
 	p.cursor, p.hasSkipped, plan.Cost = next, p.hasSkipped || firstErr != nil, plan.Cost+(len(entries)+4)*scanCost
+	space := p.Blobs.NewSpaceSurvey()
 	for _, entry := range entries {
 		due, err := p.Objects.PlanTransitions(entry.Key, entry.Record)
 		firstErr = cmp.Or(firstErr, err)
 		for _, t := range due {
-			if placement.IsJoint() || t.CopySize() > 0 && !p.canStoreAllFragments(m, t.Key) {
+			if placement.IsJoint() || t.CopySize() > 0 && !p.canStoreAllFragments(m, t, space) {
 				p.hasSkipped = true
 			} else if p.transitions.startTransition(t) {
 				p.waiting, p.postponedCount = append(p.waiting, &openTransition{Transition: removal.Transition{Transition: t}, entry: first}), 0
@@ -192,8 +201,8 @@ func (p *transitionPlanner) finishEntry(m *catalog.Map, entryCount int) {
 }
 
 // canStoreAllFragments spares a copy whose commit would be refused.
-func (p *transitionPlanner) canStoreAllFragments(m *catalog.Map, key catalog.Key) bool {
-	placement, err := m.Locate(catalog.MakeAnchorKey(key, blob.ID{}))
+func (p *transitionPlanner) canStoreAllFragments(m *catalog.Map, t *object.Transition, space *blob.SpaceSurvey) bool {
+	placement, err := m.Locate(catalog.MakeAnchorKey(t.Key, blob.ID{}))
 	reachable := slices.DeleteFunc(slices.Clone(placement.Current), func(id ring.DeviceID) bool { return !p.IsReachable(m, id) })
-	return err == nil && !placement.IsJoint() && len(reachable) >= ring.Cold.CopyCount()
+	return err == nil && !placement.IsJoint() && len(reachable) >= ring.Cold.CopyCount() && t.CheckSpace(space, t.CopySize()) == nil
 }

@@ -108,7 +108,7 @@ func listAnchorReferences(record *register.Record) (References, error) {
 
 // ReadReferences is ListReferences for the latest record of an object key.
 func (s *Service) ReadReferences(key catalog.Key) (References, error) {
-	read, err := s.records.Read(key, register.ReadOptions{})
+	read, err := s.records.Read(key, register.ReadOptions{WithHistory: true})
 	if err != nil {
 		return References{}, err
 	}
@@ -120,6 +120,11 @@ type ReferenceCache struct {
 	objectKey  catalog.Key
 	references References
 	err        error
+}
+
+// IsAbandoned reports whether the object of the anchor key has been read, and shows the write of its blob as abandoned.
+func (c *ReferenceCache) IsAbandoned(key catalog.Key) bool {
+	return key.Kind() == catalog.KindAnchor && c.objectKey == key.ObjectKey() && c.references.record.IsAbandoned(key.AnchoredBlobID())
 }
 
 // ListRetainedBlobs is ListReferences, but also retains the blob of a missing anchor while its object references it.

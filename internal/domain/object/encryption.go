@@ -147,12 +147,18 @@ func (h *objectRequest) uploadBlob(
 	if size == UnknownSize {
 		storedSize = blob.UnknownSize
 	}
+	return h.storeBlob(write, m, func(owner register.Write) (*blob.Upload, error) {
+		return upload(owner.Key, owner.ID, owner.Origin, contents, storedSize, throttle)
+	})
+}
+
+// storeBlob calls uploadBlob with the key that owns the copies of the blob of m: that of the object, or that of an anchor.
+func (h *objectRequest) storeBlob(write register.Write, m *mutation, uploadBlob uploadFunc) (*blob.Upload, error) {
 	if h.needsAnchor(&m.command) {
-		return h.uploadAnchored(write.ID, Anchor{Origin: write.Origin}, func(anchor register.Write) (*blob.Upload, error) {
-			return upload(anchor.Key, anchor.ID, anchor.Origin, contents, storedSize, throttle)
-		})
+		return h.uploadAnchored(write.ID, Anchor{Origin: write.Origin}, uploadBlob)
 	}
-	return upload(h.key, write.ID, write.Origin, contents, storedSize, throttle)
+	write.Key = h.key
+	return uploadBlob(write)
 }
 
 // setDigests completes the command of m. As in S3, the ETag of SSE-C is not the MD5 of the contents.

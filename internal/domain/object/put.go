@@ -119,7 +119,7 @@ func (h *objectRequest) commitStreamed(m *mutation, payload *Payload, prefix []b
 		return machine.Result{}, err
 	}
 	h.setDigests(m, &computed)
-	applied, err := decodeResult(h.sendCommand(write, m, upload))
+	applied, err := decodeResult(h.sendStreamedCommand(write, m, upload))
 	if GetCode(err) == machine.CodeNeedsSpill {
 		err = machine.NewError(CodeSlowDown, "the key receives too many versions at once")
 		return machine.Result{}, cmp.Or(h.resolveRefusal(m, machine.CodeNeedsSpill, 0), err)

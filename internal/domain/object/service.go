@@ -209,6 +209,8 @@ type mutation struct {
 	data []byte
 	// isPartCounted means that the usage of the key includes the part of command.
 	isPartCounted bool
+	// keepsFencedBlob leaves the abandonment of a fenced blob to the caller of sendCommand.
+	keepsFencedBlob bool
 	// referenced holds existing blobs that must meet the write rule.
 	referenced []blob.Ref
 	// dataKey encrypts the blob, unless it is nil.
@@ -311,7 +313,8 @@ func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *b
 			err = h.confirmInlineBlob(upload.Ref, encoded)
 		}
 	}
-	if upload != nil && len(upload.Receipts) > 0 && hasNoEffect(encoded, err) {
+	isKept := m.keepsFencedBlob && errors.Is(err, register.ErrBlobFenced)
+	if upload != nil && len(upload.Receipts) > 0 && hasNoEffect(encoded, err) && !isKept {
 		h.records.Abandon(write)
 	}
 	return encoded, err

@@ -3,6 +3,7 @@ package object
 import (
 	"cmp"
 	"errors"
+	"io"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,8 @@ type Transition struct {
 	origin blob.Origin
 	// parts holds those of source. The copied ones are anchored.
 	parts []machine.Part
+	// mayHaveCommitted means that a commit has succeeded, or has had an unknown outcome.
+	mayHaveCommitted bool
 }
 
 // TransitionPacer keeps the work of transitions behind that of clients.
@@ -52,6 +55,27 @@ func (t *Transition) CopySize() int64 {
 // ListCopies returns the anchored blobs that t has stored so far.
 func (t *Transition) ListCopies() []blob.Ref {
 	return slices.DeleteFunc(listPartBlobs(t.parts), func(ref blob.Ref) bool { return !ref.IsAnchored })
+}
+
+// CheckSpace is blob.SpaceSurvey.CheckFragmentSpace for the cold partition of t.
+func (t *Transition) CheckSpace(survey *blob.SpaceSurvey, byteCount int64) error {
+	return survey.CheckFragmentSpace(catalog.MakeAnchorKey(t.Key, blob.ID{}), byteCount)
+}
+
+// maxAbandonedCopyCount leaves most of the history of a key to the writes of clients.
+const maxAbandonedCopyCount = 64
+
+// AbandonTransition frees the copies of t like the blobs of failed writes, and t must not commit afterwards. It returns false, and does
+// nothing, if a commit may have taken effect or the copies are too many. Only a blob fence can then exclude them.
+func (s *Service) AbandonTransition(t *Transition) bool {
+	copies := t.ListCopies()
+	if t.mayHaveCommitted || len(copies) > maxAbandonedCopyCount {
+		return false
+	}
+	for _, ref := range copies {
+		s.records.Abandon(register.Write{Key: t.Key, ID: ref.ID, Origin: t.origin})
+	}
+	return true
 }
 
 // CheckTransitionGate refuses rules with a transition while a process of the cluster may ignore it.
@@ -146,12 +170,23 @@ func (s *Service) CopyTransition(t *Transition, pacer TransitionPacer) error {
 		t.origin, t.parts = write.Origin, slices.Clone(parts)
 	}
 	var hasFailed atomic.Bool
+	var remainingBytes atomic.Int64
+	for _, part := range t.parts {
+		if !part.Blob.IsAnchored {
+			remainingBytes.Add(int64(part.Blob.Size))
+		}
+	}
 	return sched.TryEach(h.runtime, len(t.parts), transitionPartConcurrency, func(index int) error {
 		ref := &t.parts[index].Blob
 		if ref.IsAnchored || ref.Size == 0 || hasFailed.Load() {
 			return nil
 		}
-		copied, err := h.copyToAnchor(t, *ref, pacer)
+		// Clients and the transitions of other nodes take space during a long copy.
+		err := t.CheckSpace(h.blobs.NewSpaceSurvey(), remainingBytes.Add(-int64(ref.Size))+int64(ref.Size))
+		var copied *blob.Upload
+		if err == nil {
+			copied, err = h.copyToAnchor(t, *ref, pacer)
+		}
 		if err != nil {
 			hasFailed.Store(true)
 			return err
@@ -165,14 +200,24 @@ func (h *objectRequest) copyToAnchor(t *Transition, source blob.Ref, pacer Trans
 	blobs, reader := h.blobs.NewBackgroundClient(), &pacedReader{runtime: h.runtime, pause: pacer.Pause}
 	reader.section = section{blobs: blobs, owner: h.key, refs: []blob.Ref{source}, length: int64(source.Size), throttle: pacer.Throttle}
 	defer reader.finishChunk()
+	anchor := Anchor{Origin: t.origin, IsTransition: true, CompletedUpload: t.source.Upload}
+	id := h.generateBlobID()
+	copied, err := h.uploadAnchored(id, anchor, makeBlobCopier(blobs, source, reader, pacer.Throttle))
+	if _, mayHaveAnchor := errors.AsType[anchorError](err); mayHaveAnchor {
+		h.records.Abandon(register.Write{Key: h.key, ID: id, Origin: t.origin})
+	}
+	return copied, err
+}
+
+// makeBlobCopier returns a function that stores contents, the stored bytes of source, in the format of source.
+func makeBlobCopier(blobs *blob.Client, source blob.Ref, contents io.Reader, throttle blob.Throttle) uploadFunc {
 	upload := blobs.UploadStream
 	if source.Format == blob.FormatEncrypted {
 		upload = blobs.UploadCiphertext
 	}
-	anchor := Anchor{Origin: t.origin, IsTransition: true, CompletedUpload: t.source.Upload}
-	return h.uploadAnchored(h.generateBlobID(), anchor, func(write register.Write) (*blob.Upload, error) {
-		return upload(write.Key, write.ID, write.Origin, reader, source.Size, pacer.Throttle)
-	})
+	return func(write register.Write) (*blob.Upload, error) {
+		return upload(write.Key, write.ID, write.Origin, contents, source.Size, throttle)
+	}
 }
 
 // pacedReader pauses between the chunks of a sectionReader.
@@ -232,6 +277,7 @@ func (s *Service) CommitTransition(t *Transition, permit Permit) error {
 		return convertError(err, CodeSlowDown)
 	}
 	encoded, err := h.sendCommand(write, m, upload)
+	t.mayHaveCommitted = t.mayHaveCommitted || !hasNoEffect(encoded, err)
 	if errors.Is(err, register.ErrBlobFenced) {
 		return ErrTransitionFenced
 	}

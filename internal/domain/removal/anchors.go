@@ -27,6 +27,9 @@ func (r *removal) releaseAnchors() error {
 		for _, c := range i.selectCandidates(findingRemove) {
 			released := object.Removal{Kind: object.ReleaseAnchor, Key: catalog.MakeAnchorKey(c.Owner, c.ID)}
 			batches = addToBatch(batches, released, controlapi.RemovalRedundant)
+			if c.reason == ReasonAbandoned && c.anchor.Origin.Class == blob.Streamed {
+				r.abandonedAnchors = append(r.abandonedAnchors, released.Key)
+			}
 		}
 		for _, c := range slices.Concat(i.selectCandidates(findingUnknown), i.selectCandidates(findingNeedsFence)) {
 			r.failedBuckets[c.Owner.Bucket()] = false

@@ -103,13 +103,14 @@ func TestAnchorsAreReleasedSoonAfterTheirReferences(t *testing.T) {
 			requireEqual(c, "fragment_counts", [2]int{found.liveCount, found.trashedCount}, [2]int{12 * liveCount, 12 * trashedCount})
 		})
 	}
-	requireFragments(4, 2)
+	// The fragments of the refused write have no retention.
+	requireFragments(4, 1)
 	c.checkContents(2)
 
 	c.deleteObject(makeName(0))
 	c.deleteObject(makeName(1))
 	c.requireNoError(c.runTask(c.gateway.Process, func() error { return c.objects.AbortUpload(open.Target, open.UploadID) }))
-	requireFragments(0, 6)
+	requireFragments(0, 5)
 }
 
 func TestPartOfColdClassAsksForMemory(t *testing.T) {

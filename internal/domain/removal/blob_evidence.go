@@ -152,9 +152,10 @@ func (i *inspection) addCopy(info *blob.CopyInfo) {
 
 // findExcludedBlobs settles most retired blobs with one request instead of a quorum. Any chosen record
 // that excludes a blob is evidence, because no later one can reference it. That does not hold for a part,
-// whose upload an old record may predate. candidates are ordered by owner.
+// whose upload an old record may predate. Only the object of an anchor shows whether its write has failed. candidates are ordered by owner.
 func (i *inspection) findExcludedBlobs(candidates []*candidate) {
 	candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return c.headers[0].Origin.Upload != nil })
+	candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return c.Owner.Kind() == catalog.KindAnchor })
 	keys := make([]catalog.Key, len(candidates))
 	for index, c := range candidates {
 		keys[index] = c.Owner
@@ -205,6 +206,9 @@ func (i *inspection) classifyCandidates(candidates []*candidate) {
 			}
 			if _, isReferenced := references.FindBlob(c.ID); isReferenced || err == nil {
 				i.classifyCandidate(c, entries[index].Record, &references)
+			}
+			if c.finding == findingRemove && c.reason == ReasonGarbage && cache.IsAbandoned(c.Owner) {
+				c.reason = ReasonAbandoned
 			}
 			if entries[index].Record == nil && (c.finding == findingKeep || c.finding == findingNeedsFence && c.reason == ReasonOrphan) {
 				absent = append(absent, c)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/transport/rpc"
 )
@@ -33,12 +34,19 @@ func (q *LogQuery) Validate() error {
 
 func (q *LogQuery) matchesEntry(entry *Entry) bool {
 	return (q.Bucket == 0 || q.Bucket == entry.Bucket) && (q.Action == "" || q.Action == entry.Action) &&
-		(q.Reason == "" || q.Reason == entry.Reason) && strings.HasPrefix(string(entry.Key), string(q.Key))
+		(q.Reason == "" || q.Reason == entry.Reason) && q.matchesKey(entry.Key)
+}
+
+// matchesKey attributes part and anchor keys to their object.
+func (q *LogQuery) matchesKey(key catalog.Key) bool {
+	return strings.HasPrefix(string(key), string(q.Key)) || key.Kind() == catalog.KindAnchor && key.ObjectKey() == q.Key
 }
 
 // mayMatchSlot spares a query the decoding of most slots.
 func (q *LogQuery) mayMatchSlot(contents []byte) bool {
-	return bytes.Contains(contents, []byte(q.Key)) && bytes.Contains(contents, []byte(q.Action)) && bytes.Contains(contents, []byte(q.Reason))
+	// An anchor key differs from the key of its object in the first byte.
+	return bytes.Contains(contents, []byte(q.Key[min(len(q.Key), 1):])) && bytes.Contains(contents, []byte(q.Action)) &&
+		bytes.Contains(contents, []byte(q.Reason))
 }
 
 func selectNewest(entries []Entry, limit int) []Entry {

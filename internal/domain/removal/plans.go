@@ -66,6 +66,8 @@ type Outcome struct {
 	Unsettled map[ring.PartitionID]bool
 	// FailedBuckets holds the buckets whose versions need another attempt, with true after a refused permit.
 	FailedBuckets map[catalog.BucketID]bool
+	// AbandonedAnchors holds the anchors of failed streamed writes whose release was attempted.
+	AbandonedAnchors []catalog.Key
 }
 
 type diskPlanner struct {

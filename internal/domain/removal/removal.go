@@ -48,9 +48,10 @@ type removal struct {
 	result Result
 	// entries holds what no commit has written to the log.
 	entries []Entry
-	// unsettled and failedBuckets are those of the Outcome.
-	unsettled     map[ring.PartitionID]bool
-	failedBuckets map[catalog.BucketID]bool
+	// unsettled, failedBuckets and abandonedAnchors are those of the Outcome.
+	abandonedAnchors []catalog.Key
+	unsettled        map[ring.PartitionID]bool
+	failedBuckets    map[catalog.BucketID]bool
 	// used holds the removals under the current permit that may have an effect.
 	used bucketVolumes
 }
@@ -79,7 +80,9 @@ func (s *Server) handleRemove(caller rpc.Peer, request *Request) (*Result, error
 	if err = executors[request.Plan.Job](r); err == nil && isPending {
 		j.pending.Store(nil)
 		if pending.Finish != nil {
-			err = pending.Finish(&Outcome{RemovedCount: r.result.RemovedCount, Unsettled: r.unsettled, FailedBuckets: r.failedBuckets})
+			err = pending.Finish(&Outcome{
+				RemovedCount: r.result.RemovedCount, Unsettled: r.unsettled, FailedBuckets: r.failedBuckets, AbandonedAnchors: r.abandonedAnchors,
+			})
 		}
 	}
 	return &r.result, err

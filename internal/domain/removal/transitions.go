@@ -46,7 +46,8 @@ func (s *Server) PrepareTransition(t *Transition, pacer object.TransitionPacer) 
 		err := s.surveyFragments(s.Maps.Current(), t.Key, refs, blob.SurveyOptions{PageTimeout: verifyTimeout, Verify: true})
 		release()
 		if err != nil {
-			return err
+			// Repair cannot add the missing fragments to devices that have filled during the copy.
+			return cmp.Or(t.CheckSpace(s.Blobs.NewSpaceSurvey(), 0), err)
 		}
 		pacer.Pause(s.Runtime.Now().Sub(startedAt))
 	}

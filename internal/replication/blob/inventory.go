@@ -85,6 +85,10 @@ func (s *Server) handleInventory(caller rpc.Peer, request *inventoryRequest) (*I
 	}
 	page, err := device.ListPage(request.Route.Partition, request.Query, request.Cursor)
 	page.SurplusRemovalCount = surplusRemovalCount
+	if request.Query.WithSpace {
+		status := device.Store.Status()
+		page.UsedBytes, page.FreeBytes = status.UsedBytes, status.FreeBytes
+	}
 	if len(page.Copies) >= minBulkPageLength {
 		cpuload.RecordRepairItems(len(page.Copies))
 	}

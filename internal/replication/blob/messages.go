@@ -110,6 +110,8 @@ type Query struct {
 	Verify bool
 	// UnverifiedFragments is the bit set of the fragments that Verify omits.
 	UnverifiedFragments uint16
+	// WithSpace asks for InventoryPage.UsedBytes and FreeBytes. It needs rpc.GateSpaceQuery.
+	WithSpace bool
 }
 
 type inventoryRequest struct {
@@ -137,6 +139,8 @@ type InventoryPage struct {
 	// SurplusRemovalCount is the number of surplus blobs of the partition that this incarnation had trashed before it read Copies.
 	// Earlier releases neither send nor read it.
 	SurplusRemovalCount uint64
+	// UsedBytes and FreeBytes are those of storage.Status, for Query.WithSpace.
+	UsedBytes, FreeBytes uint64
 }
 
 // CopyInfo describes a stored copy.

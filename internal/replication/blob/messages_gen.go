@@ -164,8 +164,8 @@ func (z *CorruptOwner) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *InventoryPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Incarnation.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Incarnation")
@@ -181,6 +181,8 @@ func (z *InventoryPage) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, z.NextCursor)
 	o = msgp.AppendUint64(o, z.SurplusRemovalCount)
+	o = msgp.AppendUint64(o, z.UsedBytes)
+	o = msgp.AppendUint64(o, z.FreeBytes)
 	return
 }
 
@@ -258,6 +260,22 @@ func (z *InventoryPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UsedBytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UsedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FreeBytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FreeBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -276,7 +294,7 @@ func (z *InventoryPage) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += z.Copies[za0001].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.NextCursor) + msgp.Uint64Size
+	s += msgp.BytesPrefixSize + len(z.NextCursor) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -344,8 +362,8 @@ func (z *Name) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
 	for za0001 := range z.Blobs {
 		// array header, size 2
@@ -373,6 +391,7 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Verify)
 	o = msgp.AppendUint16(o, z.UnverifiedFragments)
+	o = msgp.AppendBool(o, z.WithSpace)
 	return
 }
 
@@ -468,6 +487,14 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WithSpace, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WithSpace")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -486,7 +513,7 @@ func (z *Query) Msgsize() (s int) {
 	for za0001 := range z.Blobs {
 		s += 1 + z.Blobs[za0001].Owner.Msgsize() + z.Blobs[za0001].ID.Msgsize()
 	}
-	s += z.Lower.Msgsize() + z.Upper.Msgsize() + msgp.BoolSize + msgp.Uint16Size
+	s += z.Lower.Msgsize() + z.Upper.Msgsize() + msgp.BoolSize + msgp.Uint16Size + msgp.BoolSize
 	return
 }
 
