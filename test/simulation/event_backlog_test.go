@@ -38,7 +38,7 @@ func TestFullBacklogDrainsWhileWritesContinue(t *testing.T) {
 			s.runTask(func() {
 				for index := range int(45 * time.Second / testCase.writeInterval) {
 					putKey(maxBacklog + 10 + index)
-					s.Process.Sleep(testCase.writeInterval)
+					s.Sleep(testCase.writeInterval)
 				}
 			})
 			if status := s.fetchQueueStatus(r); (status.EventCount < maxBacklog/2) != testCase.drains || r.duplicateCount > 0 {
