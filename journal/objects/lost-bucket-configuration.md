@@ -6,6 +6,7 @@ PUT and expiry destroyed a noncurrent null version, a locked version refused a l
 **Cause.** The record machine assumed that a bucket never loses those properties.
 
 **Fix.** The record wins. A key with a version ID is versioned, a version with a lock accepts lock edits, and a foreign ID is searched before it is refused.
+Import marks stay until the bucket is confirmed, so that the repetition of a lost import revives nothing (`TestRepetitionOfLostImportRevivesNothing`).
 No format changes, and these states arise only after a restore, so there is no gate.
 
 **Cost.** A request with a malformed version ID reads the key's pages, and a long copy reads its destination once more.

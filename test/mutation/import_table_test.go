@@ -15,7 +15,7 @@ var importGroups = []mutationGroup{
 		{"client-write-leaves-gap", "domain/object/machine", "reserveImportGap", "+importGap", ""},
 		{"absent-conditional-delete-is-refused", "domain/object/machine", "checkAbsentDeletion", "!request.Conditions.isEmpty()", "false"},
 		{"import-mark-keeps-record-live", "domain/object/machine", "EncodeState", " && v.ImportMark == nil", ""},
-		{"open-import-keeps-its-marks", "domain/object/machine", "HasOnlyObsoleteMark", " && !bucket.Import.IsOpen()", ""},
+		{"open-import-keeps-its-marks", "domain/object/machine", "HasOnlyObsoleteMark", " && !bucket.KeepsImportMarks()", ""},
 		{"import-needs-current-run", "domain/object/machine", "admitImport", "!u.bucket.Import.PermitsRun(condition.Run)", "false"},
 		{"verification-writes-nothing", "domain/object/machine", "admitImport", " || !u.bucket.Import.AcceptsWrites()", ""},
 		{"import-needs-unchanged-key", "domain/object/machine", "admitImport", "condition.Sequence != mark.Sequence", "false"},

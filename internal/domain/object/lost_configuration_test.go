@@ -99,3 +99,17 @@ func TestUnconfirmedBucketExpiresNothingAndKeepsItsTrash(t *testing.T) {
 	setUnconfirmed(nil)
 	f.applyCommand(f.makeRemoval(EmptyTrash, machine.Selector{}), "")
 }
+
+func TestRepetitionOfLostImportRevivesNothing(t *testing.T) {
+	runWithImport(t, VersioningEnabled, func(f *fixture) {
+		history := makeHistory(2)
+		f.importHistory("", history...)
+		f.deleteVersion(history[0].ID)
+		f.updateBucket(func(bucket *catalog.Bucket) { bucket.Import, bucket.Unconfirmed = nil, new(catalog.UnconfirmedOrders) })
+		f.deleteVersion(history[1].ID)
+		value := f.readValue()
+		checkEqual(t, "has_only_obsolete_mark", value.HasOnlyObsoleteMark(f.cluster.Map().FindBucket(f.target.Bucket)), false)
+		f.setImport(catalog.Import{Run: importRun})
+		f.importHistory(CodeImportDeleted, history...)
+	})
+}

@@ -150,7 +150,7 @@ func (d *Descriptor) ComputeSourceDigest() uint64 {
 
 // HasOnlyObsoleteMark reports whether the next update of v, a value in bucket, can leave a tombstone by dropping the mark.
 func (v *Value) HasOnlyObsoleteMark(bucket *catalog.Bucket) bool {
-	return v.ImportMark != nil && v.isEmpty() && !bucket.Import.IsOpen()
+	return v.ImportMark != nil && v.isEmpty() && !bucket.KeepsImportMarks()
 }
 
 // CheckImport returns the refusal of version, which v does not hold. undoesExpiry is ImportCondition.UndoesExpiry.

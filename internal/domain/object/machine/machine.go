@@ -195,7 +195,7 @@ func modifyObject(modify func(u *update) error) operation {
 		}
 		u.recordClusterTimeAge()
 		u.recordMarkerOrigin()
-		if !u.bucket.Import.IsOpen() {
+		if !u.bucket.KeepsImportMarks() {
 			u.value.closeImportMark()
 		}
 		switch next := u.value.EncodeState(); {
