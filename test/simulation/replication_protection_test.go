@@ -152,7 +152,8 @@ func (m *protectionModel) checkDelivery(isReported bool) error {
 		case !v.isUnreadable && (isMissing || lacksHold):
 			return fmt.Errorf("version_id=%s is readable, and missing=%t lacks_hold=%t at the replica", v.id, isMissing, lacksHold)
 		case isMissing || copied != nil && v.isDeleted[0]:
-			if m.Counts["protection.reported"]++; !isReported {
+			m.Counts["protection.reported"]++
+			if !isReported {
 				return fmt.Errorf("version_id=%s differs at the replica, and the queue is empty", v.id)
 			}
 		}
