@@ -27,7 +27,7 @@ var replicationGroups = []mutationGroup{
 		{"mirrored-delete-uses-trash", "domain/object/machine", "removeVersion", " && !u.command.isMirrored()", ""},
 		{"primary-marks-its-deletions", "domain/object/machine", "noteRemovedSource", " || u.configuration.Link != nil", ""},
 		{"sites-have-distinct-timestamps", "domain/object/machine", "issueTimestamp", "u.value.LastTimestamp%2 != link.TimestampParity", "false"},
-		{"import-promotes-newer-versions", "domain/object/machine", "promoteNewerVersions", "!u.value.isPositionPaged(version)", "true"},
+		{"import-promotes-newer-versions", "domain/object/machine", "promoteNewerVersions", "!u.value.IsPositionPaged(version)", "true"},
 		{"comparing-primary-takes-no-changes", "cluster/catalog", "AcceptsWrites", "i.IsReplica()", "i.Link != nil"},
 		{"changes-need-their-link", "domain/importer", "decodeChanges", " || link.ID != changes.Link", ""},
 		{"edit-event-fences-older-reads", "domain/importer", "applyKeyChanges", "return t.key.UpdateVersion(version, source)",
