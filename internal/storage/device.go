@@ -55,7 +55,11 @@ func newDevice(e *environment) *Device {
 	d.segments = &segmentTable{
 		environment: e, segments: map[uint64]segment{}, compactionSignal: make(chan struct{}, 1), flushSignal: make(chan struct{}, 1),
 	}
-	d.space = &spaceAccount{environment: e, segments: d.segments, reserve: reserveFile{environment: e}, fullSignal: make(chan struct{}, 1)}
+	d.space = &spaceAccount{
+		environment: e, segments: d.segments, fullSignal: make(chan struct{}, 1),
+		reserve:  reserveFile{environment: e, path: e.paths.getPath(reserveName)},
+		headroom: reserveFile{environment: e, path: e.fs.PathJoin(e.options.IndexDirectory, headroomName)},
+	}
 	d.handles = &handleCache{environment: e}
 	d.index = &index{environment: e, space: d.space, segments: d.segments}
 	d.index.buffers.Store(&bufferSet{active: newWriteBuffer()})
@@ -148,6 +152,7 @@ func (d *Device) load() error {
 	}
 	if !d.options.ReadOnly {
 		d.space.reserve.load()
+		d.space.loadHeadroom()
 	}
 	if err := d.index.open(false); err != nil {
 		return err
@@ -283,6 +288,7 @@ func (d *Device) releaseResources() {
 		_ = d.life.fail(err) // Close reports the cause.
 	}
 	d.space.reserve.close()
+	d.space.headroom.close()
 	d.space.leaveIndexPool()
 	close(d.released)
 }

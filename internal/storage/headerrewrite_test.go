@@ -20,6 +20,8 @@ func createUpgradedDevice(t *testing.T, keyPrefix string) (_ *faultFS, keys []st
 		testutil.RequireNoError(t, errors.Join(putRecoverableBlob(device, keys[index]),
 			prepareAndCommit(device, Operation{Kind: OperationSet, Key: []byte("padding"), Value: make([]byte, 1900)})))
 	}
+	// The background compaction may stop before it reaches the first segment.
+	testutil.RequireNoError(t, device.newCompactor().compactSegment(firstSegmentID))
 	testutil.RequireNoError(t, errors.Join(waitUntil("the first segment is removed", func() bool {
 		return !testutil.MustSucceed(device.paths.hasPath(firstSegmentPath))
 	}), device.Close()))

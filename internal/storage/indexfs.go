@@ -124,7 +124,7 @@ func (i *index) runWrite(kind indexWriteKind, write func() error) (isCancelled b
 	if kind == compactionWrite {
 		err = i.runCompactionWrite(write)
 	} else if !isHandled {
-		err = i.space.retryWithReserve(write)
+		err = i.space.retryWithReserve(func() error { return i.space.retryWithHeadroom(write) })
 	}
 	if errors.Is(err, errCompactionLacksSpace) {
 		return true

@@ -9,9 +9,12 @@ import (
 // IndexPool adds up the indexes of the open devices on each filesystem, so that each device leaves the headroom of all of them.
 // The zero value is an empty pool.
 type IndexPool struct {
-	// totals maps the ID of a filesystem to the *atomic.Int64 with the tables and write buffers of its indexes.
+	// totals maps the ID of a filesystem to its *indexTotals.
 	totals sync.Map
 }
+
+// indexTotals has the size of the tables and write buffers, and that of the headroom files.
+type indexTotals struct{ indexBytes, fileBytes atomic.Int64 }
 
 // indexShare is the part of one device in an IndexPool. spaceAccount.mutex guards it.
 type indexShare struct {
@@ -20,7 +23,7 @@ type indexShare struct {
 	ownBytes   int64
 }
 
-// updateBytes returns the size of all indexes on the filesystem, given that of this one.
+// updateBytes returns the total of the filesystem, given the part of this device.
 func (s *indexShare) updateBytes(ownBytes int64) int64 {
 	if s.totalBytes == nil {
 		return ownBytes
@@ -30,18 +33,27 @@ func (s *indexShare) updateBytes(ownBytes int64) int64 {
 	return s.totalBytes.Add(growth)
 }
 
+func (s *spaceAccount) readFilesystemID(path string) (uint64, error) {
+	info, err := s.fs.Stat(path)
+	if err != nil {
+		return 0, err
+	}
+	return uint64(info.Sys().(*syscall.Stat_t).Dev), nil //nolint:unconvert // The type depends on the platform.
+}
+
 func (s *spaceAccount) joinIndexPool() error {
 	if s.options.IndexPool == nil {
 		return nil
 	}
-	info, err := s.fs.Stat(s.paths.getIndexPath())
+	filesystemID, err := s.readFilesystemID(s.paths.getIndexPath())
 	if err != nil {
 		return err
 	}
-	totalBytes, _ := s.options.IndexPool.totals.LoadOrStore(info.Sys().(*syscall.Stat_t).Dev, new(atomic.Int64))
+	stored, _ := s.options.IndexPool.totals.LoadOrStore(filesystemID, new(indexTotals))
+	totals := stored.(*indexTotals)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.share.totalBytes = totalBytes.(*atomic.Int64)
+	s.share.totalBytes, s.fileShare.totalBytes = &totals.indexBytes, &totals.fileBytes
 	return nil
 }
 
@@ -49,5 +61,6 @@ func (s *spaceAccount) leaveIndexPool() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.share.updateBytes(0)
-	s.share.totalBytes = nil
+	s.fileShare.updateBytes(0)
+	s.share.totalBytes, s.fileShare.totalBytes = nil, nil
 }

@@ -13,6 +13,7 @@ import (
 
 // A deletion frees space in the index only through a compaction, which writes its output before it removes its input.
 //   - Ordinary writes leave a headroom for that output, and for the entries that deletes add.
+//   - A file holds that headroom as allocated blocks, so that another program cannot take it.
 //   - Deletes that have used half of the headroom get ErrCompacting while a compaction runs, so that they do not outgrow the next one.
 //   - A compaction that still does not fit is cancelled before it uses up the reserve, and its output is removed.
 //   - A full device compacts its deletions at once, because no further write would make Pebble do it.
@@ -56,8 +57,15 @@ func (s *spaceAccount) estimateIndexSpaceLocked(estimate *spaceEstimate) {
 	}
 	estimate.indexReserveBytes = reserveBytes
 	estimate.pooledIndexBytes = s.share.updateBytes(s.tableBytes.Load() + s.countBufferBytes())
-	estimate.indexFreeBytes = availableBytes + reserveFileBytes - reserveBytes - estimate.getIndexHeadroomBytes()
-	estimate.compactionBytes = availableBytes - max(reserveBytes/compactionFloorDivisor-reserveFileBytes, s.options.tuning.reserveStepBytes)
+	ownFileBytes := s.headroom.sizeBytes.Load()
+	ownShare := float64(s.tableBytes.Load()) / float64(max(estimate.pooledIndexBytes, 1))
+	estimate.ownHeadroomBytes = int64(ownShare * float64(estimate.getIndexHeadroomBytes()))
+	if !estimate.hasSeparateIndex {
+		// Half leaves a margin below Options.CapacityBytes for the writes until the file shrinks.
+		estimate.ownHeadroomBytes = min(estimate.ownHeadroomBytes, max(estimate.quotaBytes-reserveFileBytes, 0)/2)
+	}
+	estimate.indexFreeBytes = s.fileShare.updateBytes(ownFileBytes) + availableBytes + reserveFileBytes - reserveBytes - estimate.getIndexHeadroomBytes()
+	estimate.compactionBytes = availableBytes + ownFileBytes - max(reserveBytes/compactionFloorDivisor-reserveFileBytes, s.options.tuning.reserveStepBytes)
 }
 
 func (s *spaceAccount) hasSeparateIndex() bool {
@@ -77,7 +85,7 @@ func (i *index) runCompactionWrite(write func() error) error {
 	if i.space.measure().compactionBytes <= 0 {
 		return errCompactionLacksSpace
 	}
-	if err := write(); !isResourceExhausted(err) {
+	if err := i.space.retryWithHeadroom(write); !isResourceExhausted(err) {
 		return err
 	}
 	return errCompactionLacksSpace

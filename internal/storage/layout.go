@@ -22,6 +22,7 @@ const (
 	lockName            = "lock"
 	walName             = "wal"
 	reserveName         = "reserve"
+	headroomName        = "headroom"
 	logDirectoryName    = "log"
 	blobDirectoryName   = "blobs"
 	indexDirectoryName  = "index"

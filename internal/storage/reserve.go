@@ -14,6 +14,7 @@ import (
 // contents and is never synced. Its errors are ignored: without it, background writes wait for free space.
 type reserveFile struct {
 	*environment
+	path      string
 	sizeBytes atomic.Int64
 	// isUnsupported is set if the filesystem has no fallocate.
 	isUnsupported atomic.Bool
@@ -61,18 +62,29 @@ func (r *reserveFile) openFileLocked() error {
 	if r.file != nil {
 		return nil
 	}
-	file, err := r.fs.OpenReadWrite(r.paths.getPath(reserveName), vfs.WriteCategoryUnspecified)
+	file, err := r.fs.OpenReadWrite(r.path, vfs.WriteCategoryUnspecified)
 	if err == nil {
 		r.file = file
 	}
 	return err
 }
 
+// getNextHeadroomSize is getNextSize for the file that holds the headroom of the index. It grows only into space that the
+// ordinary writes have left for it, and so never into that of a running compaction.
+func (r *reserveFile) getNextHeadroomSize(estimate spaceEstimate) int64 {
+	size, step := r.sizeBytes.Load(), r.options.tuning.reserveStepBytes
+	target := estimate.ownHeadroomBytes / step * step
+	if r.isUnsupported.Load() || size > target && size <= target+target/8 || size <= target && estimate.indexFreeBytes <= 0 {
+		return size
+	}
+	return target
+}
+
 // adjustSize reports whether the size has changed.
-func (r *reserveFile) adjustSize(estimate spaceEstimate) bool {
+func (r *reserveFile) adjustSize(getNextSize func(spaceEstimate) int64, estimate spaceEstimate) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	size, nextSize := r.sizeBytes.Load(), r.getNextSize(estimate)
+	size, nextSize := r.sizeBytes.Load(), getNextSize(estimate)
 	if nextSize == size || r.openFileLocked() != nil {
 		return false
 	}

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"ringstore/internal/testing/testutil"
 )
@@ -24,5 +25,20 @@ func TestTombstonesOfALargeIndexOnAFilesystemThatWasFilledOnce(t *testing.T) {
 		}))
 	}
 	requireWritesResume(t, filesystem, device)
-	testutil.ExpectFailure(t, "tombstones exhaust the reserve file before the index can be compacted", errors.Is(err, ErrNoSpace))
+	testutil.RequireNoError(t, err)
+}
+
+func TestReserveFilePaysForSegmentsOfDeviceWithoutHeadroom(t *testing.T) {
+	filesystem := newFaultFS()
+	options := buildOneSegmentOptions(filesystem)
+	options.tuning.walBytes, options.tuning.sealDelay = 256<<10, time.Hour
+	device := openDevice(t, options)
+	defer device.Close()
+	storeValues(t, device, 8)
+	testutil.RequireNoError(t, device.log.writeBehind())
+	device.space.adjustReserve()
+	filesystem.runLocked(func() { filesystem.capacityBytes = filesystem.countUsedBytes() })
+	storeValues(t, device, 2)
+	notify(device.log.writeBehindSignal)
+	testutil.RequireNoError(t, waitUntil("the ring is empty", func() bool { return device.wal.getUsedBytes() == 0 }))
 }

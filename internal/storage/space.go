@@ -24,7 +24,10 @@ const (
 type spaceAccount struct {
 	*environment
 	segments *segmentTable
-	reserve  reserveFile
+	// headroom is in the filesystem of the index. Only it pays for compactions.
+	reserve, headroom reserveFile
+	// hasOneFilesystem means that the space of headroom also serves the segments. Only Open sets it.
+	hasOneFilesystem bool
 	// reservedBytes belongs to admitted writes that no other counter includes yet.
 	reservedBytes  atomic.Int64
 	blobFileBytes  atomic.Int64
@@ -51,8 +54,8 @@ type spaceAccount struct {
 	// sampled is nil unless a sample is in progress, whose end closes it.
 	sampled chan struct{}
 	// idleSequence is the Status.Sequence of the latest sample for a Status, or 0 if the device has been full since.
-	idleSequence uint64
-	share        indexShare
+	idleSequence     uint64
+	share, fileShare indexShare
 	// fullSignal follows each estimate without free space.
 	fullSignal chan struct{}
 }
@@ -66,6 +69,8 @@ type spaceEstimate struct {
 	indexFreeBytes, indexReserveBytes int64
 	// pooledIndexBytes is the size of the tables and write buffers of all indexes in that filesystem.
 	pooledIndexBytes int64
+	// ownHeadroomBytes is the part of the headroom that belongs to the tables of this index.
+	ownHeadroomBytes int64
 	// compactionBytes is what compactions of the index may still write.
 	compactionBytes  int64
 	hasSeparateIndex bool
@@ -126,15 +131,23 @@ func (s *spaceAccount) estimateLocked(isNewSample bool) spaceEstimate {
 	if isNewSample {
 		s.segments.deviceBytes.Store(estimate.totalBytes)
 	}
-	if isNewSample && (estimate.isUnderPressure() || s.reserve.getNextSize(estimate) != estimate.reserveFileBytes) {
+	if isNewSample && (estimate.isUnderPressure() || s.reserve.getNextSize(estimate) != estimate.reserveFileBytes ||
+		s.headroom.getNextHeadroomSize(estimate) != s.headroom.sizeBytes.Load()) {
 		s.segments.notifyChange()
 	}
 	return estimate
 }
 
+func (s *spaceAccount) loadHeadroom() {
+	s.headroom.load()
+	deviceID, deviceErr := s.readFilesystemID(s.options.Directory)
+	indexID, indexErr := s.readFilesystemID(s.options.IndexDirectory)
+	s.hasOneFilesystem = deviceErr == nil && indexErr == nil && deviceID == indexID
+}
+
 // adjustReserve refills the reserve file as far as the free space allows.
 func (s *spaceAccount) adjustReserve() {
-	if s.reserve.adjustSize(s.measure()) {
+	if s.reserve.adjustSize(s.reserve.getNextSize, s.measure()) || s.headroom.adjustSize(s.headroom.getNextHeadroomSize, s.measure()) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.sampleTime = time.Time{}
@@ -213,11 +226,23 @@ func (s *spaceAccount) retryWhileExhausted(write func() error) error {
 	}
 }
 
+// retryWithHeadroom releases as much of the headroom file as write needs, and does not wait.
+func (s *spaceAccount) retryWithHeadroom(write func() error) error {
+	err := write()
+	for storageerr.IsOutOfSpace(err) && s.headroom.releaseStep() {
+		err = write()
+	}
+	return err
+}
+
 // retryWithReserve is retryWhileExhausted for a write that the freeing of space depends on. It first
 // releases as much of the reserve file as write needs.
 func (s *spaceAccount) retryWithReserve(write func() error) error {
 	return s.retryWhileExhausted(func() error {
 		err := write()
+		if storageerr.IsOutOfSpace(err) && s.hasOneFilesystem {
+			err = s.retryWithHeadroom(write)
+		}
 		for storageerr.IsOutOfSpace(err) && s.reserve.releaseStep() {
 			s.recordOutOfSpace()
 			err = write()

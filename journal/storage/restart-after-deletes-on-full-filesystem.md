@@ -26,3 +26,6 @@ With 1,024 partitions a restart writes 260 to 520 KB of promises and activations
 a larger ring would have to grow with the number of replicas. A fix must overwrite that state in place, which is a new storage format. The delay was not kept, because it slows those recoveries.
 
 **Tests.** `TestDefaultRingHoldsDocumentedCommitsAndStarts`, `TestElectionsCommitAfterDeletesHaveUsedTheirShare`, which also shows the limit, and `TestReadsResumeAfterRestartWithExhaustedReserve`.
+
+**No fix for deletes.** A delete is acknowledged only once its tombstone is durable, and the index cannot be rewritten in place. If every freed block goes to the other program,
+a device has only the blocks that it already owns, and any fixed number of them ends. The [headroom file](tombstones-exhausted-the-reserve.md) does not change that.

@@ -26,6 +26,7 @@ var damagedDiskGroups = []mutationGroup{
 		{"indexes-share-headroom", "storage", "updateBytes", "s.totalBytes == nil", "true"},
 		{"late-blob-file-is-moved", "storage", "applyFrame", "a.blobFiles.hasNewFiles.Store(true)", ""},
 		{"ring-write-names-its-drive", "storage", "writeAndSync", "runWrite(w.getPath(),", "runWrite(w.options.Directory,"},
+		{"headroom-pays-for-compactions", "storage", "runCompactionWrite", "i.space.retryWithHeadroom(write)", "write()"},
 		{"probe-writes-other-drive", "storage", "runProbes", "d.checkProbe(d.writeProbeFile())", ""},
 		{"probe-reads-index-drive", "storage", "runProbes", "d.checkProbe(d.probeIndex())", ""},
 		{"probe-compares-identity", "storage", "probeIdentity", "stored != expected", "stored != expected && false"},
