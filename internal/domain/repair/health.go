@@ -53,13 +53,17 @@ type Object struct {
 	Err error
 	// unreadable is object.References.Unreadable.
 	unreadable []blob.ID
+	// IsPartial means that another part of the object follows. See Inspector.WithPartialObjects.
+	IsPartial bool
+	// partialHealth is the worst Health of the earlier parts after their visits.
+	partialHealth Health
 }
 
 // ComputeHealth returns the Health of the worst blob.
 func (o *Object) ComputeHealth(m *catalog.Map) Health {
-	health := Complete
+	health := o.partialHealth
 	if o.Err != nil {
-		health = Unavailable
+		health = max(health, Unavailable)
 	}
 	for _, status := range o.Blobs {
 		health = max(health, computeBlobHealth(m, status))

@@ -26,6 +26,10 @@ func (i *Inspector) CopyPage(
 		if skipsSmall && len(objects) == len(entries) && sumSizes(references) <= maxSmallPartitionSize {
 			break
 		}
+		if len(references) > 2*maxBatchBlobCount {
+			// InspectPage divides such an object.
+			return "", copyCount, false
+		}
 		skipsSmall = false
 		statuses, isEstimated := i.blobs.EstimateMove(placement, references, surveyTimeout)
 		if !isEstimated {

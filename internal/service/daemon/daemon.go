@@ -85,7 +85,8 @@ func Start(environment catalog.Environment, options Options) *Daemon {
 	options.Logger, options.Roles = cmp.Or(options.Logger, slog.Default()), slices.Compact(slices.Sorted(slices.Values(options.Roles)))
 	stack := client.NewStack(environment)
 	stack.Blobs.LocalNode = options.Node
-	c := clients{environment: environment, blobs: stack.Blobs, records: stack.Records, inspector: stack.Inspector.WithUndecidedKeys()}
+	inspector := stack.Inspector.WithUndecidedKeys().WithPartialObjects()
+	c := clients{environment: environment, blobs: stack.Blobs, records: stack.Records, inspector: inspector}
 	c.firstTickAt = environment.Runtime.Now().Add(-sched.Jitter(environment.Runtime, tickInterval))
 	c.leases = &leaseHolder{
 		runtime: environment.Runtime, issuer: options.Controller, name: strings.Join(options.Roles, ","),

@@ -77,8 +77,12 @@ func (r *repairRole) makeFilteringRepairer(
 		if err != nil {
 			r.options.Logger.Info("repair is incomplete and will be repeated", "partition", placement.Partition, "error", err)
 		}
-		inspectedObjectCounter.WithLabelValues(r.policy.String()).Add(float64(len(objects)))
 		repairedCopyCounter.WithLabelValues(r.policy.String()).Add(float64(copyCount))
+		if len(objects) == 1 && objects[0].IsPartial {
+			// The last part has the health of the whole object.
+			return
+		}
+		inspectedObjectCounter.WithLabelValues(r.policy.String()).Add(float64(len(objects)))
 		m := r.environment.Maps.Current()
 		for _, inspected := range objects {
 			health := inspected.ComputeHealth(m)

@@ -69,7 +69,7 @@ func (c *usageCache) fetchUsages(buckets []*catalog.Bucket) (usages []listing.Us
 	for index, bucket := range buckets {
 		group.Go(func() (err error) {
 			if ctx.Err() != nil {
-				return nil
+				return ctx.Err() // Wait returns the earlier failure.
 			}
 			usages[index], err = c.listings.GetUsage(bucket.ID)
 			if rpc.GetCode(err) == rpc.CodeNotFound {

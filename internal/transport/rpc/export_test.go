@@ -37,7 +37,7 @@ func (e *Endpoint) HasReservedCapacity() bool {
 	return e.handlerCount.Load() != 0 || e.requestBytes.Load() != 0
 }
 
-const MaxAbandonedCount, MaxWaitingCount = maxAbandonedCount, maxWaitingCount
+const MaxAbandonedCount, MaxWaitingCount, MaxLaggingCount = maxAbandonedCount, maxWaitingCount, maxLaggingCount
 
 type QueueCounts struct{ Running, Abandoned, Waiting int }
 

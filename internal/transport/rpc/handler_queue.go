@@ -10,6 +10,8 @@ import (
 const (
 	// maxWaitingCount bounds the requests that have not started.
 	maxWaitingCount = 4096
+	// maxLaggingCount replaces it once a request has expired in the queue, which further ones would then probably do too.
+	maxLaggingCount = 64
 	// maxAbandonedCount is the number of handlers that run past their deadlines, from which no further one starts. A caller
 	// repeats a request after its timeout, so the attempts would otherwise accumulate.
 	maxAbandonedCount = 64
@@ -17,7 +19,11 @@ const (
 	maxAbandonedAsyncCount = 1024
 )
 
-var errDeadlineBeforeStart = Errorf(CodeUnreachable, "deadline passed before the handler started")
+var (
+	errDeadlineBeforeStart = Errorf(CodeUnreachable, "deadline passed before the handler started")
+	// After CodeUnreachable the caller uses another device.
+	errLaggingQueue = Errorf(CodeUnreachable, "earlier requests of this method have expired in the queue of the device")
+)
 
 // queueKey separates the requests of one method, so that a hung disk or the daemons delay no other device or role.
 type queueKey struct {
@@ -35,6 +41,8 @@ type handlerQueue struct {
 	schedule sweepSchedule
 	// abandonedCount counts the elements of running with isAbandoned.
 	abandonedCount int
+	// isLagging means that a waiting request has expired, and that none has started without a wait since.
+	isLagging bool
 }
 
 // queuedRequest is the state of a request in a handlerQueue.
@@ -93,8 +101,12 @@ func (h *Handler) serveInOrder(r *queuedRequest) {
 	switch {
 	case q.waiting.length == 0 && q.hasCapacityLocked():
 		q.addRunningLocked(r)
+		q.isLagging = false
 		q.mutex.Unlock()
 		h.serve(r.caller, r.request, r.responder)
+	case q.isLagging && q.waiting.length >= maxLaggingCount:
+		q.mutex.Unlock()
+		r.responder.respond(nil, errLaggingQueue)
 	case q.waiting.length < maxWaitingCount:
 		q.waiting.push(r)
 		q.mutex.Unlock()
@@ -136,7 +148,7 @@ func (r *queuedRequest) leaveQueue() {
 	for q.waiting.length > 0 && q.hasCapacityLocked() {
 		next := q.waiting.pop()
 		if next.deadline <= getInstant() {
-			next.dropExpired()
+			q.dropExpiredLocked(next)
 			continue
 		}
 		q.addRunningLocked(next)
@@ -144,8 +156,9 @@ func (r *queuedRequest) leaveQueue() {
 	}
 }
 
-// dropExpired responds on another goroutine, so the caller may hold locks.
-func (r *queuedRequest) dropExpired() {
+// dropExpiredLocked responds on another goroutine.
+func (q *handlerQueue) dropExpiredLocked(r *queuedRequest) {
+	q.isLagging = true
 	r.endpoint.executor.submit(jobFunc(func() { r.responder.respond(nil, errDeadlineBeforeStart) }))
 }
 
@@ -167,7 +180,7 @@ func (q *handlerQueue) sweep(now instant, _ bool) {
 	}
 	for range q.waiting.length {
 		if r := q.waiting.pop(); isExpired(r) {
-			r.dropExpired()
+			q.dropExpiredLocked(r)
 		} else {
 			q.waiting.push(r)
 		}

@@ -135,6 +135,20 @@ func TestWaitingRequestsAreBounded(t *testing.T) {
 	}()
 }
 
+func TestQueueIsShortAfterAnExpiry(t *testing.T) {
+	server := newFixture(t).startBlockingServer(rpc.SupportedClusterVersion)
+	sendNumber(server.Endpoint, serialMethod, 1, time.Minute)
+	server.requireStart(t, 1)
+	sendNumber(server.Endpoint, serialMethod, 2, 2*time.Second)
+	waitForCounts(t, server, &serialMethod.Descriptor, rpc.QueueCounts{Running: 1, Waiting: 1})
+	waitForCounts(t, server, &serialMethod.Descriptor, rpc.QueueCounts{Running: 1})
+	for range rpc.MaxLaggingCount {
+		sendNumber(server.Endpoint, serialMethod, 3, time.Minute)
+	}
+	waitForCounts(t, server, &serialMethod.Descriptor, rpc.QueueCounts{Running: 1, Waiting: rpc.MaxLaggingCount})
+	requireCode(t, <-sendNumber(server.Endpoint, serialMethod, 4, testTimeout), rpc.CodeUnreachable)
+}
+
 // A process of an earlier release closes the connection after a header with a timeout.
 func TestEarlierReleaseReceivesNoTimeout(t *testing.T) {
 	f := newFixture(t)

@@ -1,0 +1,29 @@
+package mutation_test
+
+var requestBoundGroups = []mutationGroup{
+	{[]string{"internal/transport/rpc"}, []mutation{
+		{"request-carries-timeout", "transport/rpc", "fillBatch", "frame.timeoutUnits = encodeTimeout(outgoing.deadline - now)", ""},
+		{"earlier-release-gets-no-timeout", "transport/rpc", "fillBatch", "c.socket.peerVersion", "c.endpoint.supportedVersion"},
+		{"abandoned-handlers-are-bounded", "transport/rpc", "hasCapacityLocked", "q.abandonedCount < abandonedLimit", "abandonedLimit > 0"},
+		{"lagging-queue-is-short", "transport/rpc", "dropExpiredLocked", "q.isLagging = true", ""},
+	}},
+	{[]string{"internal/replication/register"}, []mutation{
+		{"slow-device-offers-partitions", "replication/register", "offerPartitionsOfSlowDevices", "c.offerToFasterPrimary()", ""},
+		{"slow-device-gets-no-offer", "replication/register", "offerToFasterPrimary", "!status.IsSlow", "status != nil"},
+	}},
+	{[]string{"internal/cluster/ratelimit"}, []mutation{
+		{"bandwidth-debt-is-bounded", "cluster/ratelimit", "reserveBytes", "!runtime.Now().Before(opensAt)", "true"},
+	}},
+	{[]string{"internal/domain/object"}, []mutation{
+		{"unavailable-deletions-end", "domain/object", "DeleteMany", "hasFailed.Store(true)", ""},
+	}},
+	{[]string{"internal/service/s3"}, []mutation{
+		{"bulk-deletes-are-admitted", "service/s3", "runDeletions", "len(deletions) > 1", "false"},
+		{"usage-is-current-at-end-of-body", "service/s3", "compareUsage", "time.Now()", "q.target.request.startedAt"},
+		{"usage-wait-ends-with-client", "service/s3", "waitForUsage", "err = checkClient()", ""},
+		{"pacing-is-no-silence", "service/s3", "waitForBandwidth", "defer r.exchange.RecordServerDelay()", ""},
+		{"completion-has-no-error-in-200", "service/s3", "runCompletion", "err != nil && r.isKeptAlive", "false"},
+	}},
+}
+
+func init() { groups = append(groups, requestBoundGroups...) }
