@@ -23,6 +23,9 @@ A modelled stall of 1.5 s at 70% of the capacity now causes no refusal. A backlo
 
 **Not fixed.** The first 512 requests of a burst reach the nodes at once, because a gateway cannot know yet whether they are slow or saturated. `TestLatencyOfAdmittedRequestsInOverload` is expected to fail.
 
+**Failed attempt.** A build applied the limit from 128 requests, and refused every request after 2.5 s of waiting. That test then passed, but a closed loop of slow requests
+got 1,584 refusals, and a sole tenant on nodes with spare capacity waited 2.4 s for requests of 200 ms. Any fixed number only moves the symptom to slower nodes.
+
 ## Small reads
 
 `NODE_COUNT=12 PARTITION_COUNT=64 COLD_SHARE=0 KEY_COUNT=30000 benchmarks/harddisk.sh quiet-tenant`, alternately on a busy machine. The quiet tenant alone had a p99 of 12 to 26 ms.

@@ -67,6 +67,8 @@ type Inspector struct {
 	readOptions register.ReadOptions
 	// followsAnchors attributes an anchored blob to its object. Otherwise it belongs to its anchor, which is an Object too.
 	followsAnchors bool
+	// splitsObjects is set by WithPartialObjects.
+	splitsObjects bool
 }
 
 // NewInspector returns an Inspector that starts no task while it is idle.
@@ -163,7 +165,7 @@ func (i *Inspector) selectLiveObjects(entries []register.Entry) []register.Entry
 
 func (i *Inspector) inspectEntries(placement ring.Placement, entries []register.Entry, depth Depth, visit func([]Object)) error {
 	for len(entries) > 0 {
-		objects, err := i.inspectPrefix(placement, entries, depth, maxReinspectionCount)
+		objects, err := i.inspectPrefix(placement, entries, depth, visit, maxReinspectionCount)
 		if err != nil {
 			return err
 		}
@@ -199,20 +201,22 @@ func checkPlacementsAreCurrent(m *catalog.Map, placement ring.Placement, objects
 // inspectPrefix returns the objects of the first entries, at least one. A manifest or page may be unreadable only because a write
 // has replaced it, and replicas may be missing only because a transition has. So such an object is inspected again with its later
 // record, up to retryCount times.
-func (i *Inspector) inspectPrefix(placement ring.Placement, entries []register.Entry, depth Depth, retryCount int) ([]Object, error) {
+func (i *Inspector) inspectPrefix(
+	placement ring.Placement, entries []register.Entry, depth Depth, visit func([]Object), retryCount int,
+) ([]Object, error) {
 	objects, references := i.listPrefix(entries)
-	statuses := i.surveyBlobs(placement, references, blob.SurveyOptions(depth))
-	for _, status := range statuses {
-		i.blobs.ProbeCorruptExtents(status)
+	references, err := i.visitParts(placement, &objects[len(objects)-1], references, depth, visit)
+	if err != nil {
+		return nil, err
 	}
-	distributeStatuses(objects, statuses)
+	distributeStatuses(objects, i.inspectBlobs(placement, references, depth))
 	latest, err := i.dropRetiredBlobs(placement.Partition, objects)
 	for index, inspected := range objects {
 		entry, isRead := latest[inspected.Key]
 		if !isRead || inspected.Err == nil || entry.Record.GetVersion() == inspected.Record.GetVersion() || retryCount == 0 {
 			continue
 		}
-		replaced, err := i.inspectPrefix(placement, []register.Entry{entry}, depth, retryCount-1)
+		replaced, err := i.inspectPrefix(placement, []register.Entry{entry}, depth, visit, retryCount-1)
 		if err != nil {
 			return nil, err
 		}
@@ -249,6 +253,7 @@ func (i *Inspector) listPrefix(entries []register.Entry) (objects []Object, refe
 		objects = append(objects, Object{
 			Key: entry.Key, Record: entry.Record, Blobs: make([]*blob.Status, len(listed.Blobs)), Err: err, unreadable: listed.Unreadable,
 		})
+		references = slices.Grow(references, len(listed.Blobs))
 		for _, ref := range listed.Blobs {
 			references, size = append(references, blob.Reference{Owner: entry.Key, Ref: ref}), size+ref.Size
 		}

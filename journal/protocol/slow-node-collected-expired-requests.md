@@ -1,0 +1,26 @@
+# A slow node collected requests whose callers had timed out
+
+**Found by** a model tester, after three nodes had run out of memory on [240 machines](../measurements/240-full-nodes.md). With 2% of a core and no client,
+one node of 14 held 13,000 requests during a repair, and the moves stopped.
+
+**Cause.** A request had no deadline at its server, so each retry added to the attempts that had timed out. Hundreds of runnable scans then starved the committer,
+and every handler that waits for a commit accumulated. The existing bounds applied only while all 64 read calls of the disk were taken.
+
+**Fix.** A frame carries its remaining timeout, and the transport has a [queue](../../docs/transport.md#request-queues) for each method, device and role.
+It drops what expires, starts nothing while 64 handlers run past their deadlines, and limits the scans, inventories and puts of repair. New reads wait once the lookups of a commit have taken 250 ms.
+
+Each row is one run of 200 s on an oversubscribed host.
+
+| Build | Requests at the end | Moves in the last minute |
+|---|---|---|
+| Deadlines, and 64 abandoned handlers. The committer still waited behind scans and puts | 1,562 | 12 |
+| Also fewer scans and puts, and the pause of reads. Most requests now waited until they expired | 1,629 and 2,060 | 3 and 211 |
+| **Also a queue of 64 once a request has expired in it** | 331 | 119 |
+
+In the last run the node's resident size still grew, from 271 to 324 MiB in that minute, beside 257 MiB at a healthy node. The run with client load on 48 nodes was not made.
+
+**Rejected.** One limit of running handlers for every method: a hung disk, or a partition without a quorum, would take it from all others, and nested calls could block each other.
+
+**Cost.** Each request takes two more mutexes. The header uses 12 spare bits, once both sides support cluster version 5.
+
+**Tests.** `TestExpiredRequestNeverStarts`, `TestAbandonedHandlersDelayOnlyTheirQueue`, `TestQueueIsShortAfterAnExpiry`, `TestSlowLookupsOfAFramePauseNewReads`.
