@@ -121,6 +121,8 @@ func testBulkDeletesAreAdmitted(f *fixture) {
 }
 
 func testFFmpegDelete(f *fixture) {
+	// The PUT of another client would overtake a write of ffmpeg that arrives directly after it.
+	time.Sleep(clientTimeout)
 	delayed, closed := *f, make(chan struct{})
 	delayed.dependencies.Catalog = delayedCatalog{f.dependencies.Catalog, func() { <-closed }}
 	delayed.startServer(ServerOptions{})
