@@ -89,12 +89,15 @@ func testNotificationRules(f *fixture) {
 	f.putNotificationRules().expect("200")
 	checkEqual(f, "events without rules", f.send("GET", "?notification", "").expect("200").joinElements("Event"), "")
 	f.putNotificationRules(topic).expect("200")
-	f.administer(controlapi.AdminChange{PutTarget: &catalog.Target{
-		Name: "own", Tenants: []catalog.TenantID{other.key.Tenant}, MaxBacklog: 100, BatchSize: 2,
-		Credential: (&notification.Address{WebhookURL: f.endpoint}).MakeCredential(),
-	}})
+	setTenant := func(tenant catalog.TenantID) {
+		id := f.dependencies.Catalog.Current().FindTargetByName("own").ID
+		f.administer(controlapi.AdminChange{PutTarget: &catalog.Target{
+			ID: id, Name: "own", Tenants: []catalog.TenantID{tenant}, MaxBacklog: 100, BatchSize: 2,
+		}})
+	}
+	setTenant(other.key.Tenant)
 	checkEqual(f, "events of a former tenant", f.send("GET", "?notification", "").expect("200").joinElements("Event"), "")
-	f.addWebhook("own")
+	setTenant(f.key.Tenant)
 	f.send("GET", "?notification", "").expect("200", topic)
 	f.administer(controlapi.AdminChange{RemoveTarget: "own"})
 	checkEqual(f, "events without a target", f.send("GET", "?notification", "").expect("200").joinElements("Event"), "")
