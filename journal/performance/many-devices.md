@@ -84,6 +84,7 @@ periods and loads of the machine. The largest remaining part is the encryption a
 
 The three scenarios of the brief passed with 14 nodes of 24 devices. `paused-transition` did not: it found no violation, but 1,436 copies in place of 720 were left at
 its timeout of 148 s, although one device per node collects them in 30 s. A node plans the removals of one device at a time, and that scenario delays each plan by 5 s, so
-one pass over 24 devices takes 120 s. That is the likely cause, and was not confirmed by a run.
+one pass over 24 devices takes 120 s. With several devices the scenario now restarts its daemons without that delay, once the held requests have been sent.
+One run with 14 nodes of 24 devices then passed with the same timeouts, and collected the copies in about 105 s on a busy machine. The default case is unchanged.
 
 A device with under a tenth of its space free still samples it ten times a second, because each sample wakes the flusher, which takes the next.

@@ -75,7 +75,7 @@ violation.`
 		flags.DurationVar(&options.Duration, "duration", time.Minute, "time during which faults start")
 		flags.StringSliceVar(&options.Procedures, "procedures", scenario.ListProcedures(),
 			"comma-separated `NAMES` of the operator's procedures; if given, the run lasts until each has run, and '' selects none")
-	} else if s != scenario.PausedTransition {
+	} else {
 		flags.IntVar(&options.DeviceCount, "devices", 1, "number of devices of each node")
 	}
 	setScenarioAction(command, &options.Seed, &options.Rate, func(progress io.Writer) (*scenario.Report, error) {

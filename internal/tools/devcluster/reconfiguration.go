@@ -35,6 +35,16 @@ func (p *Process) SetDevices(names ...string) error {
 	return config.Save(p.cluster.getPath("config", p.Name+".toml"), file)
 }
 
+// ClearRemovalDelay restarts a daemon without its config.Daemon.RemovalDelayMilliseconds.
+func (p *Process) ClearRemovalDelay() error {
+	file := p.file.(*config.Daemon)
+	file.RemovalDelayMilliseconds = 0
+	if err := config.Save(p.cluster.getPath("config", p.Name+".toml"), file); err != nil {
+		return err
+	}
+	return p.Restart()
+}
+
 // Reload sends a node SIGHUP, and does not wait for the result.
 func (p *Process) Reload() error { return p.sendSignal(syscall.SIGHUP) }
 

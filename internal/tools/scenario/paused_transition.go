@@ -107,7 +107,15 @@ func (s *pausedTransition) resumeDaemons() error {
 		return errors.Join(s.kept.checkTransitioned(), s.overwritten.checkTransitioned())
 	})
 	s.logEvent("resumed the daemons: all %d remaining versions are GLACIER_IR", 2*transitionGroupSize)
-	return cmp.Or(err, s.runSteps(s.verifyObjects, s.waitForMoves, s.waitForCollection, s.waitForRepair))
+	return cmp.Or(err, s.runSteps(s.verifyObjects, s.clearRemovalDelay, s.waitForMoves, s.waitForCollection, s.waitForRepair))
+}
+
+// clearRemovalDelay follows the held requests. A node plans for one device at a time, so planDelay would add up over its devices.
+func (s *pausedTransition) clearRemovalDelay() error {
+	if s.options.DeviceCount <= 1 {
+		return nil
+	}
+	return signalDaemons(s.hosts, (*devcluster.Process).ClearRemovalDelay)
 }
 
 // waitForCollection requires that the replicas, and the fragments of the refused transitions, leave the disks.

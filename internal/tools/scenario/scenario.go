@@ -36,7 +36,7 @@ const (
 // Options configures one run.
 type Options struct {
 	NodeCount int
-	// DeviceCount is the number of devices of each node. Chaos and PausedTransition need 1, for which 0 stands.
+	// DeviceCount is the number of devices of each node. Chaos needs 1, for which 0 stands.
 	DeviceCount int
 	// PartitionCount and ObjectCount are 0 for counts that suit NodeCount.
 	PartitionCount, ObjectCount int
