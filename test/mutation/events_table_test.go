@@ -13,6 +13,8 @@ var eventGroups = []mutationGroup{
 		{"failed-append-is-repeated", "domain/stream", "runSender", "continue", ""},
 		{"head-waits-for-consumer", "domain/stream", "deliverWindow", "return len(group) > 0", "return false"},
 		{"discarded-events-extend-gap", "domain/stream", "advanceHead", "if isDiscarded {", "if false {"},
+		{"delivered-events-are-no-backlog", "domain/stream", "discardFromWindow", "d.current == nil ||", "d.current == nil || true ||"},
+		{"window-discards-extend-gap", "domain/stream", "discardFromWindow", "if len(discarded) > 0 {", "if false {"},
 		{"full-queue-frees-checkpoints", "domain/stream", "commitSegments", "q.runtime.Now().Sub(q.fullSince) >= spaceTimeout", "false"},
 		{"rebuild-extends-gap", "domain/stream", "countRebuilds", "order.IsFinished", "false"},
 		{"backlog-needs-permitted-tenant", "domain/stream", "loadWindow", " && target.PermitsTenant(bucket.Tenant)", ""},
@@ -26,6 +28,7 @@ var eventGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/notification"}, []mutation{
 		{"webhook-follows-no-redirect", "service/notification", "newWebhook", "http.ErrUseLastResponse", "nil"},
+		{"sequencer-has-bucket-prefix", "service/notification", "makeRecord", "if bucket.HasSequencerPrefix {", "if false {"},
 		{"webhook-needs-success", "service/notification", "postMessage", "response.StatusCode/100 != 2", "false"},
 		{"jetstream-needs-acknowledgment", "service/notification", "publishMessages", "case err = <-futures", "case <-futures"},
 		{"gap-omits-foreign-buckets", "service/notification", "encodeGap", "target.PermitsTenant(bucket.Tenant)", "true"},
