@@ -8,9 +8,16 @@ var verdictGroups = []mutationGroup{
 		{"verdict-reserved-device", "service/admin", "isDeviceStopping", "slices.Contains(j.reservedDevices, id)", "false"},
 		{"verdict-needs-redundancy", "cluster/controlapi", "UpdateDrainVerdicts", "isRedundant && ", "(isRedundant || true) && "},
 		{"verdict-undrained-device", "service/admin", "listUndrainedDevices", "device.IsDraining() && ", "false && "},
+		{"verdict-unlisted-holder", "service/admin", "listUnlistedHolders", "held >= 0", "held >= len(placements)"},
 		{"verdict-silent-voter", "service/admin", "addLostQuorums", "case partition.isUndecided():", "case false:"},
 		{"verdict-required-zone", "service/admin", "assessDomains", "> policy.FaultTolerance()", "> policy.QuorumSize()"},
 		{"declared-loss-intact-quorum", "service/admin", "makeLossPlan", "len(withoutQuorum) > 0", "false"},
+	}},
+	{[]string{"internal/domain/listing"}, []mutation{
+		{"stop-waits-for-progress", "domain/listing", "drainSessions", "drain(sessions[index]) == nil", "drain(sessions[index]) != nil"},
+		{"stop-flushes-remainder", "domain/listing", "FinishDrain", "!session.needsFlush()", "true"},
+		{"stop-fails-unlisted-write", "domain/listing", "releaseUnlistedLocked", "f.isStopping", "false"},
+		{"handoff-requests-coordinator", "replication/register", "reportChanges", "if needsCheckpoint && (", "if !needsCheckpoint || ("},
 	}},
 	{[]string{"internal/service/node"}, []mutation{
 		{"reservation-counts-suspension", "service/node", "readBootClock", ".BootNow()", ".Now()"},

@@ -96,6 +96,8 @@ type Feeder struct {
 	callbacks                []func()
 	isTimerRunning, isClosed bool
 	isFetchingMap            bool
+	// isStopping means that no client is answered with success before a shard has its change.
+	isStopping bool
 }
 
 var _ register.Feed = (*Feeder)(nil)
@@ -106,6 +108,22 @@ func NewFeeder(environment catalog.Environment, router register.Router, records 
 		caller: caller{environment, router}, recordReader: recordReader{records: records, summarize: object.Summarize},
 		announcements: map[catalog.Key]*announcement{},
 		sources:       map[ring.PartitionID]*source{}, streams: map[shardKey]*stream{}, unreadKeys: map[catalog.Key]struct{}{},
+	}
+}
+
+// BeginStop makes the writes to a failed shard fail. If the whole cluster stops, no Feeder would send their changes before the
+// first pages after its start.
+func (f *Feeder) BeginStop() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isStopping = true
+}
+
+// WaitUntilEmpty waits at most drainTimeout until all changes are durable in the index. A stopping node keeps voting meanwhile,
+// because the shards that hold its changes may be stopping too, and need a quorum for their last commits.
+func (f *Feeder) WaitUntilEmpty() {
+	for deadline := f.makeDeadline(drainTimeout); f.Backlog() > 0 && f.Runtime.Now().Before(deadline); {
+		f.Runtime.Sleep(timerInterval)
 	}
 }
 

@@ -11,7 +11,9 @@ const maxShardBacklogBytes = maxMemtableBytes / 2
 
 // releaseUnlistedLocked answers the client of a change that the shard of s has not acknowledged, and adds it to the backlog of s.
 func (f *Feeder) releaseUnlistedLocked(s *stream, unlisted *change) {
-	if unlisted.done != nil {
+	if done := unlisted.done; done != nil && f.isStopping {
+		f.callbacks, unlisted.done = append(f.callbacks, func() { done(true) }), nil
+	} else if done != nil {
 		unlisted.backlogStream, unlisted.backlogBytes = s, table.ItemOverhead+len(unlisted.name)+len(unlisted.value)
 		s.backlogBytes += unlisted.backlogBytes
 		f.releaseClientLocked(unlisted)

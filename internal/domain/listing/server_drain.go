@@ -1,31 +1,59 @@
 package listing
 
 import (
+	"slices"
+	"sync/atomic"
+	"time"
+
 	"ringstore/internal/base/sched"
 	"ringstore/internal/domain/listing/table"
 	"ringstore/internal/transport/rpc"
 )
 
-// drainTimeout is below maxClientDelay, so that the writes that wait meanwhile still reach the next coordinator.
+// drainTimeout is below maxClientDelay, so that the writes that wait for a stalled Drain still reach the next coordinator.
 const drainTimeout = feedTimeout
 
 // Drain permanently refuses updates, and commits those that the sessions have acknowledged. A node that stops calls it
-// before it gives up its ballots, because it may exit before the next sessions ask for a handover.
+// before it gives up its ballots, because it may exit before the next sessions ask for a handover, and all other primaries may
+// be stopping too. It returns early only if no session has finished for drainTimeout.
 func (s *Server) Drain() {
 	s.isDraining.Store(true)
-	var sessions []*shard
+	s.drainSessions(s.listSessions(), drainTimeout, (*shard).drainUpdates)
+}
+
+// FinishDrain follows Drain and the end of the node's ballots. It makes the next coordinators commit what Drain could not.
+// It returns early only if no session has finished for maxClientDelay, which is a failure of their partitions.
+func (s *Server) FinishDrain() {
+	unflushed := slices.DeleteFunc(s.listSessions(), func(session *shard) bool { return !session.needsFlush() })
+	s.drainSessions(unflushed, maxClientDelay, func(session *shard) error { return session.flushUpdates(s.makeDeadline(callTimeout)) })
+}
+
+func (s *Server) listSessions() (sessions []*shard) {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for element := s.recentShards.Front(); element != nil; element = element.Next() {
 		sessions = append(sessions, element.Value.(*shard))
 	}
-	s.mutex.Unlock()
+	return sessions
+}
+
+// drainSessions calls drain for each of sessions, and waits until all calls have ended or none has succeeded for idleTimeout.
+func (s *Server) drainSessions(sessions []*shard, idleTimeout time.Duration, drain func(*shard) error) {
 	var isDrained sched.Event
+	var deadline atomic.Pointer[time.Time]
+	deadline.Store(new(s.makeDeadline(idleTimeout)))
 	s.Runtime.Go(func() {
-		// After a failure the Feeders send the updates again.
-		sched.ForEach(s.Runtime, len(sessions), maxFanOut, func(index int) { _ = sessions[index].drainUpdates() })
+		sched.ForEach(s.Runtime, len(sessions), maxFanOut, func(index int) {
+			// After a failure the Feeders send the updates again.
+			if drain(sessions[index]) == nil {
+				deadline.Store(new(s.makeDeadline(idleTimeout)))
+			}
+		})
 		isDrained.Set()
 	})
-	isDrained.Wait(s.Runtime, s.makeDeadline(drainTimeout))
+	for isFinished := false; !isFinished && s.Runtime.Now().Before(*deadline.Load()); {
+		isFinished = isDrained.Wait(s.Runtime, *deadline.Load())
+	}
 }
 
 // drainUpdates commits the acknowledged updates. If the session or its ballot has ended, the next session takes them.
@@ -51,10 +79,14 @@ func (s *shard) commitAcknowledged() error {
 	}
 	s.mutex.Lock()
 	hints := s.listHintsLocked("", table.EndOfNames)
-	s.mutex.Unlock()
-	if len(hints) > 0 {
+	var delay time.Duration
+	for _, listed := range hints {
 		// Until then, a hint may answer the client of a record that is not chosen yet.
-		s.runtime.Sleep(maxHintAge)
+		delay = max(delay, s.hints.byName[listed.Name].receivedAt.Add(maxHintAge).Sub(s.runtime.Now()))
+	}
+	s.mutex.Unlock()
+	if delay > 0 {
+		s.runtime.Sleep(delay)
 	}
 	if err := s.readHinted(hints); err != nil {
 		return err

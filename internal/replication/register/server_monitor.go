@@ -111,21 +111,23 @@ func (s *Server) isReportDue(r *replica, m *catalog.Map, now time.Time) bool {
 
 // reportChanges requests a checkpoint. A replica that is not a primary first raises its floor to
 // the checkpoint that all primaries have committed. The monitor repeats a failed report.
-// A joint partition takes no checkpoint, but needs a coordinator, whose merge feeds the changes.
+// A partition that is joint or lacks a primary takes no checkpoint, but needs a coordinator, whose merge feeds the changes.
 func (s *Server) reportChanges(r *replica) {
 	m := s.environment.Maps.Current()
 	placement, _ := m.FindPlacement(r.partition)
-	if !placement.IsJoint() && !slices.Contains(placement.Primaries(), r.device.ID) {
+	needsCheckpoint := !placement.IsJoint()
+	if needsCheckpoint && !slices.Contains(placement.Primaries(), r.device.ID) {
 		checkpoint, err := s.client.FindCheckpoint(r.partition)
-		if err != nil || r.raiseFloor(checkpoint) != nil || !r.hasUnsettledChanges(m, s.environment.Runtime.Now()) {
+		needsCheckpoint = err == nil
+		if needsCheckpoint && (r.raiseFloor(checkpoint) != nil || !r.hasUnsettledChanges(m, s.environment.Runtime.Now())) {
 			return
 		}
 	}
-	observed, err := s.client.observePrimaries(m, placement, observeRequest{NeedsCheckpoint: !placement.IsJoint()},
+	observed, err := s.client.observePrimaries(m, placement, observeRequest{NeedsCheckpoint: needsCheckpoint},
 		s.environment.Runtime.Now().Add(callTimeout))
 	if err == nil && observed.Ballot.Device != r.device.ID {
 		r.recordBallot(observed.Ballot)
-		if !placement.IsJoint() {
+		if needsCheckpoint {
 			r.setNeedsCheckpoint(false)
 		}
 	}

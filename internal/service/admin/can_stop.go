@@ -88,16 +88,18 @@ type stopJudge struct {
 	isFull                 map[ring.DeviceID]bool
 }
 
-// JudgeStop judges each partition that lists a selected node. The Map of environment must be at least as new as status.
-// It follows the rules of package sched.
+// JudgeStop judges each partition that lists a selected node, or of which one holds copies. The Map of environment must be at least
+// as new as status. It follows the rules of package sched.
 func JudgeStop(
 	environment catalog.Environment, source SurveySource, status *controlapi.Status, selector StopSelector,
 ) (*StopVerdict, error) {
-	return computeStopVerdict(environment, source, status, selector, makeChangeInspector(client.NewStack(environment)))
+	stack := client.NewStack(environment)
+	return computeStopVerdict(environment, source, status, selector, makeChangeInspector(stack), makeCopyProber(stack))
 }
 
 func computeStopVerdict(
 	environment catalog.Environment, source SurveySource, status *controlapi.Status, selector StopSelector, inspect changeInspector,
+	mayHoldCopies copyProber,
 ) (*StopVerdict, error) {
 	j := stopJudge{
 		m: environment.Maps.Current(), isStopping: map[ring.NodeID]bool{}, isDoubtful: map[ring.NodeID]bool{},
@@ -113,14 +115,9 @@ func computeStopVerdict(
 		verdict.Nodes, j.isStopping[node.ID] = append(verdict.Nodes, node.Name), true
 	}
 	j.inspectNodes(environment, status)
-	var affected []ring.Placement
-	for placement := range j.m.AllPlacements() {
-		if slices.ContainsFunc(placement.Devices(), j.isDeviceStopping) {
-			affected = append(affected, placement)
-		}
-	}
+	var affected, unlisted []ring.Placement
 	var unavailable, unconfirmed []string
-	for batch := range slices.Chunk(affected, controlapi.MaxSurveyListLength) {
+	for batch := range slices.Chunk(slices.Collect(j.m.AllPlacements()), controlapi.MaxSurveyListLength) {
 		exchange := &controlapi.SurveyExchange{}
 		for _, placement := range batch {
 			exchange.Queries = append(exchange.Queries, placement.Partition)
@@ -130,6 +127,13 @@ func computeStopVerdict(
 			return nil, fmt.Errorf("fetch the surveys: %w", err)
 		}
 		for index, placement := range batch {
+			if !slices.ContainsFunc(placement.Devices(), j.isDeviceStopping) {
+				if !j.isConfirmed(placement, list.Surveys[index]) {
+					unlisted = append(unlisted, placement)
+				}
+				continue
+			}
+			affected = append(affected, placement)
 			if !j.staysAvailable(placement) {
 				unavailable = append(unavailable, placement.Partition.String())
 			} else if !j.isConfirmed(placement, list.Surveys[index]) {
@@ -147,6 +151,10 @@ func computeStopVerdict(
 		"wait for repair; `ringstore status` shows its progress")
 	r.addNames(HealthDegraded, "undrained", "draining devices whose copies are not verified elsewhere yet",
 		j.listUndrainedDevices(), "wait for `ringstore node progress NAME`")
+	if len(r.Findings) == 0 {
+		r.addNames(HealthDegraded, "unlisted_copies", "devices that may hold the only copies of an unconfirmed partition that they have left",
+			j.listUnlistedHolders(environment.Runtime, unlisted, mayHoldCopies), "wait for repair; `ringstore status` shows its progress")
+	}
 	verdict.CanStop, verdict.PartitionCount, verdict.Obstacles = len(r.Findings) == 0, len(affected), r.Findings
 	return verdict, nil
 }

@@ -18,6 +18,8 @@ type stopFixture struct {
 	m       *catalog.Map
 	surveys map[ring.PartitionID]controlapi.Survey
 	status  controlapi.Status
+	// holders have copies of every partition.
+	holders ring.List
 }
 
 func newStopFixture() *stopFixture {
@@ -58,7 +60,8 @@ func (f *stopFixture) listDevices() (hot, onlyCold ring.List) {
 
 func (f *stopFixture) judgeStop(selector StopSelector) (*StopVerdict, error) {
 	inspectNoChanges := func(ring.Placement, func(ring.DeviceID) bool) bool { return true }
-	return computeStopVerdict(catalog.Environment{Runtime: sched.System{}, Maps: f}, f, &f.status, selector, inspectNoChanges)
+	mayHoldCopies := func(_ ring.Placement, device ring.DeviceID) bool { return slices.Contains(f.holders, device) }
+	return computeStopVerdict(catalog.Environment{Runtime: sched.System{}, Maps: f}, f, &f.status, selector, inspectNoChanges, mayHoldCopies)
 }
 
 func TestJudgeStop(t *testing.T) {

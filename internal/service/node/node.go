@@ -122,8 +122,11 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 	records.Start()
 	// Other primaries take over while the node still votes and finishes its S3 requests.
 	resign := sync.OnceFunc(func() {
+		services.Feeder.BeginStop()
 		services.shards.Drain()
 		records.Resign()
+		services.shards.FinishDrain()
+		services.Feeder.WaitUntilEmpty()
 		time.Sleep(replyFlushDelay)
 	})
 	defer resign()

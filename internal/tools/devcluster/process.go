@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// stopTimeout is the time between SIGTERM and SIGKILL.
-	stopTimeout = 4 * time.Second
+	// stopTimeout is the time between SIGTERM and SIGKILL. It exceeds the 9 s for which a node without a quorum drains its listing shards.
+	stopTimeout = 12 * time.Second
 	logTailSize = 2048
 	// panicExitCode is the exit code of the Go runtime after a panic or a fatal signal.
 	panicExitCode = 2

@@ -1,0 +1,38 @@
+package admin
+
+import (
+	"slices"
+	"testing"
+
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/testing/testutil"
+)
+
+func TestUnlistedHolderCanStopOnlyOnceItsPartitionIsConfirmed(t *testing.T) {
+	for _, testCase := range []struct {
+		name             string
+		holdsCopies      bool
+		edit             func(*controlapi.Survey)
+		expectedApproval bool
+	}{
+		{"aborted move", true, func(survey *controlapi.Survey) { survey.Epoch = 0 }, false},
+		{"repair in progress", true, func(survey *controlapi.Survey) { survey.Incomplete.Degraded = 1 }, false},
+		{"surplus copies", true, func(*controlapi.Survey) {}, true},
+		{"unrelated device", false, func(survey *controlapi.Survey) { survey.Epoch = 0 }, true},
+	} {
+		f := newStopFixture()
+		hot, onlyCold := f.listDevices()
+		partition := ring.MakePartitionID(ring.Hot, 0)
+		survey := f.surveys[partition]
+		testCase.edit(&survey)
+		f.surveys[partition], f.holders = survey, hot
+		if testCase.holdsCopies {
+			f.holders = slices.Concat(hot, onlyCold[:1])
+		}
+		verdict := testutil.MustSucceed(f.judgeStop(StopSelector{Names: []string{f.m.FindNode(ring.NodeID(onlyCold[0])).Name}}))
+		if verdict.CanStop != testCase.expectedApproval || !verdict.CanStop && verdict.Obstacles[0].Code != "unlisted_copies" {
+			t.Errorf("%s: verdict=%+v, expected can_stop=%t", testCase.name, verdict, testCase.expectedApproval)
+		}
+	}
+}
