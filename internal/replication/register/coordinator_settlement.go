@@ -139,7 +139,7 @@ func (c *coordinator) runSettlement() (*settlement, error) {
 	c.settlements.storedRanges.Store(&merged)
 	result := &settlement{Ballot: c.ballot, Revision: m.Revision}
 	if hasBarrier {
-		result.UndecidedBuckets = c.startCompletion(unsettledKeys, ranges)
+		result.UndecidedBuckets = c.startCompletion(unsettledKeys, ranges, coveredThrough)
 		c.settlements.isComplete.Store(len(result.UndecidedBuckets) == 0)
 	}
 	return result, nil
@@ -231,7 +231,9 @@ func (c *coordinator) listUnsettledKeys() []catalog.Key {
 }
 
 // startCompletion follows a settlement that has found ranges, and left keys. It returns the buckets that remain undecided.
-func (c *coordinator) startCompletion(keys []catalog.Key, ranges rules.ObsoleteRanges) (buckets []catalog.BucketID) {
+func (c *coordinator) startCompletion(
+	keys []catalog.Key, ranges rules.ObsoleteRanges, coveredThrough version.Version,
+) (buckets []catalog.BucketID) {
 	if len(ranges) > maxNewRangeCount {
 		buckets = append(buckets, allBuckets)
 	}
@@ -243,7 +245,7 @@ func (c *coordinator) startCompletion(keys []catalog.Key, ranges rules.ObsoleteR
 		runtime.Go(func() {
 			// The next settlement repeats what fails.
 			sched.ForEach(runtime, len(keys), backgroundConcurrency, func(index int) { _ = c.supersedeKeys(keys[index : index+1]) })
-			_ = c.joinRanges(ranges)
+			_ = c.joinRanges(ranges, coveredThrough)
 			c.settlements.isCompleting.Store(false)
 		})
 	}
@@ -260,8 +262,11 @@ func (c *coordinator) supersedeKeys(keys []catalog.Key) error {
 }
 
 // joinRanges supersedes the records between adjacent ranges, the shortest runs first, until maxNewRangeCount ranges remain.
-func (c *coordinator) joinRanges(ranges rules.ObsoleteRanges) error {
+// It skips the stored ranges up to coveredThrough, which no settlement lists again.
+func (c *coordinator) joinRanges(ranges rules.ObsoleteRanges, coveredThrough version.Version) error {
 	excessCount := len(ranges) - maxNewRangeCount
+	ranges = slices.DeleteFunc(slices.Clone(ranges), func(r record.VersionRange) bool { return !coveredThrough.Less(r.Before) })
+	excessCount = min(excessCount, len(ranges)-1)
 	if excessCount <= 0 || !c.waitForMerge(stageMerged, c.server.environment.Runtime.Now().Add(callTimeout)) {
 		return nil
 	}
