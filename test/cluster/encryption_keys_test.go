@@ -213,6 +213,8 @@ func TestMissingMasterKeyRefusesRequestsUntilItIsRecovered(t *testing.T) {
 	if err := h.readObjects(); !isKeyError(err) {
 		t.Errorf("GET without the second recovery key: error=%v, expected 503 with the missing key", err)
 	}
+	testutil.ExpectFailure(t, "status omits a missing recovery key that only objects use",
+		!hasFinding(testutil.MustSucceed(h.Admin.GetReport(t.Context())), "master_key_missing"))
 	h.runCommand("encryption rotate --new-recovery-key "+secondPath, 0, "New writes use")
 	h.requireNoError(h.readObjects())
 	h.runCommand("verify --json", 0, `"degraded_objects": 0`)

@@ -84,6 +84,7 @@ func testDryRuns(s *shell) {
 		"node set-zone node-1 rack": 0, "partition rebuild hot/1": 1, "purge order --bucket hot": 0, "removals drop-lost-pages hot key": 1,
 		"replication failback replica --peer-config " + description.AdminConfigPath: 0, "replication failover replica": 0,
 		"replication unlink primary": 0, "ring set-class hot=any": 0, "target remove receiver": 0, "time step 1h": 0, "trash restore hot key": 0,
+		"target set receiver --batch-size 7": 0,
 	}
 	untestedPaths, before := listDryRunCommands(cli.NewRootCommand()), s.formatConfiguration(cluster)
 	for line, exitCode := range exitCodes {

@@ -48,6 +48,9 @@ func writeRemovalLog(writer io.Writer, log *admin.RemovalLog) {
 	}
 	fmt.Fprintf(writer, "\nHow far back the log reaches%s: %s.\n",
 		selectText(len(log.SilentNodes) > 0, " on the nodes that answered", ""), strings.Join(reaches, ", "))
+	if log.UnsearchedBucketCount > 0 {
+		fmt.Fprintf(writer, "The %d oldest buckets of this name were not searched.\n", log.UnsearchedBucketCount)
+	}
 	if len(log.SilentNodes) > 0 {
 		fmt.Fprintln(writer, "These nodes did not answer:", strings.Join(log.SilentNodes, ", "))
 	}

@@ -38,7 +38,8 @@ func (f *targetFlags) newCommand(use, summary string) *cobra.Command {
 	flags.StringVar(&f.secretPath, "secret-file", "", "with --webhook, `file` with the signing secret (default: generate one)")
 	flags.StringVar(&f.address.NATSURLs, "nats", "", "comma-separated `URLs` of NATS servers, as nats://[USER:PASSWORD@]HOST:PORT or tls://...")
 	flags.StringVar(&f.address.Subject, "subject", "", "with --nats, a `subject` of an existing JetStream stream")
-	flags.StringVar(&f.authorityPath, "ca-file", "", "PEM `file` with the receiver's certificate authority (default: the system's)")
+	flags.StringVar(&f.authorityPath, "ca-file", "", "PEM `file` with the receiver's certificate authority"+
+		selectText(f.isUpdate, `, or "" for the system's (default: unchanged)`, " (default: the system's)"))
 	flags.Int64Var(&f.target.MaxBacklog, "max-backlog", f.target.MaxBacklog, "undelivered `events` above which the oldest are discarded")
 	flags.IntVar(&f.target.BatchSize, "batch-size", f.target.BatchSize, "most `events` in one request")
 	return command
@@ -48,7 +49,7 @@ func newTargetCommand() *cobra.Command {
 	add, set := targetFlags{target: catalog.Target{MaxBacklog: 10_000_000, BatchSize: 100}}, targetFlags{isUpdate: true}
 	return newGroupCommand("target", "Manage the destinations of event notifications",
 		add.newCommand("add NAME", "Register a webhook or a NATS JetStream subject, and print its ARN"),
-		set.newCommand("set NAME", "Change the address, tenants or limits of a target, and keep its rules and backlog"),
+		addConfirmationFlags(set.newCommand("set NAME", "Change the address or limits of a target, or replace its list of tenants")),
 		newAdminCommand("list", "List the targets and their backlogs, without their secrets", func(in *invocation) error {
 			targets, err := in.client.ListTargets(in.Context())
 			if err != nil {
@@ -99,10 +100,29 @@ func (f *targetFlags) putTarget(in *invocation) (err error) {
 		if f.target.Endpoint, err = f.address.DescribeEndpoint(); err != nil {
 			return newUsageError("%w", err)
 		}
+		f.address.KeepsAuthority = f.isUpdate && !isPassed("ca-file")
 		f.target.Credential = f.address.MakeCredential()
 	}
 	f.target.Name = in.arguments[0]
-	target, err := in.client.PutTarget(in.Context(), f.target, f.tenantNames, f.isUpdate)
+	var removedTenants []string
+	if f.isUpdate {
+		if removedTenants, err = in.client.ListRemovedTenants(in.Context(), f.target.Name, f.tenantNames); err != nil {
+			return err
+		}
+	}
+	writePlan := func(writer io.Writer) {
+		writeRow(writer, "name", f.target.Name)
+		writeRow(writer, "tenants to remove, with their backlogs", cmp.Or(strings.Join(removedTenants, ", "), "none"))
+	}
+	if in.isFlagTrue("dry-run") {
+		return in.printOutcome(changeResult{}, map[string]any{"name": f.target.Name, "removed_tenants": removedTenants}, writePlan, "")
+	}
+	if len(removedTenants) > 0 {
+		if err := in.requireConfirmation(f.target.Name, writePlan); err != nil {
+			return err
+		}
+	}
+	target, err := in.client.PutTarget(in.Context(), f.target, f.tenantNames, f.isUpdate, removedTenants...)
 	if err != nil {
 		return err
 	}

@@ -114,6 +114,8 @@ interface PartitionPlacement {
   partition: string;
   placement_epoch: number;
   has_quorum: boolean;
+  quorum: string;
+  possible_loss?: string;
   current: ListPosition[];
   next?: ListPosition[];
 }
@@ -123,6 +125,8 @@ interface ListPosition {
   device: string;
   voter: boolean;
   down: boolean;
+  voter_state?: "active" | "recovering" | "lost data" | "silent";
+  awaited?: boolean;
 }
 
 interface ObjectLocation {
@@ -137,6 +141,8 @@ interface ObjectLocation {
   get_answer: string;
   noncurrent_versions: number;
   open_uploads: number;
+  storage_class?: string;
+  cold_partition?: number;
   verified_copies: number;
   expected_copies: number;
   copies: StoredCopy[];
@@ -152,6 +158,7 @@ interface StoredCopy {
   fragment_index: number | null;
   state: "verified" | "partial" | "corrupt" | "missing" | "silent";
   extents: number;
+  expected_extents: number;
 }
 
 interface Daemon {
@@ -174,6 +181,7 @@ interface DaemonJob {
 interface RemovalLog {
   entries: RemovalEntry[];
   complete_since: string | null;
+  unsearched_buckets: number;
   silent_nodes: string[];
 }
 

@@ -13,6 +13,7 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
+// removalLogLimit equals LOG_LIMIT of assets/removals.js.
 const removalLogLimit = 100
 
 // endpoint returns the JSON document of a response. api.d.ts declares the documents for the page.
@@ -34,6 +35,8 @@ func selectErrorStatus(err error) int {
 		return http.StatusBadRequest
 	case rpc.CodeNotFound:
 		return http.StatusNotFound
+	case rpc.CodeForbidden:
+		return http.StatusForbidden
 	}
 	if errors.Is(err, errUnauthenticated) {
 		return http.StatusUnauthorized
@@ -55,7 +58,8 @@ func (s *Server) listEndpoints() map[string]endpoint {
 			return s.sampler.getAffectedPartitions(request.FormValue("id"))
 		},
 		"GET /api/partition": s.limitConcurrency(func(request *http.Request) (any, error) {
-			return s.client.DescribePartition(request.Context(), request.FormValue("name"))
+			partition, err := s.client.DescribePartition(request.Context(), request.FormValue("name"))
+			return describePartition(partition), err
 		}),
 		"GET /api/object": s.limitConcurrency(func(request *http.Request) (any, error) {
 			return s.client.LocateObject(request.Context(), request.FormValue("bucket"), request.FormValue("key"))
@@ -118,6 +122,9 @@ func (s *Server) handleLogin(request *http.Request) (any, error) {
 
 func (s *Server) newChangeEndpoint(change controlapi.AdminChange) endpoint {
 	return func(request *http.Request) (any, error) {
+		if err := s.client.RequireAdministrator("pause or resume removals"); err != nil {
+			return nil, err
+		}
 		_, err := s.client.Administer(change)
 		slog.Info("console change", "endpoint", request.Pattern, "remote_address", request.RemoteAddr, "error", err)
 		if err == nil {

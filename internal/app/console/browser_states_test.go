@@ -15,6 +15,7 @@ import (
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/removal"
 	"ringstore/internal/domain/repair"
+	"ringstore/internal/replication/register"
 	"ringstore/internal/service/admin"
 	"ringstore/internal/transport/rpc"
 )
@@ -36,7 +37,7 @@ func openMockConsole(t *testing.T) (*mockConsole, *page) {
 	m.documents = map[string]any{
 		"daemons": []admin.Daemon{}, "removals/log": admin.RemovalLog{Entries: []admin.RemovalEntry{}, SilentNodes: []string{}},
 		"node/partitions": affectedPartitions{70, []partitionState{{"cold/7", 4}, {"hot/1", 3}, {"hot/2", 3}}},
-		"partition":       admin.Partition{Name: "hot/2", HasQuorum: true, Current: []admin.Position{}},
+		"partition":       admin.Partition{Name: "hot/2", HasQuorum: true, PossibleLoss: register.LossNone, Current: []admin.Position{}},
 	}
 	m.status.ReferenceTime = 1e12
 	mux := http.NewServeMux()
@@ -57,7 +58,11 @@ func openMockConsole(t *testing.T) (*mockConsole, *page) {
 			m.sampler.latest, m.sampler.statusAt, m.sampler.statusRequestedAt = large, time.Now(), time.Now()
 		}
 		m.documents["overview"] = m.sampler.getOverview()
-		m.requireSession(func(*http.Request) (any, error) { return m.documents[request.PathValue("path")], nil }).ServeHTTP(response, request)
+		m.requireSession(func(*http.Request) (any, error) {
+			document := m.documents[request.PathValue("path")]
+			err, _ := document.(error)
+			return document, err
+		}).ServeHTTP(response, request)
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)

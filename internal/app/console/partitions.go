@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/cluster/activity"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/service/admin"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -91,6 +92,16 @@ func listAffectedPartitions(m *catalog.Map, rings []ringMap, node ring.NodeID) a
 	return affectedPartitions{len(partitions), partitions[:min(len(partitions), maxListedPartitionCount)]}
 }
 
+// partitionDetails is a partition with the verdict of `ringstore partition show`.
+type partitionDetails struct {
+	admin.Partition
+	Quorum string `json:"quorum"`
+}
+
+func describePartition(partition admin.Partition) partitionDetails {
+	return partitionDetails{partition, partition.DescribeQuorum()}
+}
+
 // classifyPlacement counts the copy holders of the current list, which has the data until a move is committed.
 func classifyPlacement(m *catalog.Map, placement ring.Placement) byte {
 	policy, downCount := placement.Partition.Policy(), 0
@@ -106,7 +117,7 @@ func classifyPlacement(m *catalog.Map, placement ring.Placement) byte {
 		return stateSeveralDown
 	case downCount == 1:
 		return stateOneDown
-	case placement.IsJoint():
+	case placement.IsJoint(), slices.ContainsFunc(placement.Current, func(id ring.DeviceID) bool { return m.FindDevice(id).IsDraining() }):
 		return stateMoving
 	}
 	return stateFull

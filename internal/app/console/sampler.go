@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -127,12 +128,12 @@ func (s *sampler) sampleActivity(ctx context.Context, client *admin.Client) {
 		}
 		now := time.Now()
 		reports, silentCount := activity.FetchReports(connection.Environment)
-		var waiting []ring.PartitionID
+		var unavailable []ring.PartitionID
 		if report := s.getOverview().Status; report != nil {
-			waiting = report.WaitingPartitions
+			unavailable = slices.Concat(report.WaitingPartitions, report.LostPartitions)
 		}
 		m := connection.Follower.Current()
-		points, rings := traffic.addReports(now, reports), describeRings(m, reports, waiting...)
+		points, rings := traffic.addReports(now, reports), describeRings(m, reports, unavailable...)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.latest.Traffic, s.latest.Rings, s.latest.SilentNodeCount, s.ringCatalog = points, rings, silentCount, m

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/activity"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/transport/rpc"
@@ -69,6 +70,16 @@ func TestAffectedPartitionsOfANode(t *testing.T) {
 	}
 	if _, err := s.getAffectedPartitions("99"); rpc.GetCode(err) != rpc.CodeNotFound {
 		t.Errorf("error=%v for an unknown node, expected CodeNotFound", err)
+	}
+}
+
+func TestPartitionOfADrainingDeviceIsAffectedBeforeItMoves(t *testing.T) {
+	m := catalogtest.NewMap(catalogtest.Options{NodeCount: 6, PartitionCount: 1})
+	removed := *m.FindDevice(m.Rings[ring.Hot].Placement(0).Current[0])
+	removed.IsRemoved = true
+	m = catalogtest.Apply(m, catalog.Delta{Devices: []*catalog.Device{&removed}})
+	if affected := listAffectedPartitions(m, describeRings(m, nil), removed.Node); affected.Count != 1 {
+		t.Errorf("affected=%+v, expected the partition that still lists the device", affected)
 	}
 }
 

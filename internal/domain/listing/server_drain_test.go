@@ -122,3 +122,31 @@ func TestWriteThatOnlyHandoffsHoldIsListedWhileItsPrimariesAreDown(t *testing.T)
 		c.checkIndex()
 	})
 }
+
+func TestShardThatStopsAfterItsVotersListsItsLastWrite(t *testing.T) {
+	c := newObjectCluster(t, 1)
+	c.putUncommitted()
+	last := c.Node(ring.NodeID(c.getRootPlacement().Current[0]))
+	for _, node := range c.Nodes {
+		if node != last {
+			c.Kill(node.ID)
+		}
+	}
+	last.Process.Run(time.Minute, func() {
+		c.servers[last].Drain()
+		last.Server.Resign()
+		c.servers[last].FinishDrain()
+	})
+	for _, node := range c.Nodes {
+		c.Restart(node.ID)
+	}
+	// The Feeders stay silent, so this page precedes their updates.
+	c.World.RunFor(time.Minute)
+	runTask(t, c.daemon.Process, func() error {
+		sizes, err := listSizes(c.client, MaxPageSize)
+		if err == nil {
+			testutil.ExpectFailure(t, "the first pages after a start do not wait for the Feeders", sizes["uncommitted"] == 0)
+		}
+		return err
+	})
+}

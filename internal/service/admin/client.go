@@ -64,6 +64,14 @@ func Open(configuration config.Admin, timeout time.Duration) (*Client, error) {
 // Identity returns the administrator that the credentials name.
 func (c *Client) Identity() rpc.Peer { return c.credentials.Peer() }
 
+// RequireAdministrator refuses action, which is a verb phrase, to an observer.
+func (c *Client) RequireAdministrator(action string) error {
+	if c.Identity().Role == rpc.RoleObserver {
+		return rpc.Errorf(rpc.CodeForbidden, "identity=%v is read-only, and may not %s", c.Identity(), action)
+	}
+	return nil
+}
+
 // Close closes all connections.
 func (c *Client) Close() {
 	c.endpoint.Close()

@@ -28,7 +28,7 @@ func (r *Report) assessHalt() {
 func (r *Report) assessWitnesses() {
 	const code, summary = "catalog_unconfirmed", "controllers have restarted, and serve nothing until the nodes confirm their catalog"
 	if r.MissingWitnessCount == 0 {
-		r.addFinding(HealthAttention, code, summary, "wait a few seconds")
+		r.addFinding(HealthCritical, code, summary+"; the state of the data is unknown", "wait a few seconds")
 		return
 	}
 	r.addNames(HealthCritical, code, summary+"; silent nodes", r.SilentWitnesses, fmt.Sprintf("start %d of them; if they or their state "+

@@ -19,7 +19,11 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-const nodeQueryConcurrency = 32
+const (
+	nodeQueryConcurrency = 32
+	// maxQueriedBucketCount bounds the buckets of one name whose entries are searched. Each makes every node read its log.
+	maxQueriedBucketCount = 8
+)
 
 // Daemon is what a node knows of its daemon and of its own removals.
 type Daemon struct {
@@ -31,6 +35,10 @@ type Daemon struct {
 
 func hasUndrainedDevice(m *catalog.Map, node *catalog.Node) bool {
 	return slices.ContainsFunc(m.ListNodeDevices(node.ID), func(device *catalog.Device) bool { return !device.IsDrained })
+}
+
+func needsDaemon(m *catalog.Map, node *catalog.Node) bool {
+	return !node.IsRevoked && hasUndrainedDevice(m, node)
 }
 
 // queryNodes calls query for each node for which isSelected holds.
@@ -60,7 +68,7 @@ func (c *Client) ListDaemons(ctx context.Context) ([]Daemon, error) {
 	if err != nil {
 		return nil, err
 	}
-	nodes, statuses, errs := queryNodes(connection.Environment, hasUndrainedDevice, jobs.Client.GetStatus)
+	nodes, statuses, errs := queryNodes(connection.Environment, needsDaemon, jobs.Client.GetStatus)
 	daemons := make([]Daemon, len(nodes))
 	for index, node := range nodes {
 		daemons[index].Node = node.Name
@@ -90,6 +98,8 @@ type RemovalLog struct {
 	CompleteSince *time.Time `json:"complete_since"`
 	// ClassCompleteSince holds that time for each of the removal.LogClasses that has dropped entries.
 	ClassCompleteSince map[string]time.Time `json:"complete_since_by_class"`
+	// UnsearchedBucketCount counts the oldest deleted buckets of the queried name, whose entries are omitted.
+	UnsearchedBucketCount int `json:"unsearched_buckets"`
 }
 
 // RemovalEntry is a removal.Entry with names in place of IDs.
@@ -119,11 +129,13 @@ func (c *Client) QueryRemovalLog(ctx context.Context, query RemovalQuery) (*Remo
 		return nil, err
 	}
 	m, clusterTime := connection.Follower.Current(), connection.Follower.ClusterTime()
-	resolved, err := query.resolveNames(m)
+	queries, err := query.resolveNames(m)
 	if err != nil {
 		return nil, err
 	}
+	resolved := queries[0]
 	log := &RemovalLog{Entries: []RemovalEntry{}, SilentNodes: []string{}, ClassCompleteSince: map[string]time.Time{}}
+	log.UnsearchedBucketCount = max(len(queries)-maxQueriedBucketCount, 0)
 	hasRemovedDevice := func(node *catalog.Node) bool {
 		return slices.ContainsFunc(m.ListNodeDevices(node.ID), func(device *catalog.Device) bool { return device.IsRemoved })
 	}
@@ -137,16 +149,25 @@ func (c *Client) QueryRemovalLog(ctx context.Context, query RemovalQuery) (*Remo
 			hasExpired := node.IsDown && node.DownSince < m.TimeGaps.Subtract(clusterTime, m.Settings.RemovalLogRetention).UnixMilli()
 			return hasRemovedDevice(node) == isSender && (node.ID == resolved.Origin || asksAllNodes && (!hasExpired || hasUndrainedDevice(m, node)))
 		}
-		nodes, pages, errs := queryNodes(connection.Environment, isSelected, func(node jobs.Client) (*removal.LogPage, error) {
-			return removal.Client(node).QueryLog(resolved)
+		nodes, pages, errs := queryNodes(connection.Environment, isSelected, func(node jobs.Client) (held []*removal.LogPage, _ error) {
+			for _, bucketQuery := range queries[log.UnsearchedBucketCount:] {
+				page, err := removal.Client(node).QueryLog(bucketQuery)
+				if err != nil {
+					return nil, err
+				}
+				held = append(held, page)
+			}
+			return held, nil
 		})
 		for index, node := range nodes {
 			if errs[index] != nil {
 				log.SilentNodes = append(log.SilentNodes, node.Name)
 				continue
 			}
-			log.mergeCompleteSince(pages[index])
-			entries = mergeEntries(entries, node.ID, pages[index].Entries, query.Limit)
+			for _, page := range pages[index] {
+				log.mergeCompleteSince(page)
+				entries = mergeEntries(entries, node.ID, page.Entries, query.Limit)
+			}
 		}
 	}
 	for _, entry := range entries {
@@ -186,14 +207,29 @@ func (l *RemovalLog) mergeCompleteSince(page *removal.LogPage) {
 	}
 }
 
-// resolveNames selects the newest bucket with the name, which may be deleted or purged.
-func (q RemovalQuery) resolveNames(m *catalog.Map) (removal.LogQuery, error) {
-	resolved := removal.LogQuery{Action: q.Action, Reason: q.Reason, Limit: q.Limit}
+// resolveNames returns one query for each bucket that has had the name, oldest first, or a single one without a name.
+func (q RemovalQuery) resolveNames(m *catalog.Map) (queries []removal.LogQuery, _ error) {
+	var buckets []catalog.BucketID
 	for bucket := range m.AllBuckets() {
-		if bucket.Name == q.Bucket {
-			resolved.Bucket = bucket.ID
+		if q.Bucket != "" && bucket.Name == q.Bucket {
+			buckets = append(buckets, bucket.ID)
 		}
 	}
+	if len(buckets) == 0 {
+		buckets = []catalog.BucketID{0}
+	}
+	for _, bucket := range buckets {
+		resolved, err := q.resolveForBucket(m, bucket)
+		if err != nil {
+			return nil, err
+		}
+		queries = append(queries, resolved)
+	}
+	return queries, nil
+}
+
+func (q RemovalQuery) resolveForBucket(m *catalog.Map, bucket catalog.BucketID) (removal.LogQuery, error) {
+	resolved := removal.LogQuery{Action: q.Action, Reason: q.Reason, Limit: q.Limit, Bucket: bucket}
 	if node := m.FindNodeByName(q.Node); node != nil {
 		resolved.Origin = node.ID
 	}

@@ -39,7 +39,7 @@ type ObjectLocation struct {
 	// ExtentCount is 0 for an empty object, which has only a record.
 	ExtentCount int `json:"extents"`
 	// VerifiedCopyCount counts the distinct verified replicas or fragments of the worst extent, up to ExpectedCopyCount.
-	// Both are 0 if ExtentCount is. For a key with replicas and fragments, they describe the kind that lacks more, or else the fragments.
+	// Both are 0 if ExtentCount is. For a key with replicas and fragments, they describe the kind that can lose fewer, or else the fragments.
 	VerifiedCopyCount int          `json:"verified_copies"`
 	ExpectedCopyCount int          `json:"expected_copies"`
 	Copies            []StoredCopy `json:"copies"`
@@ -72,6 +72,9 @@ func newInspector(environment catalog.Environment) *repair.Inspector {
 
 // LocateObject reads every copy of an object from the disks. It omits copies in the trash.
 func (c *Client) LocateObject(ctx context.Context, bucketName, name string) (*ObjectLocation, error) {
+	if err := c.RequireAdministrator("read the copies of an object"); err != nil {
+		return nil, err
+	}
 	connection, err := c.connectForQuery(ctx)
 	if err != nil {
 		return nil, err
@@ -161,6 +164,14 @@ func countVerifiedCopies(policy ring.Policy, extent blob.ExtentStatus) int {
 	return len(devices)
 }
 
+// recordCopyCount is called for the replicas before the fragments. An incomplete kind precedes a complete one, and then the lower margin.
+func (l *ObjectLocation) recordCopyCount(policy ring.Policy, verifiedCount int) {
+	missingCount, missingReplicaCount := policy.CopyCount()-verifiedCount, l.ExpectedCopyCount-l.VerifiedCopyCount
+	if missingReplicaCount == 0 || missingCount > 0 && policy.FaultTolerance()-missingCount <= ring.Hot.FaultTolerance()-missingReplicaCount {
+		l.VerifiedCopyCount, l.ExpectedCopyCount = verifiedCount, policy.CopyCount()
+	}
+}
+
 // addCopies adds statuses, which belong to the partition of placement.
 func (l *ObjectLocation) addCopies(m *catalog.Map, placement ring.Placement, statuses []*blob.Status) {
 	policy, copies := placement.Partition.Policy(), map[blob.Receipt]*StoredCopy{}
@@ -186,9 +197,7 @@ func (l *ObjectLocation) addCopies(m *catalog.Map, placement ring.Placement, sta
 		}
 	}
 	l.ExtentCount += extentCount
-	if policy.CopyCount()-verifiedCount >= l.ExpectedCopyCount-l.VerifiedCopyCount {
-		l.VerifiedCopyCount, l.ExpectedCopyCount = verifiedCount, policy.CopyCount()
-	}
+	l.recordCopyCount(policy, verifiedCount)
 	compareIDs := func(a, b blob.Receipt) int {
 		return cmp.Or(cmp.Compare(a.Fragment, b.Fragment), cmp.Compare(a.Device, b.Device))
 	}

@@ -135,6 +135,9 @@ func inspectDoubtfulQuorums(environment catalog.Environment, status *controlapi.
 func (r *Report) addLostQuorums(partitions []Partition) {
 	var names, undecided, discarded []string
 	for _, partition := range partitions {
+		if partition.PossibleLoss == register.LossAfterMove || !partition.isUndecided() {
+			r.LostPartitions = append(r.LostPartitions, partition.ID)
+		}
 		switch {
 		case partition.PossibleLoss == register.LossAfterMove:
 			discarded = append(discarded, partition.Name)

@@ -60,6 +60,8 @@ type Report struct {
 	FaultTolerance *FaultTolerance `json:"fault_tolerance,omitempty"`
 	// WaitingPartitions answer 503 until a voter that is down answers or is declared lost.
 	WaitingPartitions []ring.PartitionID `json:"-"`
+	// LostPartitions answer 503 because too few of their voters have their data.
+	LostPartitions []ring.PartitionID `json:"-"`
 	*controlapi.Status
 }
 

@@ -57,15 +57,44 @@ func describeTarget(m *catalog.Map, target *catalog.Target) Target {
 }
 
 // PutTarget registers target for tenantNames. If isUpdate is set, it changes the target with its name, and zero values change nothing.
-func (c *Client) PutTarget(ctx context.Context, target catalog.Target, tenantNames []string, isUpdate bool) (described Target, _ error) {
+// It fails if it would remove a tenant, and so discard its backlog, that removableTenants does not name.
+func (c *Client) PutTarget(
+	ctx context.Context, target catalog.Target, tenantNames []string, isUpdate bool, removableTenants ...string,
+) (described Target, _ error) {
 	err := c.retryConditionalChange(ctx, func() (err error) {
-		described, err = c.tryPutTarget(ctx, target, tenantNames, isUpdate)
+		described, err = c.tryPutTarget(ctx, target, tenantNames, isUpdate, removableTenants)
 		return err
 	})
 	return described, err
 }
 
-func (c *Client) tryPutTarget(ctx context.Context, target catalog.Target, tenantNames []string, isUpdate bool) (Target, error) {
+// ListRemovedTenants returns the tenants that PutTarget with tenantNames would remove from the existing target with the name.
+func (c *Client) ListRemovedTenants(ctx context.Context, name string, tenantNames []string) ([]string, error) {
+	m, err := c.FetchMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, tenantName := range tenantNames {
+		if _, err := findTenant(m, tenantName); err != nil {
+			return nil, err
+		}
+	}
+	return listRemovedTenants(m, name, tenantNames)
+}
+
+func listRemovedTenants(m *catalog.Map, name string, tenantNames []string) ([]string, error) {
+	existing := m.FindTargetByName(name)
+	if existing == nil {
+		return nil, rpc.Errorf(rpc.CodeNotFound, "target=%q does not exist", name)
+	}
+	return slices.DeleteFunc(describeTarget(m, existing).TenantNames, func(tenantName string) bool {
+		return len(tenantNames) == 0 || slices.Contains(tenantNames, tenantName)
+	}), nil
+}
+
+func (c *Client) tryPutTarget(
+	ctx context.Context, target catalog.Target, tenantNames []string, isUpdate bool, removableTenants []string,
+) (Target, error) {
 	m, err := c.FetchMap(ctx)
 	if err != nil {
 		return Target{}, err
@@ -79,10 +108,15 @@ func (c *Client) tryPutTarget(ctx context.Context, target catalog.Target, tenant
 	}
 	request := controlapi.AdminChange{PutTarget: &target}
 	if isUpdate {
-		existing := m.FindTargetByName(target.Name)
-		if existing == nil {
-			return Target{}, rpc.Errorf(rpc.CodeNotFound, "target=%q does not exist", target.Name)
+		removed, err := listRemovedTenants(m, target.Name, tenantNames)
+		if err != nil {
+			return Target{}, err
 		}
+		if slices.ContainsFunc(removed, func(name string) bool { return !slices.Contains(removableTenants, name) }) {
+			return Target{}, rpc.Errorf(rpc.CodeConflict, "the change would remove tenants=%q from target=%q, and only %q were confirmed",
+				removed, target.Name, removableTenants)
+		}
+		existing := m.FindTargetByName(target.Name)
 		target.ID, target.Endpoint = existing.ID, cmp.Or(target.Endpoint, existing.Endpoint)
 		target.MaxBacklog, target.BatchSize = cmp.Or(target.MaxBacklog, existing.MaxBacklog), cmp.Or(target.BatchSize, existing.BatchSize)
 		if len(target.Tenants) == 0 {

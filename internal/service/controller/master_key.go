@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/keyring"
 	"ringstore/internal/service/controller/state"
+	"ringstore/internal/service/notification"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -211,6 +212,9 @@ func (l *leader) proposeAccessKey(command state.Command) (state.Result, error) {
 		accessKey, checkSecret = change.Start.Credential, state.CheckTargetCredential
 	} else if target := command.Administer.PutTarget; accessKey == nil {
 		accessKey, checkSecret = target.Credential, state.CheckTargetCredential
+		if err := l.inheritTargetAuthority(target); err != nil {
+			return state.Result{}, err
+		}
 	}
 	accessKey.SealedSecret, accessKey.CreatedAt = nil, 0
 	isS3Key := command.Administer.CreateAccessKey != nil || command.Administer.CreateTenant != nil
@@ -225,6 +229,16 @@ func (l *leader) proposeAccessKey(command state.Command) (state.Result, error) {
 		*accessKey = *sealed
 	}
 	return l.propose(command)
+}
+
+// inheritTargetAuthority edits the plaintext credential of target. An administrator cannot read the address that it replaces.
+func (l *leader) inheritTargetAuthority(target *catalog.Target) (err error) {
+	if replaced := l.machine.getMap().FindTargetByName(target.Name); replaced != nil && replaced.Credential != nil {
+		target.Credential.Secret, err = notification.InheritAuthority(target.Credential.Secret, func() (string, error) {
+			return l.masterKey.Key().OpenSecret(replaced.Credential)
+		})
+	}
+	return err
 }
 
 // proposeCatalog is propose for an initialization or a restore. If the controllers have a master key, the first revision names it.

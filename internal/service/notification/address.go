@@ -37,6 +37,8 @@ type Address struct {
 	Subject  string `json:"subject,omitempty"`
 	// AuthorityPEM, unless it is empty, replaces the system's root certificates.
 	AuthorityPEM string `json:"authority_pem,omitempty"`
+	// KeepsAuthority makes InheritAuthority copy AuthorityPEM from the address that this one replaces.
+	KeepsAuthority bool `json:"keeps_authority,omitempty"`
 }
 
 // GenerateSigningKey sets a random SigningKey, and returns it in the format of Standard Webhooks.
@@ -104,6 +106,24 @@ func (a *Address) MakeCredential() *catalog.AccessKey {
 	// Strings and bytes always encode.
 	encoded, _ := json.Marshal(a)
 	return &catalog.AccessKey{ID: "target/" + rand.Text(), Secret: string(encoded)}
+}
+
+// InheritAuthority returns secret, with the certificate authority of the replaced secret if it has KeepsAuthority.
+// Both are encoded Addresses. openReplaced is called only in that case.
+func InheritAuthority(secret string, openReplaced func() (string, error)) (string, error) {
+	var address, replaced Address
+	if isAddress := json.Unmarshal([]byte(secret), &address) == nil; !isAddress || !address.KeepsAuthority {
+		return secret, nil
+	}
+	replacedSecret, err := openReplaced()
+	if err == nil {
+		err = json.Unmarshal([]byte(replacedSecret), &replaced)
+	}
+	if err != nil {
+		return "", fmt.Errorf("read the earlier certificate authority, which --ca-file would replace: %w", err)
+	}
+	address.AuthorityPEM, address.KeepsAuthority = replaced.AuthorityPEM, false
+	return address.MakeCredential().Secret, nil
 }
 
 // NewOpener returns the stream.ConsumerOpener of a node. openSecret takes a sealed credential.

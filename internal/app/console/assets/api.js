@@ -30,7 +30,7 @@ export async function sendRequest(path, options) {
     discardSession();
   }
   const failure = await response.json().catch(() => ({ error: `status=${response.status}` }));
-  throw new Error(failure.error);
+  throw new Error(failure.error, { cause: response.status });
 }
 
 /**

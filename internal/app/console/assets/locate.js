@@ -7,6 +7,7 @@ import {
   createNote,
   createPlaceholder,
   createTable,
+  describeError,
   getElement,
   handleClicks,
   handleSubmissions,
@@ -14,6 +15,8 @@ import {
 } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 import { showPartition } from "./partitions.js";
+
+const REPLICA_COUNT = 3;
 
 /** @type {Record<ObjectLocation["health"], Severity>} */
 const SEVERITIES = {
@@ -41,13 +44,23 @@ const describeCount = (count, singular, plural) =>
 function describeRedundancy(object) {
   // Green would suggest that a GET succeeds.
   const severity = object.health === "complete" && object.get_status !== 200 ? "neutral" : SEVERITIES[object.health];
-  const unit = object.policy === "cold" ? "fragments" : "replicas";
+  const unit = object.expected_copies > REPLICA_COUNT ? "fragments" : "replicas";
   return createBadge(severity, `${object.health}: ${object.verified_copies} of ${object.expected_copies} ${unit}`);
 }
 
+/** @param {string} name */
+const createPartitionLink = (name) => createElement("button", { class: "link", value: name }, `partition ${name}`);
+
+const createTimeNote = () => createNote(`as of ${formatTime(getReferenceTimeMs())} UTC`);
+
+/** @param {unknown} error */
+const describeFailure = (error) => [
+  createElement("p", { class: "error" }, createCode(describeError(error))),
+  createTimeNote(),
+];
+
 /** @param {ObjectLocation} object */
 function describeLocation(object) {
-  const partition = `${object.policy}/${object.partition}`;
   const [code, cause] = object.get_answer.split(": ");
   const answerSeverity = object.get_status === 200 ? "ok" : object.get_status === 404 ? "attention" : "critical";
   const copies = [...object.missing_copies, ...object.copies].sort(
@@ -59,7 +72,7 @@ function describeLocation(object) {
     copy.node,
     copy.device,
     copy.role,
-    `${copy.extents} of ${object.extents}`,
+    `${copy.extents} of ${copy.expected_extents}`,
   ]);
   return [
     createElement(
@@ -68,13 +81,11 @@ function describeLocation(object) {
       createBadge(answerSeverity, `GET ${object.get_status} ${code}`),
       object.extents > 0 && describeRedundancy(object),
       createCode(`${object.bucket}/${object.key}`),
-      createElement(
-        "button",
-        { class: "link", value: partition },
-        `partition ${partition}`,
-        object.moving && " (moving)",
-      ),
-      createNote(`as of ${formatTime(getReferenceTimeMs())} UTC`),
+      object.storage_class && createBadge("neutral", object.storage_class),
+      createPartitionLink(`${object.policy}/${object.partition}`),
+      object.cold_partition !== undefined && createPartitionLink(`cold/${object.cold_partition}`),
+      object.moving && createNote("(moving)"),
+      createTimeNote(),
     ),
     createNote(
       cause && `${cause[0].toUpperCase()}${cause.slice(1)}. `,
@@ -95,7 +106,7 @@ function describeLocation(object) {
 
 export function initializeLocator() {
   handleSubmissions("locate-form", (fields) =>
-    loadContent("location", fetchDocument("object", fields).then(describeLocation)),
+    loadContent("location", fetchDocument("object", fields).then(describeLocation, describeFailure)),
   );
   handleClicks(getElement("location"), showPartition);
 }

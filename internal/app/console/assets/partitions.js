@@ -18,7 +18,7 @@ import { formatCount } from "./format.js";
 /** Indexed by the digits of RingMap.states. */
 const STATE_LABELS = [
   "all copy holders up",
-  "moving",
+  "to move or moving",
   "repairing",
   "1 holder down",
   "2 or more down",
@@ -149,14 +149,22 @@ export function renderRings(rings) {
 
 /** @param {ListPosition | undefined} position */
 function describePosition(position) {
-  return (
-    position &&
-    createElement("span", {}, `${position.node}/${position.device} `, position.down && createBadge("critical", "down"))
+  if (!position) return undefined;
+  const state = position.down ? "down" : (position.voter_state ?? "active");
+  return createElement(
+    "span",
+    {},
+    `${position.node}/${position.device} `,
+    state !== "active" && createBadge(state === "recovering" ? "degraded" : "critical", state),
+    position.awaited && createBadge("critical", "awaited"),
   );
 }
 
 /** @param {PartitionPlacement} placement */
-function describePlacement({ placement_epoch: epoch, has_quorum: hasQuorum, current, next = [] }) {
+function describePlacement(placement) {
+  const { placement_epoch: epoch, current, next = [] } = placement;
+  const hasQuorum =
+    placement.has_quorum && placement.possible_loss === "none" && ![...current, ...next].some(({ awaited }) => awaited);
   const rows = (next.length > current.length ? next : current).map(({ voter }, index) => [
     index,
     voter ? "yes" : "no",
@@ -169,6 +177,7 @@ function describePlacement({ placement_epoch: epoch, has_quorum: hasQuorum, curr
       "Placement epoch": epoch,
       Moving: next.length > 0 ? "yes" : "no",
     }),
+    !hasQuorum && createNote(`${placement.quorum}.`),
     createTable(["Position", "Voter", "Device", "After the move"], rows),
   ];
 }

@@ -1,5 +1,5 @@
 import { fetchDocument, sendRequest } from "./api.js";
-import { getStatus, isStatusNewerThan } from "./cluster.js";
+import { getReferenceTimeMs, getStatus, isStatusNewerThan } from "./cluster.js";
 import {
   createBadge,
   createCode,
@@ -17,6 +17,9 @@ import {
 } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
 import { REASON_DESCRIPTIONS } from "./reasons.js";
+
+/** The number of newest entries that the console returns. */
+const LOG_LIMIT = 100;
 
 /** An error stays at least this long, unless the change takes effect. */
 const MIN_ERROR_DURATION_MS = 10000;
@@ -86,7 +89,8 @@ async function changeRemovals(change) {
   renderRemovalControls();
   const error = await sendRequest(`removals/${change}`, { method: "POST" }).then(
     () => undefined,
-    (cause) => `The request to ${change} was not confirmed: ${describeError(cause)}`,
+    (failure) =>
+      `The request to ${change} was ${failure.cause === 403 ? "refused" : "not confirmed"}: ${describeError(failure)}`,
   );
   latestChange = { pauses, endedAtMs: performance.now(), error };
   renderRemovalControls();
@@ -113,15 +117,24 @@ function listEntryCells(entry) {
 }
 
 /** @param {RemovalLog} log */
-function describeLog({ entries, silent_nodes: silentNodes, complete_since: completeSince }) {
+function describeLog({
+  entries,
+  silent_nodes: silentNodes,
+  complete_since: completeSince,
+  unsearched_buckets: unsearchedCount,
+}) {
   const silence = silentNodes.length > 3 ? `${silentNodes.length} nodes` : silentNodes.join(", ");
   updateContent(
     "log-summary",
-    `as of ${formatTime(Date.now())} UTC`,
+    `as of ${formatTime(getReferenceTimeMs())} UTC`,
     completeSince !== null && `, complete since ${formatTime(completeSince)}`,
     silence && `, without ${silence}`,
+    unsearchedCount > 0 && `, without the ${formatCount(unsearchedCount)} oldest buckets of this name`,
+    entries.length >= LOG_LIMIT && `, only the newest ${LOG_LIMIT} entries`,
   );
-  if (entries.length === 0) return [createPlaceholder("No entry matches.")];
+  if (entries.length === 0) {
+    return [createPlaceholder(silence ? `No entry was found, but ${silence} did not answer.` : "No entry matches.")];
+  }
   return [
     createTable(
       ["Time (UTC)", "Node", "Action", "Reason", "Object", "Evidence"],
@@ -135,9 +148,10 @@ export function initializeRemovals() {
   getElement("resume").addEventListener("click", () => openDialog("resume-dialog"));
   getElement("confirm-resume").addEventListener("click", () => changeRemovals("resume"));
   // A query makes every node read its whole log, so it does not repeat on a timer.
-  const form = handleSubmissions("log-form", (fields) =>
-    loadContent("removal-log", fetchDocument("removals/log", fields).then(describeLog)),
-  );
+  const form = handleSubmissions("log-form", (fields) => {
+    updateContent("log-summary");
+    return loadContent("removal-log", fetchDocument("removals/log", fields).then(describeLog));
+  });
   form.querySelector("select")?.addEventListener("change", () => form.requestSubmit());
   form.requestSubmit();
 }

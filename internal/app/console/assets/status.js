@@ -93,7 +93,7 @@ export function renderRebalance(status, { finished, remaining, partitions_per_se
   const isMoving = rate > 0 && status.moving_partitions > 0;
   const progress =
     remaining > 0
-      ? `${formatCount(finished)} of ${formatCount(finished + remaining)} partitions moved`
+      ? `${formatCount(finished)} of ${formatCount(finished + remaining)} partitions moved since the console first saw these moves`
       : "no partition has to move";
   updateContent(
     "rebalance",
