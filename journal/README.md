@@ -5,10 +5,12 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 ## access
 
+- [A write with If-Match revealed an absent key](access/absence-in-conditional-writes.md)
 - [Root keys, key scopes and policies that cannot apply](access/access-key-scopes.md)
 - [BlockPublicAcls, ownership and quotas were checked only when a write began](access/acl-and-quota-at-commit.md)
 - [An append-only key replaced the parts of other uploads](access/append-only-parts.md)
 - [Catalog lease](access/catalog-lease.md)
+- [Denied requests used the owner's rate and were billed](access/charge-after-the-grant.md)
 - [A conditional write kept a read permission that had been withdrawn](access/comparison-access-at-commit.md)
 - [CompleteMultipartUpload ignored a later denial of a header](access/completion-ignored-denied-header.md)
 - [CompleteMultipartUpload committed attributes that the policy denied](access/completion-ignored-new-denial.md)
@@ -16,14 +18,24 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [If-Match disclosed objects to a requester who may not read them](access/conditional-write-disclosure.md)
 - [A running console kept an expired certificate](access/console-certificate-renewal.md)
 - [GetObjectAcl reported grants that were not in effect](access/disabled-acls-were-reported.md)
+- [An SSE-KMS version arrived as SSE-S3 or as plaintext](access/encryption-of-copies.md)
+- [A custom claim replaced `sub` or `aud`](access/exact-claims.md)
 - [An interrupted join used up its token](access/interrupted-join-used-token.md)
 - [Joining hosts, and the life of their certificates](access/join-tokens.md)
 - [SSE-KMS: one cached wrapping key per gateway and named key](access/key-service.md)
+- [The revocation of a root key did not name the keys that it had created](access/keys-of-a-revoked-root-key.md)
+- [A revoked link key still added and deleted versions](access/link-key-at-the-commit.md)
+- [A scoped key created log objects in another bucket](access/log-target-scope.md)
+- [A cluster that was set up without tokens stored plaintext](access/master-key-without-tokens.md)
 - [The read-only administrator is a role, not a flag](access/observer.md)
 - [Credentials issued without tokens ignored `certificate_lifetime`](access/offline-certificate-lifetime.md)
+- [An import committed plaintext after `encryption enable`](access/plaintext-of-an-import.md)
+- [Signing keys were fetched over plain HTTP](access/provider-transport.md)
 - [QuotaExceeded disclosed the owner's usage](access/quota-error-disclosed-usage.md)
+- [A copy with invalid credentials was missing from the source's log](access/refused-copies-in-logs.md)
 - [A repeated catalog change succeeded before it was in force](access/repeated-change-was-not-in-force.md)
 - [A repeated completion ignored a denied ACL header](access/repeated-completion-ignored-denial.md)
+- [A spent token added a removed controller again](access/repeated-controller-join.md)
 - [A used token gave a revoked host the credentials of its replacement](access/repeated-join-obtained-other-node.md)
 - [A repeated join permitted the format of an unmounted disk](access/repeated-join-permitted-format.md)
 - [A policy that required an ACL refused multipart uploads](access/required-acl-refused-multipart-uploads.md)
@@ -31,24 +43,32 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Reinstating a write took a round for each tenant](access/revision-confirmation-per-tenant.md)
 - [Empty controllers served a revoked administrator](access/revoked-administrator-rejoined.md)
 - [A gateway without controllers answered a revoked key](access/revoked-key-at-stale-gateway.md)
+- [Ending a restored move made a revoked certificate valid again](access/revoked-node-returned-with-its-certificate.md)
 - [A revoked gateway or node was ready](access/revoked-process-was-ready.md)
 - [Revoked keys of tenants take no space](access/revoked-tenant-keys.md)
 - [Authorization that depends on the object](access/s3-authorization.md)
+- [A returning controller kept plaintext secrets in its log](access/secrets-in-a-returning-controller.md)
+- [Bucket logs held SSE-C keys, signatures and tokens](access/secrets-in-bucket-logs.md)
+- [A silent Vault made a gateway refuse unrelated requests](access/silent-vault-held-slots.md)
 - [Controllers with slow disks issued no token](access/slow-controllers-issued-no-credentials.md)
 - [A gateway without controllers answered from its stale catalog](access/stale-catalog-answers.md)
 - [A gateway without controllers kept applying a removed Deny](access/stale-denial.md)
 - [A stale gateway showed that a key was absent](access/stale-gateway-disclosed-absence.md)
 - [A gateway without controllers kept refusing under removed settings](access/stale-refusals.md)
 - [A node exited just after its revocation was canceled](access/stale-revocation-at-follower.md)
+- [STS refused parameters in the query string](access/sts-parameters-in-the-query.md)
 - [Temporary credentials without stored state](access/temporary-credentials.md)
 - [One use of a token admitted several hosts](access/token-reused-by-hosts.md)
 - [Gateways report traffic and key uses to the controllers once a minute](access/traffic-accounting.md)
 - [The client of a trusted proxy is resolved once, before anything reads it](access/trusted-proxies.md)
 - [An unsigned DeleteObjects took gigabytes through any bucket with a policy](access/unauthorized-delete-objects.md)
 - [The packaged gateway could read the node's credentials](access/units-shared-credentials.md)
+- [Address conditions failed open behind an unlisted proxy](access/unknown-client-address.md)
+- [Writes were acknowledged under a Vault key that was gone](access/write-under-deleted-vault-key.md)
 
 ## controller
 
+- [After a restore, a move to dead nodes could not be aborted](controller/announced-commits.md)
 - [Controllers that go back in time](controller/catalog-forks.md)
 - [Why 385 MB of bucket documents cost 4 to 6 GB](controller/catalog-memory.md)
 - [An earlier release could receive a catalog of cluster version 3](controller/catalog-reply-after-activation.md)
@@ -64,6 +84,9 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Device classes](controller/device-classes.md)
 - [A disk that was emptied after a discarded move voted as intact](controller/discarded-disk-losses.md)
 - [Moves that waited for a rebuild order used up the move limits](controller/discarded-moves-used-limits.md)
+- [A restore dropped later buckets for good](controller/dropped-buckets.md)
+- [An unused machine ignored an edit of `controllers`](controller/edit-before-the-first-use.md)
+- [A restore with a late clock left the ring epoch below those on the disks](controller/epoch-from-disks.md)
 - [A node with a failed state directory kept its partitions](controller/failed-state-directory.md)
 - [Faster suspicion, and disks that answer late](controller/failure-detection.md)
 - [Every upload by ffmpeg was discarded](controller/ffmpeg-uploads-discarded.md)
@@ -76,6 +99,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A restore hid the loss of a disk whose start was interrupted](controller/interrupted-start-hid-loss.md)
 - [A stopping leader abandoned a late transfer](controller/late-leadership-transfer.md)
 - [Controllers and nodes wrote their state into a bare mount point](controller/lazily-unmounted-state.md)
+- [A leader that could not write its master key stopped the cluster](controller/leader-that-cannot-store-the-key.md)
 - [A random nonce binds certificates and disks to their member](controller/member-nonces.md)
 - [A move let the voters of a discarded placement serve old objects](controller/move-after-discarded-placement.md)
 - [Finding nodes that run but cannot be reached](controller/node-reachability.md)
@@ -84,14 +108,19 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A pending bucket creation was never confirmed](controller/pending-creation-was-never-confirmed.md)
 - [Concurrent heartbeats could lower the Raft term](controller/raft-heartbeat-term-race.md)
 - [Random bucket IDs exceeded the gap of a restore](controller/random-ids-above-restore-gap.md)
+- [A refused command forked the catalog in an upgrade](controller/refused-commands-in-the-log.md)
 - [Refused bucket documents passed through Raft](controller/refused-documents-in-raft.md)
 - [rclone could not upload a file without controllers](controller/repeated-creation-needed-controllers.md)
 - [`scenario chaos` passed after a node had crashed](controller/restart-hid-crash.md)
 - [A restore without the nodes' catalogs reused epochs and IDs](controller/restore-below-disk-epochs.md)
 - [A backup from before cluster version 3 gave stale reads](controller/restore-below-version-3.md)
+- [A restore forgot two first starts, and a disk image outvoted those devices](controller/restore-forgot-first-start.md)
 - [Successive restores ran ahead of the clock's ring epoch](controller/restore-gaps-accumulated.md)
+- [A second restore lowered the revision, and a gateway accepted a revoked key](controller/restore-lowered-revision.md)
 - [The restore of a newer backup stayed below the epochs of an earlier restore](controller/restore-of-newer-backup.md)
+- [All nodes crashed after a restore that predated the cold ring](controller/restore-without-cold-ring.md)
 - [An abort after a restore let the former voters serve old objects](controller/restored-moves.md)
+- [A restored backup reopened imports, links, purges and lifecycle rules](controller/restored-orders.md)
 - [A restored rebuild order permitted a second rebuild](controller/restored-rebuild-order.md)
 - [A rollback reused a bucket ID](controller/reused-bucket-id.md)
 - [A forced restore issued a node ID again](controller/reused-node-id.md)
@@ -104,25 +133,40 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A slow state directory made its node go down and up without end](controller/slow-state-directory-flapped.md)
 - [A controller installed one snapshot in a loop](controller/snapshot-install-loop.md)
 - [Old down marks failed every PUT without a controller majority](controller/stale-down-marks.md)
+- [A timed-out purge order undid its later cancellation](controller/tickets-of-administrative-changes.md)
 - [Two old controller logs elect a leader](controller/two-old-controller-logs.md)
 - [A working node stayed marked unreachable](controller/unreachable-mark-after-start.md)
+- [One rack held most witnesses](controller/witnesses-across-racks.md)
 
 ## events
 
+- [A full backlog never drained](events/full-backlog-never-drains.md)
 - [Events travel in their record, and wait in one queue for each target](events/outbox-and-queues.md)
+- [A former tenant was shown a rule that sent nothing](events/rule-of-former-tenant.md)
+- [Sequencers decreased in a recreated bucket](events/sequencer-of-recreated-bucket.md)
+- [`target set` discarded backlogs without asking, and dropped the CA file](events/target-set-discarded-backlogs.md)
+- [Transition events lacked their class](events/transition-without-class.md)
 
 ## gateway
 
 - [An abandoned DeleteObjects deleted paged versions](gateway/abandoned-batch-delete.md)
 - [Adaptive admission](gateway/adaptive-admission.md)
 - [One admission controller](gateway/admission-pools.md)
+- [A bandwidth limit failed uploads after their whole body](gateway/bandwidth-limit-failed-uploads.md)
+- [A bandwidth limit refused an idle tenant for minutes](gateway/bandwidth-limit-refused-idle-tenant.md)
+- [Bulk deletes stopped every tenant](gateway/bulk-deletes-stopped-other-tenants.md)
+- [A delayed write looked recent if its gateway's clock sample was old](gateway/clock-sample-of-any-age.md)
+- [pyarrow lost a large upload after the loss of a node](gateway/completion-silent-during-repair.md)
 - [Concurrent uploads that could not all fit were all admitted](gateway/concurrent-oversized-uploads.md)
 - [A copy sent no keep-alive while it waited for memory](gateway/copy-silent-during-memory-wait.md)
+- [A delayed write appeared in a later bucket of the same name](gateway/delayed-write-in-recreated-bucket.md)
 - [A tenant at its limit of downloads could not list](gateway/downloads-block-listings.md)
 - [Pauses that preceded a pipelined write expired it](gateway/earlier-pauses-expired-pipelined-write.md)
+- [The DELETEs of ffmpeg had no effect](gateway/ffmpeg-deletes-had-no-effect.md)
 - [The HTTP server](gateway/http-server.md)
 - [Idle unsigned forms blocked all form uploads](gateway/idle-forms.md)
 - [What limits multipart uploads and uncached large GETs](gateway/large-transfer-limits.md)
+- [The late writes that no gateway can recognize](gateway/late-writes-that-look-new.md)
 - [One tenant's listings reset another tenant's slow uploads](gateway/listings-reset-slow-uploads.md)
 - [A backlog of listings starved large transfers](gateway/listings-starved-transfers.md)
 - [A DeleteBucket of over 25 s never succeeded](gateway/long-work-counted-as-pause.md)
@@ -132,6 +176,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Overload: the test bed, the pieces, and what remains](gateway/overload-isolation.md)
 - [An overload of slow nodes, and the tenant of a small read](gateway/overload-of-slow-nodes.md)
 - [Recovery from overload on 1,000 nodes](gateway/overload-recovery.md)
+- [An overtaken write became current when the version above it was deleted](gateway/overtaken-version-became-current.md)
 - [An overtaken write is applied before the next overwrite of its key](gateway/overtaken-writes-wait.md)
 - [One policy or CORS rule starved a node's processors](gateway/pattern-matching-cost.md)
 - [A pause during a body escaped the age limit](gateway/pause-during-body.md)
@@ -140,22 +185,28 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A write expired behind a long download](gateway/pipelined-write-behind-download.md)
 - [Behind nginx, pyarrow could not copy a large object](gateway/proxy-buffered-keep-alive.md)
 - [A PUT that waited for admission committed after its client had left](gateway/put-committed-after-client-left.md)
+- [Writes under a tenant's quota hung for minutes](gateway/quota-hung-writes.md)
 - [Request and bandwidth limits for the whole cluster](gateway/rate-limits.md)
 - [An absent key inherits the time of its partition's latest reclaimed tombstone](gateway/reclaimed-tombstone-keeps-arrival.md)
 - [A refused empty PUT made the AWS CLI hang](gateway/refused-empty-put-kept-connection.md)
+- [A replicated bucket that logged to itself grew forever](gateway/replicated-bucket-logs-to-itself.md)
 - [The memory that a request touches](gateway/request-memory.md)
 - [A tenant exceeded three quarters of a gateway's memory](gateway/share-exceeded-by-one-reservation.md)
 - [Open: a slow download with a large receive buffer is cut off](gateway/slow-download-in-large-steps.md)
 - [Open: one tenant's slow downloads limit another's transfers](gateway/slow-downloads-limit-another-tenant.md)
 - [Slow downloads made a gateway refuse another tenant's listings](gateway/slow-downloads-refused-listings.md)
 - [An upload above the minimum rate timed out](gateway/slow-upload-timed-out.md)
+- [A streamed upload was refused by the usage at its start](gateway/streamed-upload-refused-by-old-usage.md)
 - [A gateway committed abandoned writes after a suspension of its host](gateway/suspended-gateway-commits-late.md)
+- [A step of reference time made a later write look earlier](gateway/time-step-hid-later-write.md)
 - [Trickling uploads kept their memory while other tenants waited](gateway/trickling-transfers.md)
 - [Unread writes outlived a suspension, and short pauses were not summed](gateway/unread-request-outlives-suspension.md)
 - [Unread responses exhausted a node's memory](gateway/unread-responses.md)
+- [Bytes that were never sent were billed](gateway/unsent-bytes-were-billed.md)
 - [One tenant's downloads excluded other tenants' public downloads](gateway/unsigned-minimum-share.md)
 - [Public downloads of one tenant excluded those of others](gateway/unsigned-request-accounts.md)
 - [Unsigned downloads excluded every signed tenant](gateway/unsigned-requests-sum.md)
+- [Uploads held twice their reservation](gateway/uploads-exceeded-their-reservation.md)
 - [The work of a large write does not count as a delay](gateway/work-is-no-delay.md)
 - [A write is refused if one that arrived 600 ms later has overtaken it](gateway/writes-ordered-by-arrival.md)
 
@@ -172,6 +223,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A former primary was forgotten before its listing handover](listing/former-primary-forgotten-before-handover.md)
 - [A shard on full disks forgot changes that pages had shown](listing/full-shard-forgot-listed-changes.md)
 - [A listing shard on full disks refused deletes](listing/full-shard-refused-deletes.md)
+- [Writes that only handoffs held stayed unlisted](listing/handoff-writes-stayed-unlisted.md)
 - [A shard dropped a hint that it had not read](listing/hint-dropped-under-overload.md)
 - [An idle shard refused writes after space had been freed](listing/idle-shard-stayed-full.md)
 - [`rebuild-index` gave up while shards merged](listing/index-rebuild-during-merges.md)
@@ -190,6 +242,8 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Splits copy first and freeze last](listing/listing-splits.md)
 - [Listings stayed wrong after a crash during a move](listing/listing-stale-during-move.md)
 - [Lost writes were listed after the index had been rebuilt](listing/lost-writes-listed-after-index-rebuild.md)
+- [Open: a move off devices without a reserve waits for space](listing/move-without-reserve.md)
+- [An orderly stop omitted acknowledged writes from listings](listing/orderly-stop-omitted-writes.md)
 - [An overloaded listing shard counted as failed](listing/overloaded-shard-counted-as-failed.md)
 - [A relayed handover was skipped under overload](listing/relayed-handover-skipped.md)
 - [A repeated CompleteMultipartUpload succeeded before its key was listed](listing/repeated-complete-before-listing.md)
@@ -235,24 +289,55 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 ## objects
 
 - [A small cold PUT became visible without all data fragments](objects/cold-put-visible-without-data-fragment.md)
+- [COMPLETED ignored later tags and locks](objects/completed-ignored-locks.md)
+- [An import revived a version after a conditional DELETE](objects/conditional-delete-before-import.md)
+- [Deletes never reached the replica, and a switch revived them](objects/dropped-mirrored-deletes.md)
 - [Tagging old versions wrote a quadratic amount of data](objects/edited-page-growth.md)
 - [An encrypted blob has blocks that are 16 bytes longer](objects/encrypted-blocks.md)
+- [A dry run canceled a failback in progress](objects/failback-dry-run.md)
+- [A failback hid a newer version below an expiry's marker](objects/failback-expiry-marker.md)
+- [A failback trashed the current version](objects/failback-expiry-of-current-version.md)
+- [A failback never ended for a large version below newer ones](objects/failback-large-version.md)
+- [A failback released the hold of the old primary](objects/failback-released-hold.md)
+- [An interrupted failback could not be repeated](objects/failback-repetition.md)
+- [A failback could leave both sites read-only without end](objects/failback-unbounded-wait.md)
+- [An import succeeded while it kept objects that the source had deleted](objects/import-exit-status.md)
+- [An import skipped keys after a marker that was not encoded](objects/import-key-marker-encoding.md)
+- [An import took a maintenance page for the end of the bucket](objects/import-needs-the-requested-document.md)
+- [An import destroyed an object for the source's null delete marker](objects/import-null-delete-marker.md)
+- [The dates of two clocks decided whether a deleted null version returned](objects/import-null-version-clocks.md)
+- [Locks and tags that a policy hid were dropped](objects/import-of-hidden-locks.md)
+- [An import hung after a short pause](objects/import-short-pause.md)
+- [An import never ended under the source's rate limit](objects/import-under-a-rate-limit.md)
 - [An import remembers deletions, not a position](objects/import-with-history.md)
 - [A failed PUT was completed after its fragments were gone](objects/late-put-without-blob.md)
+- [One site's wrong clock ended a retention early at the other](objects/lock-under-foreign-clock.md)
+- [After a restore, records contradicted their bucket's configuration](objects/lost-bucket-configuration.md)
 - [A lost page of versions could never be removed](objects/lost-pages.md)
+- [The marks of an earlier link kept a new replica empty](objects/marks-of-earlier-link.md)
 - [A lost page blocked the writes to a key with many pages](objects/merge-of-lost-page.md)
+- [A paused node applied mirrored deletes after its permit](objects/mirrored-delete-permit.md)
 - [Hashing and caching at the gateway](objects/object-data-path.md)
 - [Deleting a paged version sets a bit](objects/object-page-bitmap.md)
 - [Old versions live in immutable pages](objects/object-version-pages.md)
+- [One version stopped the replication of its bucket](objects/one-version-stopped-replication.md)
+- [Another cluster's clock decided the order of versions](objects/order-without-foreign-clock.md)
 - [A PUT counted copies on nodes that had died during its upload](objects/put-counted-lost-copies.md)
 - [Losers of racing conditional writes got 503 instead of 412](objects/racing-conditional-writes.md)
+- [A refused retention dropped a legal hold at both sites](objects/refused-retention-dropped-hold.md)
+- [A large version was downloaded again every 20 s](objects/repeated-large-transfer.md)
+- [A replica served a deleted object once its marker had expired](objects/replica-exposed-locked-version.md)
 - [One restart failed a large PUT after its whole body](objects/restart-failed-large-put.md)
+- [A time step voided the retention of an open upload, and two restores any retention](objects/retention-across-time-steps.md)
 - [A second site is two imports that never end](objects/second-site.md)
+- [A slow PUT got 503 on a busy key](objects/slow-put-below-fence.md)
 - [A small hot PUT counted a replica on a dead node](objects/slow-round-counted-dead-replica.md)
 - [A slow small PUT and a repeated Complete counted lost copies](objects/small-put-counted-lost-replicas.md)
 - [Sparse pages made a key refuse writes](objects/sparse-pages-filled-key.md)
 - [Cold versions in a hot bucket](objects/storage-classes.md)
+- [A restore of the trash did not fit replication](objects/trash-restore-at-two-sites.md)
 - [A gateway's crash left a part uncounted](objects/uncounted-part-after-gateway-crash.md)
+- [A version below the mark's limit counted as deleted](objects/versions-below-mark-limit.md)
 
 ## operations
 
@@ -261,8 +346,11 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [`can-stop` ignored recent cold writes](operations/can-stop-ignored-recent-cold-writes.md)
 - [`can-stop` approved a partly drained device](operations/can-stop-partly-drained-device.md)
 - [`can-stop` approved a device that was still draining](operations/can-stop-undrained-device.md)
+- [`ring set-class` overfilled a class](operations/class-change-overfills-devices.md)
 - [Concurrent `device stop` commands all passed their check](operations/concurrent-device-stops.md)
+- [Concurrent changes of a quota or target undid each other](operations/conditional-changes.md)
 - [The console's data and sessions](operations/console-and-monitoring.md)
+- [The console showed more than its evidence](operations/console-overstated-health.md)
 - [The console showed an old pause state and dropped login links](operations/console-pause-and-login.md)
 - [A readable object counted as lost, and was never repaired](operations/corrupt-copies-counted-as-lost.md)
 - [A declared loss is a start on an empty disk that no process receives](operations/declared-loss.md)
@@ -271,6 +359,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A drain counted handoff copies that had been removed since](operations/drain-counts-removed-handoff-copies.md)
 - [A drain was called safe while another node refilled an empty disk](operations/drain-verdict-after-disk-replacement.md)
 - ["Safe to switch off" ignored the outage of another node](operations/drain-verdict-during-another-outage.md)
+- [The dry run of `controller remove` removed the controller](operations/dry-run-of-controller-removal.md)
 - [Empty controllers were not critical](operations/empty-controllers-not-critical.md)
 - [`status` reported a lost quorum for a key that a voter held](operations/false-lost-quorum-after-skipped-key.md)
 - [Paced, resumable verification with a fixity report](operations/fixity-reports.md)
@@ -284,7 +373,9 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [`can-stop` and `node revoke` overlooked a node whose name was reused](operations/reused-node-name.md)
 - [`node reweight` reported success and left the node removed](operations/reweight-without-effect.md)
 - [The runbook tests overlooked a gateway that stalled for under 30 s](operations/runbook-gateway-stalls.md)
+- [Status claimed a site that recent cold objects needed](operations/site-verdict-of-recent-objects.md)
 - [`status` advised a rebuild because of a slow voter](operations/slow-voter-reported-lost.md)
+- [A byte order mark became part of a secret key](operations/text-files-of-operators.md)
 - [The certificate alert was silent while the renewed file could not be saved](operations/unsaved-renewal-alert.md)
 - [The memory settings of a gateway were not validated](operations/unvalidated-memory-settings.md)
 - [Leads on quorum verdicts and node starts](operations/verdict-leads.md)
@@ -331,8 +422,10 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 - [An acknowledged write was declared obsolete](protocol/acknowledged-write-declared-obsolete.md)
 - [A barrier replaces a coordinator that cannot persist the catalog](protocol/barrier-and-stale-coordinator.md)
+- [A barrier never passed, because its coordinator joined the wrong ranges](protocol/barrier-joined-stored-ranges.md)
 - [A checkpoint covered a busy key that repair had not seen](protocol/busy-keys-in-checkpoints.md)
 - [A checkpoint voided a write that only the handoffs held](protocol/checkpoint-voided-write-on-handoffs.md)
+- [A repeated completion of a cold-class upload never ended](protocol/confirmation-in-both-rings.md)
 - [Contending primaries never skipped a dead third one](protocol/contention-with-silent-primary.md)
 - [Changing the controllers online](protocol/controller-membership.md)
 - [A failed write replaced the last copy of the record before it](protocol/crashed-write-lost-its-predecessor.md)
@@ -344,6 +437,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Freeing the blob of a failed write](protocol/failed-writes.md)
 - [A forgotten write was dropped while its only intact copy was on a device that was down](protocol/forgotten-write-down-holder.md)
 - [A revoked key's PUT replaced a version after the revocation](protocol/late-write-after-revocation.md)
+- [A saved object answered 503 permanently after the loss of two nodes](protocol/lineage-of-a-reproposal.md)
 - [Replicas store what is chosen, fed and accepted, so that work after an outage omits it](protocol/long-outages.md)
 - [One lost blob voided all votes of its device](protocol/lost-blobs-keep-votes.md)
 - [One lost small object made its partition unavailable](protocol/lost-inline-blob.md)
@@ -364,15 +458,19 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Retried writes kept a returned disk from recovering](protocol/retried-writes-starved-recovery.md)
 - [Original disks that returned after a start on empty ones restored no quorum](protocol/returned-original-disks.md)
 - [A restricting change settles all earlier proposals before it returns](protocol/settlement-barrier.md)
+- [Open: a silently lost record is replaced while the other primaries are absent](protocol/silent-record-loss-without-other-primaries.md)
 - [A replica with a silently older record was not outvoted](protocol/silently-older-records.md)
 - [Skipped keys could exceed the size of a reply](protocol/skipped-keys-exceeded-a-reply.md)
+- [A slow device kept coordinating](protocol/slow-device-kept-coordinating.md)
 - [A slow process is not a failed one](protocol/slow-is-not-failed.md)
+- [A slow node collected requests whose callers had timed out](protocol/slow-node-collected-expired-requests.md)
 - [Three states that waited for an operator](protocol/stuck-control-plane.md)
 - [A disk that may be an image waits for absent voters, unless the host's memory shows it current](protocol/trusted-quorum.md)
 - [A node reads its uncertain tombstones before it rules out a bucket](protocol/unchosen-tombstone-emptied-bucket.md)
 - [A PUT got 503 just after two paused nodes resumed](protocol/unknown-outcome-after-resume.md)
 - [One skipped key let the failed write of another take effect](protocol/unproven-range-completed-a-failed-write.md)
 - [An emptied disk whose partitions left before it recovered voted as intact after a restore](protocol/unrecovered-disk-losses.md)
+- [Open: the losses below cluster version 4](protocol/version-3-losses-have-no-fix.md)
 - [Controllers that listened on all interfaces were one candidate](protocol/votes-by-controller-id.md)
 - [Work that can wait between its check and its effect](protocol/work-that-waits.md)
 - [A write in progress could take effect after a revocation](protocol/write-in-progress-outlives-revocation.md)
@@ -382,6 +480,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 ## removals
 
 - [The hourly and the daily limit added up](removals/breaker-limits-added-up.md)
+- [A tripped breaker stopped transitions](removals/breaker-stops-transitions.md)
 - [An hour's removals exceeded the breaker's limit](removals/breaker-window-exceeded.md)
 - [Breakers that pass ordinary work, and time that cannot be skipped](removals/breakers-and-time-gaps.md)
 - [A bucket counted twice towards the breakers' limits](removals/bucket-counted-twice-in-breaker-limit.md)
@@ -390,11 +489,15 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Leads on drains, purges and restarts](removals/daemon-leads.md)
 - [Midnight opens a new daily limit, and a lifted hold is a backlog](removals/daily-limit-at-midnight.md)
 - [Removals before a deferral count for two windows (open)](removals/deferred-removals-stay-in-window.md)
+- [A bucket that a restore had dropped stopped the reclamation of all tombstones](removals/dropped-bucket-stopped-reclamation.md)
 - [A due current version kept all older versions in the trash](removals/due-current-version-blocked-restore.md)
+- [After a time step, a rule with a future date expired new objects](removals/expiration-date-after-time-step.md)
 - [An expiry removed a null version that no rule matched](removals/expiry-replaced-null-version.md)
+- [The fragments of a refused cold-class PUT stayed for 3 days](removals/failed-cold-class-write.md)
 - [A removal took effect after its purge was cancelled](removals/late-removal-after-cancel.md)
 - [A paused node's restore revived keys that clients deleted later](removals/late-restore.md)
 - [A removed device moves its log to other devices](removals/log-of-a-retired-node.md)
+- [`removals log --key` omitted cold-class entries](removals/log-omits-anchors.md)
 - [A gateway that missed purge cancel answered NoSuchBucket](removals/missed-purge-cancel.md)
 - [Locks and ages do not count skipped time](removals/object-ages.md)
 - [The trash of a key is part of its record](removals/object-trash.md)
@@ -402,6 +505,8 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Restoring the trash of 20e8039 revived a deleted key](removals/old-trash-revived-delete.md)
 - [A rebuild order that b0d198e had restored outlasted the upgrade](removals/order-restored-by-earlier-release.md)
 - [Parts were collected at once after a rebuild had lost their record](removals/parts-collected-after-rebuild.md)
+- [A pass removed at most 1,024 versions of a key](removals/pass-stops-after-1024-versions.md)
+- [`purge cancel --tenant` left the orders of single buckets running](removals/purge-cancellation-for-a-tenant.md)
 - [A raised fence kept the time of an old tombstone](removals/raised-fence-kept-old-time.md)
 - [A reclaimed tombstone shortened `orphan-age` after a rebuild](removals/reclaimed-tombstone-after-rebuild.md)
 - [Records of a bucket that a restore had dropped crashed nodes and blocked repair](removals/records-of-dropped-buckets.md)
@@ -426,6 +531,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A suspension prolonged leases and permits](removals/suspended-host-lease.md)
 - [A time step emptied the breakers' window](removals/time-step-emptied-breaker-window.md)
 - [A repeated failed PUT left a tombstone from 1970](removals/tombstone-without-time.md)
+- [Transitions filled all disks if one was full](removals/transitions-fill-disks.md)
 - [A restore moves descriptors back in one update](removals/trash-restore.md)
 - [A delete that `--undelete` had undone blocked a later restore](removals/undone-delete-blocked-restore.md)
 - [Breakers counted attempts](removals/unused-permits-tripped-breakers.md)
@@ -434,6 +540,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 ## repair
 
+- [`can-stop` permitted stopping the only holders of objects after `ring abort`](repair/can-stop-after-aborted-move.md)
 - [What a repair costs the clients](repair/client-latency.md)
 - [An overdue comparison was lost with its node](repair/comparison-lost-with-node.md)
 - [A weekly comparison was skipped if no daemon ran in its slot](repair/comparison-slot-without-daemon.md)
@@ -446,6 +553,8 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The wait for silent handoffs stopped the repair of records](repair/handoff-wait-stopped-record-repair.md)
 - [Rebuilds on hard disks](repair/hard-disk-rebuilds.md)
 - [Daemons logged `invalid progress` at the first start](repair/invalid-progress.md)
+- [`locate` reported 503 during a move of the cold partition](repair/locate-during-cold-move.md)
+- [One key with many versions exceeded a daemon's memory](repair/many-versions-exceeded-daemon-memory.md)
 - [A move skipped blobs whose removed holders were restarting](repair/move-skipped-restarting-holders.md)
 - [Open: a move to three emptied disks stays unavailable](repair/move-to-emptied-disks.md)
 - [A restarted daemon forgot its overdue comparisons](repair/overdue-comparisons.md)
@@ -454,7 +563,9 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Repair behind clients, and slow devices](repair/repair-pacing.md)
 - [What remembers that an object needs repair](repair/repair-progress.md)
 - [A copy that was corrupted again waited for the retry delay of an outage](repair/repeated-corruption-waited.md)
+- [Three wrong reports of `status` that remain open](repair/status-counts-still-wrong.md)
 - [`uninspected_writes` lasted for minutes beside a full device](repair/uninspected-writes-beside-a-full-device.md)
+- [`verify` called a transitioned version deleted](repair/verify-during-transition.md)
 
 ## s3
 
@@ -462,17 +573,22 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An upload listing restarted a key after a closed upload](s3/closed-upload-marker.md)
 - [The retry of an interrupted DeleteBucket failed for 2 minutes](s3/delete-bucket-retry.md)
 - [A version listing restarted a key after a deleted null version](s3/deleted-null-marker.md)
+- [`mc cp --enc-s3` failed for multipart objects](s3/encryption-headers-of-a-completion.md)
+- [ffmpeg's exit discarded its last segments](s3/ffmpeg-exit-discarded-segments.md)
 - [The last uploads of ffmpeg's persistent connection were dropped](s3/ffmpeg-pipelined-uploads-dropped.md)
-- [Open: ffmpeg's uploads can take effect out of order](s3/ffmpeg-uploads-out-of-order.md)
+- [An earlier playlist replaced the final one, and an upload undid a DELETE](s3/ffmpeg-playlist-order.md)
+- [ffmpeg's uploads could take effect out of order](s3/ffmpeg-uploads-out-of-order.md)
 - [The filename variable of forms was unbounded and incomplete](s3/form-filename.md)
 - [Clients could not parse a result that repeated an unusual key](s3/ill-formed-keys-in-results.md)
 - [An interrupted DeleteBucket made objects unreadable for 2 minutes](s3/interrupted-delete-bucket.md)
 - [A copy ignored a source condition that it could not parse](s3/invalid-copy-conditions.md)
 - [ListObjects left its Prefix unencoded](s3/list-objects-prefix-encoding.md)
 - [aws s3 sync --exact-timestamps downloaded everything in every run](s3/listed-milliseconds.md)
+- [The log of a part copy's source had the wrong object size](s3/logged-size-of-a-part-copy.md)
 - [Open: a long copy has no version ID header](s3/long-copy-lacks-version-header.md)
 - [A long copy reserves its version ID when its headers leave](s3/long-copy-reserves-version-id.md)
 - [`mc mv` took a failed long copy for a success](s3/mc-took-copy-error-for-success.md)
+- [Open bugs in uploads, bucket logs and the cold ring](s3/open-details-of-uploads-and-logs.md)
 - [Serving ordinary clients](s3/ordinary-clients.md)
 - [GetObjectAttributes and partNumber numbered parts differently](s3/part-number-gaps.md)
 - [Partly open: the checksum of an empty body in a URL was not verified](s3/presigned-empty-checksum.md)
@@ -492,17 +608,21 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 ## storage
 
 - [`device stop` succeeded while an abandoned opening held the disk](storage/abandoned-device-open.md)
+- [The audit missed a corrupt manifest](storage/audit-missed-corrupt-manifest.md)
 - [The audit reads a hard disk in physical order](storage/audit-order.md)
 - [Blob layout and hedging](storage/blob-layout.md)
 - [Containers for large blobs](storage/containers.md)
 - [Contiguous large transfers on hard disks](storage/contiguous-large-transfers.md)
 - [Log replay found corrupt blobs and only logged them](storage/corruption-found-by-replay.md)
+- [A dead hard disk stayed online](storage/dead-hard-disk-stayed-online.md)
 - [A delete marker was refused on full disks](storage/delete-marker-on-full-disks.md)
 - [On full disks a DELETE was refused together with a PUT](storage/delete-refused-with-put.md)
-- [A full device refuses deletes while its index is compacted (open)](storage/deletes-refused-during-index-compaction.md)
+- [A full device refused deletes while its index was compacted](storage/deletes-refused-during-index-compaction.md)
+- [Empty containers kept a disk full](storage/empty-containers-kept-disk-full.md)
 - [Failed writes exhausted the reserve of full devices](storage/failed-writes-exhausted-the-reserve.md)
 - [Without controllers, hung reads used up a node's request limit](storage/fetches-behind-hung-read.md)
 - [A damaged disk that hung late in the start blocked its node](storage/hang-in-loss-acknowledgement.md)
+- [Holes in live blobs were not reported](storage/holes-in-live-blobs-were-not-reported.md)
 - [Three system calls could cost more than their disk](storage/hung-and-interrupted-system-calls.md)
 - [A hung disk kept the other disks from opening](storage/hung-disk-directory-lock.md)
 - [A node exited if its only disk hung during the start](storage/hung-disk-during-start.md)
@@ -510,21 +630,29 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A hung disk used up the request limits of its node](storage/hung-disk-request-limits.md)
 - [A hung disk crashed its node at 10,000 threads](storage/hung-disk-threads.md)
 - [A hung disk was never reported](storage/hung-disk-unreported.md)
+- [A hung flash drive was logged as the hard disk](storage/hung-flash-was-logged-as-hard-disk.md)
 - [A hung read stopped its node's heartbeat](storage/hung-read-heartbeat.md)
 - [A disk whose reads hung kept its coordinators](storage/hung-reads-coordinator.md)
 - [An index compaction took all free space](storage/index-compaction-took-all-space.md)
+- [An index recovery dropped the copies of earlier releases](storage/index-recovery-dropped-upgraded-copies.md)
+- [One bad block cost an index recovery a whole frame](storage/index-recovery-dropped-whole-frame.md)
 - [Recovery of a lost index](storage/index-recovery.md)
 - [Disks that opened late multiplied the memory for plain copies](storage/late-disks-exceeded-cache-budget.md)
 - [A lazily unmounted device wrote into the bare mount point](storage/lazily-unmounted-device.md)
 - [The write-ahead log moves to the index's disk](storage/log-on-flash.md)
+- [The end of the blob migration was not logged](storage/migration-end-was-not-logged.md)
 - [A node exited if all its disks were slow at its start](storage/node-exited-on-slow-disks.md)
 - [Overwrites exhausted the reserve of a shard's full disks](storage/overwrites-exhausted-the-reserve.md)
 - [Parts used up the reserve of a full listing shard](storage/parts-exhaust-reserve.md)
+- [A repaired sector cut the log at the next start](storage/repaired-sector-cut-the-log.md)
 - [A restart ended all reads after deletes on full filesystems](storage/restart-after-deletes-on-full-filesystem.md)
 - [Scans after a start](storage/scans-after-a-start.md)
 - [Reads without a primary failed on full disks](storage/settlement-on-full-disks.md)
+- [A shared flash drive filled up and stayed full](storage/shared-flash-stayed-full.md)
 - [A slow disk was taken for a hung one while it opened](storage/slow-disk-never-opened.md)
 - [The first PUT after space was freed got SlowDown](storage/slowdown-after-space-is-freed.md)
+- [A sparse copy of the ring blocked a full flash drive](storage/sparse-copy-of-the-ring.md)
+- [A starting node deleted the log positions of crashed nodes](storage/start-deleted-foreign-log-positions.md)
 - [Small cold objects: index lookups and the commit window](storage/storage-commit-window.md)
 - [Storage: a device that knows what it has lost](storage/storage-data-loss.md)
 - [Storage: 15 million replicas on a device](storage/storage-density.md)
@@ -537,6 +665,8 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Storage: a hash table in place of Pebble's memtable](storage/storage-write-buffer.md)
 - [One seek for a small cold GET](storage/stored-plain-copies.md)
 - [A delete of a noncurrent null version was refused on full disks](storage/suspended-delete-on-full-disks.md)
+- [Tombstones exhausted the reserve of a filesystem that another program had filled](storage/tombstones-exhausted-the-reserve.md)
+- [One unreadable sector failed every start of its device](storage/unreadable-sector-blocked-start.md)
 
 ## testing
 
