@@ -9,15 +9,16 @@ and every handler that waits for a commit accumulated. The existing bounds appli
 **Fix.** A frame carries its remaining timeout, and the transport has a [queue](../../docs/transport.md#request-queues) for each method, device and role.
 It drops what expires, starts nothing while 64 handlers run past their deadlines, and limits the scans, inventories and puts of repair. New reads wait once the lookups of a commit have taken 250 ms.
 
-Each row is one run of 200 s on an oversubscribed host.
+Each figure is one run of 200 s on an oversubscribed host.
 
 | Build | Requests at the end | Moves in the last minute |
 |---|---|---|
 | Deadlines, and 64 abandoned handlers. The committer still waited behind scans and puts | 1,562 | 12 |
 | Also fewer scans and puts, and the pause of reads. Most requests now waited until they expired | 1,629 and 2,060 | 3 and 211 |
-| **Also a queue of 64 once a request has expired in it** | 331 | 119 |
+| **Also a queue of 64 once a request has expired in it** | 331 and 895 | 119 and 159 |
 
-In the last run the node's resident size still grew, from 271 to 324 MiB in that minute, beside 257 MiB at a healthy node. The run with client load on 48 nodes was not made.
+In the last two runs the resident size of the node still grew, by 53 and 75 MiB in that minute, to at most 342 MiB. One heap profile had 141 MiB live, about half of it in caches.
+No longer run shows where it levels off. The run with client load on 48 nodes was not made.
 
 **Rejected.** One limit of running handlers for every method: a hung disk, or a partition without a quorum, would take it from all others, and nested calls could block each other.
 
