@@ -8,6 +8,9 @@ since the last reading, and reads renewed none. A reading whose request had been
 **Fix.** The gateway keeps a lower and an upper bound, narrows both with each reply, and sends their distance. The coordinator checks a write by the lower bound, and stores
 the upper one for later checks. So no error lets a write pass. A write first requests a reading if the distance is above 50 ms, at most once in 5 s for each node.
 
+The first version caused a bug, which 2 of 600 further seeds showed. A prompt write with poor bounds was deferred, and then applied directly before an overwrite that had arrived 1 s earlier.
+That overwrite is now checked against the deferred writes too (`TestDeferredWritePrecedesNoOlderOverwrite`).
+
 Renewing old samples alone was rejected: it leaves the slow reading.
 
 **Cost.** One round trip for the first write to a node after 25 s of only reads, and one byte in each write. While all replies of a node are slow, its writes look older by that delay,

@@ -25,9 +25,8 @@ var confirmationGroups = []mutationGroup{
 	}},
 	{[]string{"internal/domain/object"}, []mutation{
 		{"overtaken-write-is-deferred", "replication/register", "evaluateBatch", "c.deferUpdate(update)", "false"},
+		{"deferred-write-precedes-no-older-one", "replication/register", "evaluateAfterDeferred", "!c.isOvertaken(trial.record.History, update)", "true"},
 		{"deferred-write-needs-overwrite", "replication/register", "evaluateAfterDeferred", "!update.isOverwrite() || ", ""},
-		{"deferred-write-needs-prompt-overwrite", "replication/register", "evaluateAfterDeferred",
-			"c.isOvertaken(d.record.History, update) || ", ""},
 		{"deferred-write-needs-applied-overwrite", "replication/register", "evaluateAfterDeferred",
 			" && trial.record.History.FindWrite(update.ID) != nil", ""},
 		{"conditional-put-is-no-overwrite", "domain/object", "isOverwrite", "put.Conditions == WriteConditions{} && ", ""},

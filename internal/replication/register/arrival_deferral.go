@@ -56,8 +56,11 @@ func (c *coordinator) evaluateAfterDeferred(d *draft, update *queuedUpdate) (ins
 			inserted = append(inserted, earlier)
 		}
 	}
-	// The caller evaluates update again, and reports the error.
-	_ = c.evaluateUpdate(&trial, update)
+	// A deferred update may only have seemed old through the error of its clock, and have arrived long after update.
+	if !c.isOvertaken(trial.record.History, update) {
+		// The caller evaluates update again, and reports the error.
+		_ = c.evaluateUpdate(&trial, update)
+	}
 	if inserted != nil && trial.record.History.FindWrite(update.ID) != nil {
 		trial.ignoresArrivals = false
 		*d = trial

@@ -292,44 +292,46 @@ func TestSimulationOfAbandonedWrites(t *testing.T) { simulateAbandonedWrites(t, 
 func TestSimulationOfAbandonedOverwrites(t *testing.T) { simulateAbandonedWrites(t, true, "inserted") }
 
 func simulateAbandonedWrites(t *testing.T, isOverwrite bool, requiredCounter string) {
-	simtest.RunSeeds(t, 32, func(seed uint64) (map[string]int, error) {
-		c := &scriptedCluster{t: t, Cluster: registertest.NewCluster(registertest.Options{
-			Seed: seed, Machine: swapMachine{}, Catalog: catalogtest.Options{SpareNodeCount: 5, PartitionCount: 1},
-		})}
-		defer c.Close()
-		c.setPlacement(ring.List{1, 2, 3, 4, 5}, nil)
-		reader, counts := c.NewClient(rpc.RoleGateway), map[string]int{}
-		gateways := []*registertest.Client{c.NewClient(rpc.RoleGateway), c.NewClient(rpc.RoleGateway), c.NewClient(rpc.RoleGateway)}
-		var acknowledged uint64
-		for value := uint64(1); value <= 60; value++ {
-			gateway, request := sim.DrawElement(c.World, gateways...), c.receiveRequest()
-			if c.World.DrawBool(0.3) {
-				process := sim.DrawElement(c.World, gateway.Process, sim.DrawElement(c.World, c.Nodes...).Process)
-				c.World.Schedule(c.World.DrawDuration(2*time.Millisecond), process.Pause)
-				c.World.Schedule(time.Second+c.World.DrawDuration(5*time.Second), process.Resume)
-			}
-			var err error
-			isAnswered := gateway.Process.Run(time.Second, func() {
-				err = request.commitChange(gateway, value, isOverwrite)
-				if err == nil && value < acknowledged {
-					counts["inserted"]++
-				}
-				if err != nil && strings.Contains(err.Error(), "a later request") {
-					counts["overtaken"]++
-				}
-			})
-			if isAnswered && err == nil {
-				acknowledged = value
-			}
-			var found uint64
-			var readErr error
-			isRead := reader.Process.Run(time.Second, func() { found, readErr = executeOperation(reader, firstKey, operation{}) })
-			if isRead && readErr == nil && found < acknowledged {
-				return counts, fmt.Errorf("read value=%d after value=%d was acknowledged", found, acknowledged)
-			}
+	simtest.RunSeeds(t, 32, func(seed uint64) (map[string]int, error) { return runAbandonedWrites(t, seed, isOverwrite) }, requiredCounter)
+}
+
+func runAbandonedWrites(t *testing.T, seed uint64, isOverwrite bool) (map[string]int, error) {
+	c := &scriptedCluster{t: t, Cluster: registertest.NewCluster(registertest.Options{
+		Seed: seed, Machine: swapMachine{}, Catalog: catalogtest.Options{SpareNodeCount: 5, PartitionCount: 1},
+	})}
+	defer c.Close()
+	c.setPlacement(ring.List{1, 2, 3, 4, 5}, nil)
+	reader, counts := c.NewClient(rpc.RoleGateway), map[string]int{}
+	gateways := []*registertest.Client{c.NewClient(rpc.RoleGateway), c.NewClient(rpc.RoleGateway), c.NewClient(rpc.RoleGateway)}
+	var acknowledged uint64
+	for value := uint64(1); value <= 60; value++ {
+		gateway, request := sim.DrawElement(c.World, gateways...), c.receiveRequest()
+		if c.World.DrawBool(0.3) {
+			process := sim.DrawElement(c.World, gateway.Process, sim.DrawElement(c.World, c.Nodes...).Process)
+			c.World.Schedule(c.World.DrawDuration(2*time.Millisecond), process.Pause)
+			c.World.Schedule(time.Second+c.World.DrawDuration(5*time.Second), process.Resume)
 		}
-		return counts, nil
-	}, requiredCounter)
+		var err error
+		isAnswered := gateway.Process.Run(time.Second, func() {
+			err = request.commitChange(gateway, value, isOverwrite)
+			if err == nil && value < acknowledged {
+				counts["inserted"]++
+			}
+			if err != nil && strings.Contains(err.Error(), "a later request") {
+				counts["overtaken"]++
+			}
+		})
+		if isAnswered && err == nil {
+			acknowledged = value
+		}
+		var found uint64
+		var readErr error
+		isRead := reader.Process.Run(time.Second, func() { found, readErr = executeOperation(reader, firstKey, operation{}) })
+		if isRead && readErr == nil && found < acknowledged {
+			return counts, fmt.Errorf("read value=%d after value=%d was acknowledged", found, acknowledged)
+		}
+	}
+	return counts, nil
 }
 
 // The clients of both writes still wait, so either order is linearizable.
@@ -385,5 +387,13 @@ func TestUnawaitedWriteUndoesNoAwaitedReplacement(t *testing.T) {
 			c.World.RunFor(50 * time.Millisecond)
 			c.requireNoError(commit(c, unawaitedRequest{c.receiveRequest()}, 3, true))
 		})
+	}
+}
+
+// In these seeds a paused gateway has a poor reading of the clock, so its prompt overwrite is deferred. An older one then arrives.
+func TestDeferredWritePrecedesNoOlderOverwrite(t *testing.T) {
+	for _, seed := range []uint64{5331, 5578} {
+		_, err := runAbandonedWrites(t, seed, true)
+		testutil.RequireNoError(t, err)
 	}
 }
