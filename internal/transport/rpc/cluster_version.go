@@ -116,6 +116,9 @@ const (
 	// GateWitnessSpread limits the witnesses in one rack, so that its outage leaves their majority.
 	GateWitnessSpread = Gate(ClusterVersion5)
 
+	// GateUnconfirmedPartitions lets an operator ask a node which partitions have writes that may lack a copy.
+	GateUnconfirmedPartitions = Gate(ClusterVersion5)
+
 	// GateProposalLineage makes a re-proposal store the earlier versions of its contents.
 	GateProposalLineage = Gate(ClusterVersion5)
 
