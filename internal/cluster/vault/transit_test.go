@@ -42,7 +42,7 @@ func TestVerificationSharesNoEarlierRequest(t *testing.T) {
 
 func TestWaitersOfSilentVaultAreBounded(t *testing.T) {
 	set, released := &waiterSet{timeout: time.Millisecond}, make(chan struct{})
-	request := func() (wrappingKey, error) {
+	request := func() (wrappingKey, error) { //nolint:unparam // waitForRequest requires this signature.
 		<-released
 		return wrappingKey{ciphertext: "ciphertext"}, nil
 	}
