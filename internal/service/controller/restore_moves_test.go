@@ -106,6 +106,9 @@ func TestMoveIsAbortedAfterARestoreUnlessItsCommitMayBeLost(t *testing.T) {
 			if (change != nil) != testCase.isAbortable || change != nil && change.RingChanges[0].Changes[0].Next != nil {
 				t.Errorf("change=%+v, expected is_aborted=%t", change, testCase.isAbortable)
 			}
+			if testCase.offerCount == 0 {
+				testutil.ExpectFailure(t, "a move to dead nodes needs a rebuild after an unconfirmed restore", change == nil)
+			}
 		})
 	}
 }

@@ -59,7 +59,7 @@ func TestGateway(t *testing.T) {
 		"sessions": testSessions, "session-policy": testSessionPolicy, "session-lifetime": testSessionLifetime, "query-calls": testInvalidQueryCalls,
 		"unknown-address": testUnknownAddress, "denied-rate": testDeniedRequestsTakeNoTokens, "log-target-scope": testLogTargetScope,
 		"repeated-encryption": testRepeatedEncryptionHeader, "logged-part-copy": testLoggedPartCopy, "stale-logging": testLoggingAtStaleGateway,
-		"upload-details": testUploadDetails,
+		"upload-details": testUploadDetails, "logging-cycle": testLinkedBucketsThatLogToEachOther,
 		"logged-secrets": testLogHoldsNoSecret, "conditional-absence": testConditionalWriteHidesAbsence,
 		"web-identity": testWebIdentity, "tenant-keys": testTenantKeys,
 		"query-encodings": testQueryEncodings, "copy-sources": testCopySources, "part-lists": testPartListForms,
