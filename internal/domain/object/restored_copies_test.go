@@ -1,0 +1,38 @@
+package object
+
+import (
+	"slices"
+	"testing"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/machine"
+	"ringstore/internal/testing/testutil"
+)
+
+// A restore reopens the import of an older catalog, and its confirmation starts a later run.
+func TestReopenedImportRevivesNothing(t *testing.T) {
+	runWithImport(t, VersioningEnabled, func(f *fixture) {
+		history := makeHistory(1)
+		f.importHistory("", history...)
+		f.setImport(catalog.Import{Run: importRun, State: catalog.ImportFinished})
+		f.deleteVersion(history[0].ID)
+		f.checkHistory()
+		f.setImport(catalog.Import{Run: importRun + 1})
+		reopened := testutil.MustSucceed(f.node.OpenImport(f.target, importRun+1, f.selectEncryption))
+		err := putSourceVersion(reopened, history, 0)
+		testutil.ExpectFailure(t, "a finished import that is confirmed after a restore revives a deleted version", err == nil)
+		f.checkHistory(history...)
+	})
+}
+
+// The fourth release's restore could return a version from the trash that a backfill had already fetched again.
+func TestDeleteRemovesDoubledVersion(t *testing.T) {
+	f := newMachineFixture(t, setVersioning(VersioningEnabled))
+	selector := f.putVersion(1)
+	value := f.decodeValue()
+	value.Versions = slices.Repeat(value.Versions, 2)
+	value.Versions[1].NoncurrentSince, value.Versions[1].Blob = selector.Timestamp, makePut(2).Version.Blob
+	f.input.Current.Value = machine.Encode(&value)
+	f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{Selector: selector}}, "")
+	testutil.ExpectFailure(t, "a version that is stored twice survives its DELETE", machine.FindVersionIndex(f.decodeValue().Versions, selector) >= 0)
+}

@@ -1,0 +1,64 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"ringstore/internal/testing/testutil"
+)
+
+// A gap discards the event, as the lost appends do here.
+func TestBackfillRepeatsLostExpiry(t *testing.T) {
+	s := newHistoryScenario(t)
+	expired, current := s.addVersion(0), s.addVersion(0)
+	s.waitForSite(1)
+	s.site.s.dropRequests("stream.append")
+	s.expireAt(0, 0, 1, current)
+	s.changeMode(1, modeReplica)
+	counts := s.site.waitForCounts(1)
+	testutil.ExpectFailure(t, "a backfill leaves a version at the replica whose expiry was lost", containsVersion(s.listVersions(1, siteKey), expired))
+	if counts.Extra != 1 {
+		t.Errorf("counts=%+v, expected extra_count=1", counts)
+	}
+}
+
+// Both buckets are in one simulated cluster, so that of site 1 serves as the unrelated one.
+func TestFeedBarrierIgnoresEventsOfOtherBuckets(t *testing.T) {
+	s := newSiteScenario(t)
+	s.writeVersion(s.putVersion, 0, "")
+	s.waitForSite(1)
+	s.changeMode(0, modeFenced)
+	s.changeMode(1, modePrimary)
+	flushFeeds := func() error {
+		return s.flushFeeds(s.newClients(s.admin).records.NewFeedBarrier(s.getMap().FindBucket(s.sites.buckets[0]).Policy))
+	}
+	testutil.RequireNoError(t, flushFeeds())
+	s.s.dropRequests("stream.append")
+	s.writeVersion(s.putVersion, 1, "")
+	s.world.RunFor(time.Minute)
+	testutil.ExpectFailure(t, "an unqueued event of another bucket fails the barrier of a failback", flushFeeds() != nil)
+	s.s.dropRequests()
+	s.runUntil(5*time.Minute, flushFeeds)
+}
+
+// The new link gives the oldest version a position above that of an unreplicated one in the trash.
+func TestRestoreAfterFailbackAndNewLinkKeepsOrder(t *testing.T) {
+	s := newHistoryScenario(t)
+	oldest := s.addVersion(0)
+	s.waitForSite(1)
+	s.sites.isCut = true
+	s.failOver()
+	current := s.addVersion(1)
+	s.world.RunFor(5 * time.Second)
+	expired := s.addVersion(0)
+	s.world.RunFor(5 * time.Second)
+	adopted := s.addVersion(0)
+	s.expireAt(0, 0, 1, adopted)
+	s.failBack()
+	s.replaceLink()
+	s.waitForBothSites(oldest, adopted, current)
+	s.restoreTrash(0)
+	versions := s.listVersions(0, siteKey)
+	testutil.ExpectFailure(t, "a restored version lies below an older one", versions[len(versions)-1].VersionID == expired)
+	s.waitForVersions(0, expired, oldest, adopted, current)
+}
