@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/testing/testutil"
 )
@@ -35,4 +36,17 @@ func TestDeleteRemovesDoubledVersion(t *testing.T) {
 	f.input.Current.Value = machine.Encode(&value)
 	f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{Selector: selector}}, "")
 	testutil.ExpectFailure(t, "a version that is stored twice survives its DELETE", machine.FindVersionIndex(f.decodeValue().Versions, selector) >= 0)
+}
+
+func TestNullVersionOutlastsLostVersioning(t *testing.T) {
+	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		f.putObject([]byte("first"))
+		f.updateBucket(setVersioning(VersioningEnabled))
+		f.updateBucket(func(bucket *catalog.Bucket) {
+			bucket.Configurations, bucket.Unconfirmed = nil, new(catalog.UnconfirmedOrders)
+		})
+		f.putObject([]byte("second"))
+		f.checkContents(GetInput{}, []byte("second"))
+		testutil.ExpectFailure(t, "a PUT replaces a null version after a restore has lost the versioning", len(f.listVersions()) == 1)
+	})
 }
