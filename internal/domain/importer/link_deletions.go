@@ -129,6 +129,14 @@ func (d *keyDeletions) applyDeletions(budget *deletionBudget) {
 	}
 }
 
+// deferDeletions reports all pending deletions as failed, so that the Sender repeats them.
+func (d *keyDeletions) deferDeletions(cause error) {
+	for _, deletion := range d.pending {
+		d.reportFailedDeletion(deletion.ID, cause)
+	}
+	d.pending = nil
+}
+
 // planPermit returns the volume of the next deletions of keys[:keyCount] that have the class of the first one.
 func planPermit(keys []*keyDeletions) (planned controlapi.BucketRemoval, keyCount int) {
 	for index, key := range keys {
@@ -171,9 +179,7 @@ func (w *worker) applyPermittedDeletions(keys []*keyDeletions) {
 		if err != nil {
 			err = fmt.Errorf("request a permit for version_count=%d: %w", planned.ObjectCount, err)
 			for _, key := range keys {
-				for _, deletion := range key.pending {
-					key.reportFailedDeletion(deletion.ID, err)
-				}
+				key.deferDeletions(err)
 			}
 			return
 		}

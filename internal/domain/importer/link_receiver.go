@@ -24,6 +24,8 @@ const (
 	maxChangesNodeCount = 3
 	// changesAttemptCount bounds the attempts at one change. The Sender repeats a key that fails without delaying the others.
 	changesAttemptCount = 2
+	// maxOvertakingChangeCount is far below the newer versions that a record holds, and the deletions that a mark lists.
+	maxOvertakingChangeCount = 8
 	// A node transfers versions of up to maxTransferByteCount at a time. A larger one than maxBufferedByteCount is streamed, and counts as that.
 	maxTransferByteCount = 512 << 20
 	maxBufferedByteCount = 16 << 20
@@ -96,8 +98,11 @@ func (s *Server) handleApplyChanges(_ rpc.Peer, request *changesRequest) (*batch
 		err := sched.TryEach(s.environment.Runtime, len(keys), maxChangedKeyConcurrency, func(index int) error {
 			t := &keyTransfer{worker: w, name: keys[index].Name, history: keys[index].Versions, attemptCount: changesAttemptCount}
 			// The versions precede the deletions, because a key with many deletions refuses every older version.
-			t.applyKeyChanges(index, &keys[index])
+			isFinished := t.applyKeyChanges(index, &keys[index])
 			remaining[index] = newKeyDeletions(t, &keys[index])
+			if !isFinished && len(keys[index].Deleted) > maxOvertakingChangeCount {
+				remaining[index].deferDeletions(errEarlierVersionWaits)
+			}
 			remaining[index].applyDeletions(&deletionBudget{})
 			return w.checkActive()
 		})
@@ -114,11 +119,13 @@ func (c *KeyChanges) isEdited(version object.SourceVersion) bool {
 }
 
 // applyKeyChanges applies the versions and edits of changes, which has keyIndex in its message. It reports each failure, because no
-// error shows whether its cause will end.
-func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) {
+// error shows whether its cause will end. It stops at an absent version that so many changes follow that it could lose its position.
+func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) (isFinished bool) {
 	for index, version := range changes.Versions {
+		mayBeAbsent := true
 		err := t.retryStep(func() error {
-			if t.key.FindVersion(version) == nil {
+			mayBeAbsent = t.key.FindVersion(version) == nil
+			if mayBeAbsent {
 				byteCount := min(max(version.Size, 1), maxBufferedByteCount)
 				t.transferBytes.Acquire(byteCount, time.Time{})
 				defer t.transferBytes.Release(byteCount)
@@ -136,9 +143,14 @@ func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) {
 		})
 		// The deletion of such a version is a later change, which follows in one of the two queues.
 		isDeleted := errors.Is(err, ErrVanished) || object.GetCode(err) == object.CodeImportDeleted && !t.bucket.Import.IsReplica()
-		if err != nil && !isDeleted {
-			t.reportFailedVersion(keyIndex, version.ID, err)
-			t.attemptCount = 1
+		if err == nil || isDeleted {
+			continue
+		}
+		t.reportFailedVersion(keyIndex, version.ID, err)
+		t.attemptCount = 1
+		hasPosition := !slices.Contains([]object.Code{object.CodeImportConflict, object.CodeImportDeleted}, object.GetCode(err))
+		if mayBeAbsent && hasPosition && max(len(changes.Versions)-index-1, len(changes.Deleted)) > maxOvertakingChangeCount {
+			return false
 		}
 	}
 	t.attemptCount = changesAttemptCount
@@ -147,7 +159,10 @@ func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) {
 		t.key.AbortStaleUploads()
 		return nil
 	})
+	return true
 }
+
+var errEarlierVersionWaits = errors.New("an earlier version of the key has not arrived")
 
 // reportFailedVersion makes only the first failure of a key a finding.
 func (t *keyTransfer) reportFailedVersion(keyIndex int, id object.VersionID, cause error) {

@@ -198,7 +198,8 @@ func (k *KeyImport) PutVersion(pending PendingVersion, contents *SourceContents)
 		put.Version.Attributes = contents.Attributes
 		put.Version.Attributes.Source = source
 		put.Version.Attributes.Lock, err = k.convertLock(&put.Version, contents)
-		err = cmp.Or(err, k.checkEncryption(contents.RequiredEncryption), put.Version.Attributes.Validate())
+		err = cmp.Or(err, k.checkUndoneExpiry(&pending, contents.Attributes.Tags), k.checkEncryption(contents.RequiredEncryption),
+			put.Version.Attributes.Validate())
 	}
 	switch {
 	case err != nil:

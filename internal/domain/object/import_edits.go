@@ -40,7 +40,10 @@ func (k *KeyImport) makeMerge(stored *machine.Descriptor, source *SourceContents
 		Merge: machine.MergeAtImport,
 	}
 	if link := k.request.configuration.Link; link != nil && link.IsPrimary {
-		edit.Merge = machine.MergeAtPrimary
+		edit.Merge = machine.MergeUneditedAtPrimary
+		if k.value.MayHaveUnconfirmedEdit(link, stored) {
+			edit.Merge = machine.MergeAtPrimary
+		}
 	} else if link != nil {
 		edit.Merge = machine.MergeAtReplica
 	}

@@ -11,10 +11,10 @@ func (k *KeyImport) checkEncryption(required encryption.Mode) error {
 	case k.request.encryption.KeyName != "":
 	case required == encryption.ModeService:
 		return machine.NewError(CodeInvalidRequest,
-			"the version has SSE-KMS: give the bucket a default KMS key, or repeat the command with --allow-weaker-encryption")
+			"the version has SSE-KMS: give the bucket a default KMS key, or run `import` or `replication link` with --allow-weaker-encryption")
 	case required != encryption.ModeNone && !k.hasMasterKey:
 		return machine.NewError(CodeInvalidRequest,
-			"the version is encrypted: run `ringstore encryption enable`, or repeat the command with --allow-weaker-encryption")
+			"the version is encrypted: run `ringstore encryption enable`, or run `import` or `replication link` with --allow-weaker-encryption")
 	}
 	return nil
 }

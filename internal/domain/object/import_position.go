@@ -42,6 +42,8 @@ func (k *KeyImport) PlanVersion(history []SourceVersion, index int) (PendingVers
 	positionErr := k.assignPosition(version, gap, len(history)-index)
 	err = k.value.CheckImport(version, pending.condition.UndoesExpiry)
 	switch {
+	case err != nil && !h.bucket.Import.IsReplica() && k.value.HasOnlyMirroredExpiry(version.ComputeSourceDigest()):
+		return pending, machine.NewError(CodeImportConflict, "the other site has restored the version from its trash: restore it here too")
 	case err != nil:
 		return pending, err
 	case gap.presentUpper == math.MaxInt64 && k.hasExpiredUnreplicatedWrite(history[:index]):
@@ -62,6 +64,8 @@ type positionGap struct {
 	presentLower, presentUpper int64
 	// trashedTimestamp is machine.ImportCondition.TrashedTimestamp.
 	trashedTimestamp int64
+	// trashedTags belongs to that copy.
+	trashedTags []Tag
 	// isOccupied means that a client has written a version with the ID of the arriving one.
 	isOccupied bool
 }
@@ -127,7 +131,7 @@ func (k *KeyImport) listPositionsAbove(gap *positionGap, version *machine.Descri
 		switch entry := &trash[index]; {
 		case entry.WasAdded:
 		case entry.ComputeSourceDigest() == digest:
-			gap.trashedTimestamp = entry.Timestamp
+			gap.trashedTimestamp, gap.trashedTags = entry.Timestamp, entry.Attributes.Tags
 		case entry.Timestamp > gap.lower && k.imported[entry.ComputeSourceDigest()] == nil:
 			above = append(above, entry)
 		}
@@ -165,10 +169,21 @@ func (k *KeyImport) isExpiryInvalid(history []SourceVersion, index int, gap posi
 		k.hasExpiredUnreplicatedWrite(history[:index]) {
 		return false
 	}
-	version := history[index].MakeDescriptor()
-	version.Size = history[index].Size
-	subject := version.MakeLifecycleVersion(h.key.Name(), 0, len(history) == 1)
-	return !h.readClock().CheckVersionAge(h.configuration.StoredLifecycle, subject).IsDue
+	return !k.isDueAsCurrent(history[index], gap.trashedTags, len(history) == 1)
+}
+
+func (k *KeyImport) isDueAsCurrent(listed SourceVersion, tags []Tag, isOnlyVersion bool) bool {
+	h, version := &k.request, listed.MakeDescriptor()
+	version.Size, version.Attributes.Tags = listed.Size, tags
+	return h.readClock().CheckVersionAge(h.configuration.StoredLifecycle, version.MakeLifecycleVersion(h.key.Name(), 0, isOnlyVersion)).IsDue
+}
+
+// checkUndoneExpiry completes isExpiryInvalid with the tags of the source, because the trash may no longer hold the version.
+func (k *KeyImport) checkUndoneExpiry(pending *PendingVersion, tags []Tag) error {
+	if pending.condition.UndoesExpiry && !k.request.bucket.Import.IsReplica() && k.isDueAsCurrent(pending.listed, tags, false) {
+		return machine.NewError(CodeImportDeleted, "a lifecycle rule has removed the version, and it is still due")
+	}
+	return nil
 }
 
 // assignPosition gives version a Timestamp in gap. remainingCount counts it and the newer versions of the source.

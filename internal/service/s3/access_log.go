@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/accesslog"
 	"ringstore/internal/service/s3/sigv4"
 )
@@ -14,7 +15,7 @@ func (c *call) logAccess(operationName, result string, duration time.Duration) {
 	_, key, versionID := c.getLoggedResource(result)
 	entry := accesslog.Entry{
 		StartedAt: r.startedAt, Duration: duration, RequestID: r.id, RemoteAddress: r.exchange.RemoteAddress, ProxyAddress: r.proxyAddress,
-		Method: r.Method, Operation: operationName, Bucket: r.bucketName, Key: key, VersionID: versionID,
+		Method: r.Method, Operation: operationName, Bucket: accesslog.RedactURL(r.bucketName), Key: key, VersionID: versionID,
 		Status: c.response.status, Result: result, ReceivedBytes: r.exchange.ReceivedBytes, SentBytes: c.response.sentBytes,
 		UserAgent: r.header("user-agent"), Authentication: r.describeAuthentication(),
 	}
@@ -47,12 +48,23 @@ func (c *call) getLoggedResource(result string) (rawPath, key, versionID string)
 	if c.requester.isAuthenticated || result == resultOK {
 		return r.exchange.RawPath, r.key, r.parameter("versionId")
 	}
+	if accesslog.RedactURL(r.bucketName) != r.bucketName {
+		// The key is the rest of a query.
+		return accesslog.RedactURL(r.exchange.RawPath), "", ""
+	}
 	return accesslog.RedactURL(r.exchange.RawPath), accesslog.RedactURL(r.key), accesslog.RedactValue(r.parameter("versionId"))
 }
 
 // getLoggedCopySource returns the version that the copy has read, or else the one that it has named.
 func (c *call) getLoggedCopySource() (bucketName, key, versionID string, err error) {
 	bucketName, key, namedID, err := parseCopySource(c.request.header(copySourceHeader))
+	// A source that the copy has not read may be a presigned URL.
+	if !c.response.hasObjectSize {
+		if redacted := accesslog.RedactURL(bucketName); redacted != bucketName {
+			return redacted, "", "", err
+		}
+		key, namedID = accesslog.RedactURL(key), object.VersionID(accesslog.RedactValue(string(namedID)))
+	}
 	return bucketName, key, cmp.Or(c.response.headers.Get("x-amz-copy-source-version-id"), string(namedID)), err
 }
 

@@ -31,6 +31,7 @@ func testLogHoldsNoSecret(f *fixture) {
 		anonymous.send("GET", "/key%3FX-Amz-Signature=SECRET", ""),
 		anonymous.send("GET", "/key?versionId=null%26X-Amz-Signature=SECRET", ""),
 		f.send("GET", "/key?x-amz-server-side-encryption-customer-key=SECRET", "", "referer: https://host/key?Signature=SECRET"),
+		destination.send("PUT", "/copy", "", copySourceHeader+": "+f.bucket+"/key%3FSignature=SECRET").expect("404 NoSuchKey"),
 		forged.send("PUT", "/copy", "", copySourceHeader+": "+f.bucket+"/source").expect("403 SignatureDoesNotMatch"),
 	)
 	if strings.Contains(log, "SECRET") || !strings.Contains(log, "REST.COPY.OBJECT_GET source") {

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"errors"
 
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/access"
@@ -87,6 +88,10 @@ func (h objectHandler) deleteObjects() error {
 	for index := range deletions {
 		if entry := &deletions[index]; entry.Err == nil {
 			entry.Err = h.authorizeDeletion(&entry.Input)
+		}
+		// The first grant has applied the rate limits. Clients repeat only a request that fails as a whole.
+		if errors.Is(deletions[index].Err, errRateExceeded) {
+			return errRateExceeded
 		}
 	}
 	if err := h.requester.confirmDenyingBucket(); err != nil {

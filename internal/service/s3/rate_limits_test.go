@@ -58,4 +58,16 @@ func testDeniedRequestsTakeNoTokens(f *fixture) {
 	if refusalCount.Load() == 0 {
 		f.Error("the limit refused none of 20 permitted reads")
 	}
+	f.setBucketQuota(catalog.Quota{})
+	f.putPolicy(`"Effect":"Deny","Action":"s3:PutObject","Resource":"BUCKET/other"`)
+	f.setBucketQuota(catalog.Quota{MaxRequestsPerSecond: 1})
+	for range 20 {
+		tasks.Go(func() {
+			if body := f.send("POST", "?delete", "<Delete><Object><Key>absent</Key></Object></Delete>").body; strings.Contains(body, "<DeleteResult") &&
+				strings.Contains(body, "exceeds the quota") {
+				f.Errorf("the limit refused an entry instead of the request: %s", body)
+			}
+		})
+	}
+	tasks.Wait()
 }

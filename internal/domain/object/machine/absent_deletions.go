@@ -61,13 +61,14 @@ func (u *update) noteAbsentDeletion(request *DeleteCommand) {
 	mark := u.openImportMark()
 	version, isDated := u.describeAbsentVersion(request)
 	removed := describeRemoved(version, u.input.ReferenceTime.UnixMilli())
+	removed.Cause = removedByClient
 	if earlier := mark.findRemoved(removed.Digest); earlier != nil {
 		removed.ModifiedAt, isDated = earlier.ModifiedAt, true
 	}
 	if isDated || version.IsNull {
 		u.absentVersions = append(u.absentVersions, event.Version{ID: string(version.FormatID())})
 	}
-	if isDated && !mark.hasDeleted(removed.Digest) {
+	if isDated && (!mark.hasDeleted(removed.Digest) || u.value.HasOnlyMirroredExpiry(removed.Digest)) {
 		mark.addRemoved(removed)
 	}
 }

@@ -99,7 +99,17 @@ type removedSource struct {
 	// Expiry is not 0 if a lifecycle rule of this site has removed the version. Timestamp is then that of its Descriptor.
 	Expiry    expiryKind
 	Timestamp int64
+	// Cause is 0 for an entry of an earlier release, and for any removal that it does not name.
+	Cause removalCause
 }
+
+// removalCause states why a version that no rule of this site has expired is gone. The values are part of the disk format.
+type removalCause uint8
+
+const (
+	removedByClient removalCause = iota + 1
+	removedByOtherSiteExpiry
+)
 
 // expiryKind states who had written an expired version. The values are part of the disk format.
 type expiryKind uint8
@@ -304,6 +314,9 @@ func (u *update) importVersion() error {
 
 // checkImportedEdit applies to an Edit of version, which the source has changed.
 func (u *update) checkImportedEdit(condition *ImportCondition, version *Descriptor) error {
+	if u.command.Edit.Merge == MergeUneditedAtPrimary && u.value.MayHaveUnconfirmedEdit(u.configuration.Link, version) {
+		return NewError(CodeImportStale, "a client has edited the version since it was read")
+	}
 	if source := version.Attributes.Source; u.command.Edit.Merge == 0 && !u.bucket.Import.IsReplica() && (source == nil || source.IsEdited) {
 		return NewError(CodeImportConflict, "a client has changed the tags or the lock of the version")
 	}
@@ -316,6 +329,8 @@ func (u *update) noteRemovedSource(version *Descriptor) {
 		removed := describeRemoved(version, u.input.ReferenceTime.UnixMilli())
 		if removal := u.command.Remove; removal != nil && removal.Kind == ExpireVersion {
 			removed.Expiry, removed.Timestamp = classifyExpired(version), version.Timestamp
+		} else if removal == nil {
+			removed.Cause = removedByClient
 		}
 		u.openImportMark().addRemoved(removed)
 	}

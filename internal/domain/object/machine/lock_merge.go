@@ -17,6 +17,8 @@ const (
 	MergeAtImport
 	// MergeAtPrimary is like MergeAtImport, but releases no legal hold.
 	MergeAtPrimary
+	// MergeUneditedAtPrimary also takes the tags, for a version of which the other site has confirmed every edit.
+	MergeUneditedAtPrimary
 )
 
 // EditedFields is a set of attributes of a version. The values are part of the disk format.
@@ -48,7 +50,7 @@ func (s *Source) recordClientEdit(fields EditedFields) *Source {
 // mergeInto applies e, which has a MergeMode.
 func (e *EditCommand) mergeInto(attributes *Attributes) {
 	isReplica, source := e.Merge == MergeAtReplica, e.Attributes.Lock
-	if isReplica || !attributes.Source.HasEdited(EditedTags) {
+	if isReplica || e.Merge == MergeUneditedAtPrimary || !attributes.Source.HasEdited(EditedTags) {
 		attributes.Tags = e.Attributes.Tags
 	}
 	lock := &attributes.Lock

@@ -38,6 +38,13 @@ func (mark *ImportMark) hasDeleted(digest uint64) bool {
 	return slices.ContainsFunc(mark.Removed, func(removed removedSource) bool { return removed.Digest == digest && removed.Expiry == 0 })
 }
 
+// HasOnlyMirroredExpiry reports whether the version with digest is gone only because the other site has expired it.
+func (v *Value) HasOnlyMirroredExpiry(digest uint64) bool {
+	return v.HasRemovedDigest(digest) && !slices.ContainsFunc(v.ImportMark.Removed, func(removed removedSource) bool {
+		return removed.Digest == digest && removed.Cause != removedByOtherSiteExpiry
+	})
+}
+
 func classifyExpired(version *Descriptor) expiryKind {
 	switch {
 	case version.IsExpiryMarker():

@@ -3,6 +3,7 @@ package machine
 import (
 	"slices"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -34,4 +35,9 @@ func (mark *ImportMark) acknowledgeEdits(editCount uint64) {
 	if mark != nil {
 		mark.PendingEdits = slices.DeleteFunc(mark.PendingEdits, func(edit PendingEdit) bool { return edit.Number <= editCount })
 	}
+}
+
+// MayHaveUnconfirmedEdit is true under a link from before rpc.GateSiteHistories, whose earlier edits no mark lists. link may be nil.
+func (v *Value) MayHaveUnconfirmedEdit(link *catalog.Link, version *Descriptor) bool {
+	return getMarkID(link) == 0 || v.ImportMark != nil && HasPendingEdit(v.ImportMark.PendingEdits, version)
 }

@@ -64,7 +64,12 @@ func (u *update) mirrorDeletion() error {
 		return nil
 	}
 	mark := u.value.ImportMark
-	mark.addRemoved(mirror.Removed)
+	entry := mirror.Removed
+	entry.Cause = removedByClient
+	if mirror.IsExpiry {
+		entry.Cause = removedByOtherSiteExpiry
+	}
+	mark.addRemoved(entry)
 	if mirror.IsNull {
 		mark.NullDeletedAt = max(mark.NullDeletedAt, mirror.Removed.DeletedAt)
 	}
@@ -163,7 +168,7 @@ func (v *Value) ExplainAbsence(link *catalog.Link, id VersionID, s Selector) err
 	digest := new(SourceVersion{ID: id}.MakeDescriptor()).ComputeSourceDigest()
 	for _, removed := range v.ImportMark.Removed {
 		// An expiry is valid only in the history in which it was due.
-		if removed.Digest == digest && removed.Expiry == 0 {
+		if removed.Digest == digest && removed.Cause == removedByClient {
 			failure.DeletedAt = max(failure.DeletedAt, removed.DeletedAt)
 		}
 	}

@@ -1,0 +1,113 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/importer"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/testing/testutil"
+)
+
+func (s historyScenario) setClassTag(site int, id object.VersionID, value string) {
+	s.runRequest(func() error {
+		_, err := s.objects.PutTags(s.makeTarget(site, siteKey), id, []object.Tag{{Key: "class", Value: value}})
+		return err
+	})
+}
+
+// adoptVersions runs the adoption of a failback at the primary, and returns its result.
+func (s historyScenario) adoptVersions() importer.Counts {
+	s.changeMode(1-s.primary, modeFenced)
+	s.changeMode(s.primary, modeAdopting)
+	return s.site.waitForCounts(s.primary)
+}
+
+func TestFailbackKeepsVersionThatOnlyTheFormerPrimaryHasRestored(t *testing.T) {
+	s := newHistoryScenario(t)
+	expired, current := s.addVersion(0), s.addVersion(0)
+	s.waitForSite(1)
+	s.expireAt(0, 0, 1, current)
+	s.waitForBothSites(current)
+	s.restoreTrash(0)
+	s.failOver()
+	if counts := s.adoptVersions(); counts.Conflicting != 1 {
+		t.Errorf("counts=%+v, expected one conflict", counts)
+	}
+	s.changeMode(1, modePrimary)
+	s.changeMode(0, modeReplica)
+	s.site.waitForCounts(0)
+	s.waitForVersions(0, expired, current)
+}
+
+func TestFailbackRevivesNothingThatIsDueByItsTags(t *testing.T) {
+	for taggingSite := range 2 {
+		t.Run(fmt.Sprint(taggingSite), func(t *testing.T) {
+			s := newHistoryScenario(t)
+			id := s.addVersion(0)
+			if taggingSite == 0 {
+				s.setClassTag(0, id, "scratch")
+			}
+			s.waitForSite(1)
+			s.failOver()
+			s.setClassTag(1, id, "scratch")
+			bucket, filter := s.getMap().FindBucket(s.sites.buckets[1]), lifecycle.Filter{Tags: []object.Tag{{Key: "class", Value: "scratch"}}}
+			change := &controlapi.BucketConfiguration{Bucket: bucket.ID, IfRevision: bucket.Revision, Name: object.LifecycleDocument}
+			change.Document = testutil.MustSucceed(object.EncodeLifecycle(&lifecycle.Configuration{Rules: []lifecycle.Rule{
+				{ID: "expire", IsEnabled: true, Filter: filter, ExpirationDays: 1, NoncurrentDays: 1},
+			}}))
+			s.admin.Run(time.Minute, func() {
+				testutil.MustSucceed(s.admin.controller.ChangeBucket(controlapi.BucketChange{Configure: change}))
+			})
+			s.waitForVersions(1, "expiry")
+			if counts := s.adoptVersions(); counts.Imported != 0 {
+				t.Errorf("counts=%+v, expected no imported version", counts)
+			}
+		})
+	}
+}
+
+func TestFailbackAdoptsTagsUnlessThePrimaryHasEditedThemToo(t *testing.T) {
+	for _, expected := range []string{"former", "primary"} {
+		t.Run(expected, func(t *testing.T) {
+			s := newHistoryScenario(t)
+			id := s.addVersion(0)
+			s.setClassTag(0, id, "replicated")
+			s.waitForSite(1)
+			s.switchRoles()
+			s.failOver()
+			s.setClassTag(1, id, "former")
+			if expected == "primary" {
+				s.setClassTag(0, id, expected)
+			}
+			s.failBack()
+			for site := range 2 {
+				if tags := s.listVersions(site, siteKey)[0].Tags; len(tags) != 1 || tags[0].Value != expected {
+					t.Errorf("site=%d has tags=%v", site, tags)
+				}
+			}
+		})
+	}
+}
+
+func TestOutageLetsNoNewerVersionsOvertakeOneForGood(t *testing.T) {
+	s := newSiteScenario(t)
+	s.sites.isCut = true
+	first := s.writeVersion(s.putVersion, 0, "")
+	for range 250 {
+		s.writeVersion(s.putVersion, 0, "")
+	}
+	failureCount := 0
+	s.sites.beforeRead = func(_ siteClient, version object.SourceVersion) {
+		s.sites.readErrors = nil
+		if version.ID == first && failureCount < 2 {
+			s.sites.readErrors, failureCount = map[object.VersionID]error{first: errSourceUnavailable}, failureCount+1
+		}
+	}
+	s.sites.isCut = false
+	s.waitForSite(1)
+	s.requireStatus(1, first, "REPLICA")
+}
