@@ -46,6 +46,7 @@ func (s *tolerantReader) readBlocks(data []byte, offset int64) error {
 
 // readAroundBadBlocks repeats a failed read of Open with a tolerantReader, and reports whether a block was unreadable.
 // It fails if both ends of the file are unreadable too, because the error may then be that of the whole disk, and may pass.
+// For a file of one block, the identity file must be readable instead.
 func (e *environment) readAroundBadBlocks(path string, data []byte, offset int64) (hasBadBlocks bool, _ error) {
 	file, err := e.openUncached(path, PriorityUrgent)
 	if err != nil {
@@ -60,7 +61,9 @@ func (e *environment) readAroundBadBlocks(path string, data []byte, offset int64
 	if err != nil {
 		return false, err
 	}
-	if _, err = file.ReadAt(make([]byte, 1), 0); err != nil {
+	if info.Size() <= directio.BlockBytes {
+		_, err = e.readFirstBlock(e.paths.getPath(identityName))
+	} else if _, err = file.ReadAt(make([]byte, 1), 0); err != nil {
 		_, err = file.ReadAt(make([]byte, 1), info.Size()-1)
 	}
 	if err != nil {

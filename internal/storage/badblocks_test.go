@@ -287,3 +287,36 @@ func TestIndexOfAnotherHistoryIsRefused(t *testing.T) {
 		t.Fatalf("error=%v, expected %v", err, ErrCorrupt)
 	}
 }
+
+func TestBadBlockOfOneBlockSegmentDoesNotPreventOpen(t *testing.T) {
+	filesystem := newFaultFS()
+	options := buildOneSegmentOptions(filesystem)
+	options.tuning.flushesOnClose, options.tuning.sealDelay = true, time.Hour
+	device := openDevice(t, options)
+	expected := storeValues(t, device, 1)
+	testutil.RequireNoError(t, device.Close())
+	if size := len(filesystem.findInode(firstSegmentPath).data); size == 0 || size > directio.BlockBytes {
+		t.Fatalf("segment_bytes=%d, expected one block", size)
+	}
+	forEachDamagedBlock(t, filesystem, firstSegmentPath, expectWholeDevice(expected))
+
+	device = openDevice(t, options)
+	defer device.Close()
+	filesystem.runLocked(func() { filesystem.unreadablePrefix = testDirectory })
+	if _, err := device.readAroundBadBlocks(firstSegmentPath, make([]byte, 1), 0); !errors.Is(err, syscall.EIO) {
+		t.Errorf("error=%v, expected %v from an unreadable disk", err, syscall.EIO)
+	}
+}
+
+func TestBadBlockOfHoleSequenceIsOverwritten(t *testing.T) {
+	device, filesystem := openWithBlobs(t, "a", "b")
+	testutil.RequireNoError(t, device.Close())
+	options := buildContainerOptions(filesystem)
+	options.FS = &badBlockFS{faultFS: filesystem, path: holeSequencePath}
+	device = openDevice(t, options)
+	defer device.Close()
+	expectTestBlobs(t, device, false, "a", "b")
+	if sequence := device.containers.readHoleSequence(); sequence != device.Status().Sequence {
+		t.Errorf("hole_sequence=%d, expected %d", sequence, device.Status().Sequence)
+	}
+}

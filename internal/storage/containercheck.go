@@ -45,7 +45,10 @@ func (t *containerTable) advanceHoleSequence() error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(byteOrder.AppendUint64(encoded, xxh3.HashSeed(encoded, t.salt)), 0); err == nil {
+	// The kernel would read the block before a shorter write, which fails if its sector is bad.
+	block := make([]byte, directio.BlockBytes)
+	copy(block, byteOrder.AppendUint64(encoded, xxh3.HashSeed(encoded, t.salt)))
+	if _, err = file.WriteAt(block, 0); err == nil {
 		err = wrapSyncError(file.SyncData(), t.paths.getPath(holeSequenceName))
 	}
 	return errors.Join(err, file.Close())

@@ -67,8 +67,8 @@ func (d *Device) probeIndex() error {
 	return ignoreMissing(err)
 }
 
-func (d *Device) readFirstBlock(path string) ([]byte, error) {
-	file, err := d.openUncached(path, PriorityUrgent)
+func (e *environment) readFirstBlock(path string) ([]byte, error) {
+	file, err := e.openUncached(path, PriorityUrgent)
 	if err != nil {
 		return nil, err
 	}

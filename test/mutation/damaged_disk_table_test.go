@@ -15,6 +15,7 @@ var damagedDiskGroups = []mutationGroup{
 		{"bad-block-reads-as-zeros", "storage", "repeatFailedRead", "isMediumError(err)", "false"},
 		{"bad-ring-block-reads-as-zeros", "storage", "loadRecords", "isMediumError(err)", "false"},
 		{"unreadable-file-is-no-bad-block", "storage", "readAroundBadBlocks", "info.Size()-1)", "info.Size()-1)\nerr = nil"},
+		{"unreadable-disk-is-no-bad-block", "storage", "readAroundBadBlocks", "_, err = e.readFirstBlock(e.paths.getPath(identityName))", ""},
 		{"bad-block-is-overwritten", "storage", "overwriteBadBlock", "start == position", "true"},
 		{"audit-reads-manifest", "storage", "verifyMetadata", "err != nil && isCurrent", "err != nil && isCurrent && false"},
 		{"audit-finds-missing-table", "storage", "verifyTables", " && !i.needsTable(table)", ""},
