@@ -20,6 +20,7 @@ var requestBoundGroups = []mutationGroup{
 	{[]string{"internal/service/s3"}, []mutation{
 		{"bulk-deletes-are-admitted", "service/s3", "runDeletions", "len(deletions) > 1", "false"},
 		{"usage-is-current-at-end-of-body", "service/s3", "compareUsage", "time.Now()", "q.target.request.startedAt"},
+		{"only-fetched-usage-refuses", "service/s3", "compareUsage", "_, usage, err =", "usage, _, err ="},
 		{"usage-wait-ends-with-client", "service/s3", "waitForUsage", "err = checkClient()", ""},
 		{"pacing-is-no-silence", "service/s3", "waitForBandwidth", "defer r.exchange.RecordServerDelay()", ""},
 		{"completion-has-no-error-in-200", "service/s3", "runCompletion", "err != nil && r.isKeptAlive", "false"},

@@ -158,9 +158,9 @@ func (q quotaChecker) compareUsage(
 		_, total, err := handler.usages.fetchUsages(buckets)
 		return makeQuotaUsage(total), err
 	}
-	usage, hasLocalWrites, err := estimate.waitForUsage(now.Add(-usageLifetime), deadline, fetch, q.target.request.checkConnection)
-	if err == nil && hasLocalWrites && exceedsQuota(usage, added, quota) {
-		usage, _, err = estimate.waitForUsage(now, deadline, fetch, q.target.request.checkConnection)
+	usage, fetchedUsage, err := estimate.waitForUsage(now.Add(-usageLifetime), deadline, fetch, q.target.request.checkConnection)
+	if err == nil && usage != fetchedUsage && exceedsQuota(usage, added, quota) {
+		_, usage, err = estimate.waitForUsage(now, deadline, fetch, q.target.request.checkConnection)
 	}
 	return err == nil && exceedsQuota(usage, added, quota), err
 }

@@ -34,14 +34,13 @@ var errUnknownUsage = newError(object.CodeServiceUnavailable, "The usage under t
 // usageEstimate is the usage in the listing index at fetchedAt, plus this gateway's later writes. mutex is never held during a wait.
 type usageEstimate struct {
 	mutex sync.Mutex
-	usage quotaUsage
+	// usage may count a write twice: an overwrite, or one that fetchedUsage includes. So only fetchedUsage may cause a refusal.
+	usage, fetchedUsage quotaUsage
 	// fetchedAt is the start of the last read if that has succeeded, and otherwise its end, so that writes do not queue behind an
 	// unavailable index.
 	fetchedAt time.Time
 	// fetchErr is the failure of that read, which leaves usage unknown.
 	fetchErr error
-	// hasLocalWrites means that usage may count an overwritten key twice.
-	hasLocalWrites bool
 	// refresh is nil unless a read is in progress.
 	refresh *usageRefresh
 }
@@ -89,7 +88,7 @@ func (c *usageCache) fetchUsages(buckets []*catalog.Bucket) (usages []listing.Us
 // waitForUsage returns an estimate from minFetchedAt or later. fetch may outlast the request, so it must not refer to it.
 func (e *usageEstimate) waitForUsage(
 	minFetchedAt, deadline time.Time, fetch func() (quotaUsage, error), checkClient func() error,
-) (_ quotaUsage, hasLocalWrites bool, err error) {
+) (usage, fetchedUsage quotaUsage, err error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for err == nil && e.fetchedAt.Before(minFetchedAt) {
@@ -100,7 +99,7 @@ func (e *usageEstimate) waitForUsage(
 		refresh := e.refresh
 		isDelayed := time.Since(refresh.startedAt) > usageLifetime
 		if isDelayed && refresh.waiterCount >= maxUsageWaiterCount || time.Now().After(deadline) {
-			return quotaUsage{}, false, errUnknownUsage
+			return quotaUsage{}, quotaUsage{}, errUnknownUsage
 		}
 		refresh.waiterCount++
 		e.mutex.Unlock()
@@ -112,7 +111,7 @@ func (e *usageEstimate) waitForUsage(
 		e.mutex.Lock()
 		refresh.waiterCount--
 	}
-	return e.usage, e.hasLocalWrites, cmp.Or(err, e.fetchErr)
+	return e.usage, e.fetchedUsage, cmp.Or(err, e.fetchErr)
 }
 
 func (e *usageEstimate) runRefresh(fetch func() (quotaUsage, error)) {
@@ -120,7 +119,7 @@ func (e *usageEstimate) runRefresh(fetch func() (quotaUsage, error)) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	refresh := e.refresh
-	e.usage, e.hasLocalWrites = usage.add(refresh.added), refresh.added != quotaUsage{}
+	e.usage, e.fetchedUsage = usage.add(refresh.added), usage
 	e.fetchedAt, e.fetchErr, e.refresh = refresh.startedAt, err, nil
 	if err != nil {
 		e.fetchedAt = time.Now()
@@ -131,7 +130,7 @@ func (e *usageEstimate) runRefresh(fetch func() (quotaUsage, error)) {
 func (e *usageEstimate) recordWrite(added quotaUsage) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.usage, e.hasLocalWrites = e.usage.add(added), true
+	e.usage = e.usage.add(added)
 	if e.refresh != nil {
 		e.refresh.added = e.refresh.added.add(added)
 	}

@@ -28,6 +28,7 @@ func TestWaitsOfRequests(t *testing.T) {
 		"usage-wait": testUsageWaitEndsWithClient, "streamed-usage": testStreamedUploadSeesFreedQuota,
 		"paced-upload": testPacedUploadIsNotSilent, "bulk-deletes": testBulkDeletesAreAdmitted,
 		"ffmpeg-delete": testFFmpegDelete, "slow-completion": testSlowCompletionOfCppSDK,
+		"write-in-usage-read": testWriteDuringUsageReadCausesNoRefusal,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -47,6 +48,22 @@ type usageHookListings struct {
 }
 
 func (l usageHookListings) GetUsage(catalog.BucketID) (listing.Usage, error) { return l.getUsage() }
+
+func testWriteDuringUsageReadCausesNoRefusal(f *fixture) {
+	f.send("PUT", "/key", "1").expect("200")
+	listings, bucket, estimate := f.dependencies.Listings, f.findBucketID(), &usageEstimate{}
+	f.dependencies.Listings = usageHookListings{Listings: listings, getUsage: func() (listing.Usage, error) {
+		// An overwrite finishes during each read.
+		estimate.recordWrite(quotaUsage{objectCount: 1, byteCount: 1})
+		return listings.GetUsage(bucket)
+	}}
+	f.startServer(ServerOptions{})
+	f.handler.usages.estimates.FindOrAdd(quotaScope{f.key.Tenant, bucket}, estimate, 1)
+	f.setBucketQuota(catalog.Quota{MaxObjectCount: 2})
+	f.send("PUT", "/key", "2").expect("200")
+	f.send("PUT", "/other", "3").expect("200")
+	f.send("PUT", "/excess", "4").expect(quotaExceeded)
+}
 
 func TestUsageReadStopsAtFirstFailure(t *testing.T) {
 	var readCount atomic.Int32
