@@ -162,5 +162,5 @@ func (c *call) mayReplicateOwnLog(bucket *catalog.Bucket, entry *accesslog.Bucke
 		return false
 	}
 	sharing, err := c.handler.getSharing(bucket)
-	return err == nil && sharing.logTarget.Bucket == bucket.Name && strings.HasPrefix(entry.Key, sharing.logTarget.Prefix)
+	return err == nil && sharing.logTarget.Bucket == bucket.Name && sharing.logTarget.IsLogKey(entry.Key)
 }

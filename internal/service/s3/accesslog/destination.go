@@ -3,6 +3,8 @@ package accesslog
 import (
 	"crypto/rand"
 	"fmt"
+	"regexp"
+	"strings"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
@@ -45,6 +47,15 @@ func (t Target) getEventDay(startedAt time.Time) time.Time {
 		return time.Time{}
 	}
 	return startedAt.UTC().Truncate(24 * time.Hour)
+}
+
+// keySuffixPattern matches what makeKey appends to Target.Prefix.
+var keySuffixPattern = regexp.MustCompile(`^(\d+/.+/)?\d{4}(-\d\d){5}-[A-Z2-7]{16}$`)
+
+// IsLogKey reports whether key has the format of a log object of t, under any DateSource.
+func (t *Target) IsLogKey(key string) bool {
+	suffix, hasPrefix := strings.CutPrefix(key, t.Prefix)
+	return hasPrefix && keySuffixPattern.MatchString(suffix)
 }
 
 // makeKey takes the result of getEventDay.
