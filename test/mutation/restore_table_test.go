@@ -64,7 +64,9 @@ var restoreGroups = []mutationGroup{
 		{"restored-device-counts-as-started", "service/controller/state", "mergeStarts", "merged.Incarnation = 1", ""},
 	}},
 	{[]string{"internal/domain/object"}, []mutation{
-		{"record-proves-versioning", "domain/object/machine", "InferVersioning", "return VersioningEnabled", "return configured"},
+		{"record-proves-versioning", "domain/object/machine", "InferVersioning", "return VersioningEnabled", "return c.Versioning"},
+		{"restored-suspension-keeps-versions", "domain/object/machine", "InferVersioning", "c.isVersioningUnconfirmed", "false"},
+		{"older-rule-date-excludes-gaps", "domain/object/machine", "DecodeConfiguration", "bucket.CreatedAt", "0"},
 		{"restored-rules-are-suspended", "domain/object/machine", "HasLifecycle", " && !bucket.GetUnconfirmed().HasLifecycle", ""},
 		{"unconfirmed-trash-is-kept", "cluster/catalog", "GetTrashCutoff", " || bucket.IsTrashRetained()", ""},
 		{"upload-lock-excludes-gaps", "domain/object/machine", "putVersion", "lockedAt = upload.findStart()", ""},

@@ -253,6 +253,8 @@ type UnconfirmedOrders struct {
 	HasPurge bool
 	// HasImport keeps the open Import paused, and its link from sending. ResumesImport means that it was not paused before.
 	HasImport, ResumesImport bool
+	// HasVersioning means that the VersioningDocument is that of the backup, so a suspension of versioning may have ended.
+	HasVersioning bool `msg:",omitempty"`
 }
 
 // IsFinished reports whether the bucket is deleted or purged. Neither state ever changes.

@@ -2051,19 +2051,37 @@ func (z TenantID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *UnconfirmedOrders) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "HasLifecycle"
-	o = append(o, 0x84, 0xac, 0x48, 0x61, 0x73, 0x4c, 0x69, 0x66, 0x65, 0x63, 0x79, 0x63, 0x6c, 0x65)
-	o = msgp.AppendBool(o, z.HasLifecycle)
-	// string "HasPurge"
-	o = append(o, 0xa8, 0x48, 0x61, 0x73, 0x50, 0x75, 0x72, 0x67, 0x65)
-	o = msgp.AppendBool(o, z.HasPurge)
-	// string "HasImport"
-	o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74)
-	o = msgp.AppendBool(o, z.HasImport)
-	// string "ResumesImport"
-	o = append(o, 0xad, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x73, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74)
-	o = msgp.AppendBool(o, z.ResumesImport)
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.HasVersioning == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "HasLifecycle"
+		o = append(o, 0xac, 0x48, 0x61, 0x73, 0x4c, 0x69, 0x66, 0x65, 0x63, 0x79, 0x63, 0x6c, 0x65)
+		o = msgp.AppendBool(o, z.HasLifecycle)
+		// string "HasPurge"
+		o = append(o, 0xa8, 0x48, 0x61, 0x73, 0x50, 0x75, 0x72, 0x67, 0x65)
+		o = msgp.AppendBool(o, z.HasPurge)
+		// string "HasImport"
+		o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74)
+		o = msgp.AppendBool(o, z.HasImport)
+		// string "ResumesImport"
+		o = append(o, 0xad, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x73, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74)
+		o = msgp.AppendBool(o, z.ResumesImport)
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "HasVersioning"
+			o = append(o, 0xad, 0x48, 0x61, 0x73, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x69, 0x6e, 0x67)
+			o = msgp.AppendBool(o, z.HasVersioning)
+		}
+	}
 	return
 }
 
@@ -2109,6 +2127,12 @@ func (z *UnconfirmedOrders) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ResumesImport")
 				return
 			}
+		case "HasVersioning":
+			z.HasVersioning, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasVersioning")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2123,7 +2147,7 @@ func (z *UnconfirmedOrders) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UnconfirmedOrders) Msgsize() (s int) {
-	s = 1 + 13 + msgp.BoolSize + 9 + msgp.BoolSize + 10 + msgp.BoolSize + 14 + msgp.BoolSize
+	s = 1 + 13 + msgp.BoolSize + 9 + msgp.BoolSize + 10 + msgp.BoolSize + 14 + msgp.BoolSize + 14 + msgp.BoolSize
 	return
 }
 

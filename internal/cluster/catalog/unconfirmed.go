@@ -1,7 +1,10 @@
 package catalog
 
-// LifecycleDocument is the name of the lifecycle rules in Bucket.Configurations.
-const LifecycleDocument = "lifecycle"
+// The names of the lifecycle rules and of the versioning state in Bucket.Configurations.
+const (
+	LifecycleDocument  = "lifecycle"
+	VersioningDocument = "versioning"
+)
 
 // GetUnconfirmed returns the zero value for a confirmed bucket.
 func (b *Bucket) GetUnconfirmed() UnconfirmedOrders {

@@ -44,6 +44,23 @@ func TestVersionIDsOverrideLostVersioning(t *testing.T) {
 	}
 }
 
+func TestVersionIDsOverrideUnconfirmedSuspension(t *testing.T) {
+	for name, command := range map[string]machine.Command{"put": {Put: makePut(3)}, "delete": {Delete: &machine.DeleteCommand{}}} {
+		for isUnconfirmed, expectedCount := range map[bool]int{true: 3, false: 2} {
+			f := newMachineFixture(t)
+			f.putVersion(1)
+			f.updateBucket(setVersioning(VersioningEnabled))
+			f.putVersion(2)
+			f.updateBucket(setVersioning(VersioningSuspended))
+			f.updateBucket(func(bucket *catalog.Bucket) {
+				bucket.Unconfirmed = &catalog.UnconfirmedOrders{HasVersioning: isUnconfirmed}
+			})
+			f.applyCommand(command, "")
+			checkEqual(t, name+" version_count", len(f.decodeValue().Versions), expectedCount)
+		}
+	}
+}
+
 func TestCopyReservesVersionIDDespiteLostVersioning(t *testing.T) {
 	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {

@@ -122,7 +122,7 @@ func (p *removalPlanner) planVersion(version *machine.Descriptor, newerCount int
 		// The expiry of a locked current version only adds a delete marker.
 		isDue = check.IsDue && (!isLocked || isCurrent)
 		removal.Kind, removal.RuleID, removal.DueAt = ExpireVersion, check.RuleID, check.DueAt.UnixMilli()
-		removal.Stage = p.clock.FindExpiryStage(p.configuration.Versioning, &p.value, version, newerCount)
+		removal.Stage = p.clock.FindExpiryStage(p.configuration, &p.value, version, newerCount)
 	}
 	p.visitedCount++
 	if isDue && p.plannedCount < maxPlannedVersionCount {

@@ -76,13 +76,20 @@ func TestRetentionAwaitsReferenceTime(t *testing.T) {
 }
 
 func TestStepAdvancesNoExpirationDate(t *testing.T) {
-	for name, areClocksCorrected := range map[string]bool{"rule after the correction": true, "rule before the step": false} {
+	const earlierReleaseCase = "rule of an earlier release"
+	for name, areClocksCorrected := range map[string]bool{
+		"rule after the correction": true, "rule before the step": false, earlierReleaseCase: false,
+	} {
 		t.Run(name, func(t *testing.T) {
 			const remainingTime = 60 * time.Hour
 			f := newMachineFixture(t)
 			now := f.input.ClusterTime
 			rules := lifecycle.Configuration{
 				Rules: []lifecycle.Rule{{ID: "date", IsEnabled: true, ExpirationDate: now.Add(remainingTime).UnixMilli()}}, StoredAt: now.UnixMilli(),
+			}
+			if name == earlierReleaseCase {
+				rules.StoredAt = 0
+				f.updateBucket(func(bucket *catalog.Bucket) { bucket.CreatedAt = now.UnixMilli() })
 			}
 			f.stepClusterTime(now.Add(4 * day))
 			if areClocksCorrected {

@@ -125,7 +125,7 @@ func (h *objectRequest) appendTransition(
 		return due
 	}
 	if clock.CheckExpiry(rules, h.key.Name(), value, version, newerCount).IsDue && clock.CheckLock(version, false) == nil &&
-		clock.FindExpiryStage(h.configuration.Versioning, value, version, newerCount) != StageAddMarker {
+		clock.FindExpiryStage(h.configuration, value, version, newerCount) != StageAddMarker {
 		return due
 	}
 	id := machine.FormatVersionID(version.Timestamp, version.Nonce)

@@ -36,7 +36,7 @@ func (s *Service) ReserveVersionID(input *CopyInput) (id VersionID, isReserved b
 	if err != nil {
 		return "", false
 	}
-	if value.InferVersioning(h.configuration.Versioning) == VersioningEnabled {
+	if value.InferVersioning(h.configuration) == VersioningEnabled {
 		startedAt := input.Reservation.startedAt.Load()
 		isBusy = startedAt != 0 && value.LastTimestamp > startedAt
 		selector = &machine.Selector{Timestamp: max(s.estimateTimestamp(), value.LastTimestamp+1), Nonce: uint32(s.runtime.Uint64())}

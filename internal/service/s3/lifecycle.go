@@ -106,16 +106,17 @@ func (h configurationHandler) putBucketLifecycle() error {
 		return newArgumentError(transitionSizeHeader, transitionSize, defaultTransitionSize+" or "+variedTransitionSize)
 	}
 	configuration.HasVariedTransitionSize = transitionSize == variedTransitionSize
-	configuration.StoredAt = h.objects.ClusterTime().UnixMilli()
 	if err := h.objects.CheckTransitionGate(configuration); err != nil {
 		return err
 	}
-	document, err := object.EncodeLifecycle(configuration)
-	if err != nil {
-		return err
-	}
-	h.response.setTransitionSizeHeader(configuration)
-	return h.storeDocument(200, object.LifecycleDocument, document)
+	return h.configureBucket(200, object.LifecycleDocument, func(current *object.Configuration) ([]byte, error) {
+		configuration.StoredAt = configuration.ComputeStoredAt(current.StoredLifecycle, h.objects.ClusterTime())
+		document, err := object.EncodeLifecycle(configuration)
+		if err == nil {
+			h.response.setTransitionSizeHeader(configuration)
+		}
+		return document, err
+	})
 }
 
 func (h configurationHandler) getBucketLifecycle() error {

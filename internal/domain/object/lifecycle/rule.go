@@ -4,6 +4,7 @@ package lifecycle
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -28,6 +29,17 @@ type Configuration struct {
 	HasVariedTransitionSize bool
 	// StoredAt is the cluster time, in Unix milliseconds, at which a client set the rules, or 0 if it is unknown.
 	StoredAt int64 `msg:",omitempty"`
+}
+
+// ComputeStoredAt returns the StoredAt of c, which replaces previous (or nil) at now. The wait for an ExpirationDate of both continues.
+func (c *Configuration) ComputeStoredAt(previous *Configuration, now time.Time) int64 {
+	keepsDate := func(rule Rule) bool {
+		return rule.ExpirationDate != 0 && slices.ContainsFunc(c.Rules, func(other Rule) bool { return other.ExpirationDate == rule.ExpirationDate })
+	}
+	if previous != nil && slices.ContainsFunc(previous.Rules, keepsDate) {
+		return previous.StoredAt
+	}
+	return now.UnixMilli()
 }
 
 // Rule applies its actions to the versions that match Filter. A zero action field is absent, so

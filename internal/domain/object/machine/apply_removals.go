@@ -101,7 +101,7 @@ func (u *update) expireVersion() error {
 	if err := u.checkDue(check); err != nil {
 		return err
 	}
-	stage := u.getClock().FindExpiryStage(u.configuration.Versioning, &u.value, target.version, newerCount)
+	stage := u.getClock().FindExpiryStage(u.configuration, &u.value, target.version, newerCount)
 	if stated := u.command.Remove.Stage; stated != 0 && stated != stage {
 		return NewError(CodePreconditionFailed, "the removal for key=%v states stage=%d, expected %d", u.input.Key, stated, stage)
 	}

@@ -176,8 +176,8 @@ func (v *Value) findLatestTrashTime() (latest int64) {
 }
 
 // FindExpiryStage returns the stage of the expiry of version, which has newerCount newer versions in value.
-func (c Clock) FindExpiryStage(versioning Versioning, value *Value, version *Descriptor, newerCount int) ExpiryStage {
-	current, versioning := value.FindCurrent(), value.InferVersioning(versioning)
+func (c Clock) FindExpiryStage(configuration *Configuration, value *Value, version *Descriptor, newerCount int) ExpiryStage {
+	current, versioning := value.FindCurrent(), value.InferVersioning(configuration)
 	switch {
 	case newerCount == 0 && !version.IsDeleteMarker && (versioning == VersioningEnabled || versioning != Unversioned && !version.IsNull):
 		return StageAddMarker

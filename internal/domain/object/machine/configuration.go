@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"cmp"
+
 	"github.com/tinylib/msgp/msgp"
 
 	"ringstore/internal/cluster/catalog"
@@ -14,7 +16,7 @@ import (
 
 // The names of this package's documents in catalog.Bucket.Configurations.
 const (
-	VersioningDocument = "versioning"
+	VersioningDocument = catalog.VersioningDocument
 	LockDocument       = "object-lock"
 	LifecycleDocument  = catalog.LifecycleDocument
 	// NotificationDocument needs rpc.GateEvents.
@@ -49,6 +51,8 @@ type LockConfiguration struct {
 type Configuration struct {
 	// Versioning is VersioningEnabled whenever Lock is set, whatever its own document says.
 	Versioning Versioning
+	// isVersioningUnconfirmed is catalog.UnconfirmedOrders.HasVersioning.
+	isVersioningUnconfirmed bool
 	// Lock and StoredLifecycle are nil if their documents are absent.
 	Lock            *LockConfiguration
 	StoredLifecycle *lifecycle.Configuration
@@ -62,7 +66,7 @@ type Configuration struct {
 
 // DecodeConfiguration decodes the documents of bucket. Service.GetConfiguration caches its result.
 func DecodeConfiguration(bucket *catalog.Bucket) (*Configuration, error) {
-	configuration := &Configuration{Link: bucket.Import.FindLink()}
+	configuration := &Configuration{Link: bucket.Import.FindLink(), isVersioningUnconfirmed: bucket.GetUnconfirmed().HasVersioning}
 	var lock LockConfiguration
 	var rules lifecycle.Configuration
 	for _, document := range []struct {
@@ -84,6 +88,8 @@ func DecodeConfiguration(bucket *catalog.Bucket) (*Configuration, error) {
 		}
 		document.publish()
 	}
+	// Rules of an earlier release have no StoredAt.
+	rules.StoredAt = cmp.Or(rules.StoredAt, bucket.CreatedAt)
 	if HasLifecycle(bucket) {
 		configuration.Lifecycle = configuration.StoredLifecycle
 	}

@@ -4,13 +4,14 @@ import "slices"
 
 // A restore of the controllers can lose the versioning and the Object Lock of a bucket. A record that proves either overrides the catalog.
 
-// InferVersioning returns the versioning state of the key of v, in a bucket whose catalog entry has the state configured.
-func (v *Value) InferVersioning(configured Versioning) Versioning {
+// InferVersioning returns the versioning state of the key of v, in a bucket with configuration c.
+func (v *Value) InferVersioning(c *Configuration) Versioning {
 	hasID := func(version Descriptor) bool { return !version.IsNull }
-	if configured == Unversioned && (len(v.Pages) > 0 || slices.ContainsFunc(v.Versions, hasID) || slices.ContainsFunc(v.Trash, hasID)) {
+	mayBeOutdated := c.Versioning == Unversioned || c.Versioning == VersioningSuspended && c.isVersioningUnconfirmed
+	if mayBeOutdated && (len(v.Pages) > 0 || slices.ContainsFunc(v.Versions, hasID) || slices.ContainsFunc(v.Trash, hasID)) {
 		return VersioningEnabled
 	}
-	return configured
+	return c.Versioning
 }
 
 // checkLockEdit applies to an Edit of version, which may be nil.

@@ -181,7 +181,7 @@ func modifyObject(modify func(u *update) error) operation {
 		if err := u.value.DecodeRecord(&register.Record{State: u.input.Current, WrittenAt: u.input.WrittenAt}); err != nil {
 			return nil, err
 		}
-		if inferred := u.value.InferVersioning(u.configuration.Versioning); inferred != u.configuration.Versioning {
+		if inferred := u.value.InferVersioning(u.configuration); inferred != u.configuration.Versioning {
 			u.configuration = new(*u.configuration)
 			u.configuration.Versioning = inferred
 		}

@@ -39,6 +39,7 @@ func (s *State) suspendOrders(snapshot *catalog.Delta) {
 func suspendBucket(bucket catalog.Bucket, revision catalog.Revision) *catalog.Bucket {
 	orders := bucket.GetUnconfirmed()
 	orders.HasLifecycle = bucket.Configurations[catalog.LifecycleDocument] != nil
+	orders.HasVersioning = bucket.Configurations[catalog.VersioningDocument] != nil
 	if bucket.State == catalog.BucketPurging {
 		orders.HasPurge, bucket.State, bucket.PurgeAfter = true, catalog.BucketActive, 0
 	}
@@ -99,10 +100,13 @@ func dropSupersededOrders(previous, updated *catalog.Bucket) {
 	}
 }
 
-// confirmDocument ends the suspension of the lifecycle rules of updated, if a client has replaced or deleted them.
+// confirmDocument ends the suspension of the document name of updated, which a client has replaced or deleted.
 func confirmDocument(updated *catalog.Bucket, name string) {
-	if name == catalog.LifecycleDocument && updated.Unconfirmed != nil {
-		updated.Unconfirmed = new(*updated.Unconfirmed)
-		updated.Unconfirmed.HasLifecycle = false
+	if updated.Unconfirmed == nil {
+		return
 	}
+	orders := *updated.Unconfirmed
+	orders.HasLifecycle = orders.HasLifecycle && name != catalog.LifecycleDocument
+	orders.HasVersioning = orders.HasVersioning && name != catalog.VersioningDocument
+	updated.Unconfirmed = &orders
 }

@@ -91,17 +91,25 @@ func TestRestoredPurgeNeedsANewOrder(t *testing.T) {
 }
 
 func TestRestoredLifecycleRulesWaitForTheirTenant(t *testing.T) {
+	checkDocumentAwaitsTenant(t, catalog.LifecycleDocument, func(orders catalog.UnconfirmedOrders) bool { return orders.HasLifecycle })
+}
+
+func TestRestoredVersioningWaitsForItsTenant(t *testing.T) {
+	checkDocumentAwaitsTenant(t, catalog.VersioningDocument, func(orders catalog.UnconfirmedOrders) bool { return orders.HasVersioning })
+}
+
+func checkDocumentAwaitsTenant(t *testing.T, documentName string, isSuspended func(catalog.UnconfirmedOrders) bool) {
 	d := statetest.NewDriver(t, 5, 4)
 	bucket := d.CreateBucket(1, "expiring")
-	storeDocument := func(name string) (isSuspended bool) {
+	storeDocument := func(name string) bool {
 		configuration := &controlapi.BucketConfiguration{Bucket: bucket, IfRevision: d.Map().FindBucket(bucket).Revision, Name: name, Document: []byte{1}}
 		d.Execute(state.Command{ChangeBucket: &controlapi.BucketChange{Configure: configuration}}, 0)
-		return d.Map().FindBucket(bucket).GetUnconfirmed().HasLifecycle
+		return isSuspended(d.Map().FindBucket(bucket).GetUnconfirmed())
 	}
-	storeDocument(catalog.LifecycleDocument)
+	storeDocument(documentName)
 	restoreUnconfirmed(d, d.Snapshot().Encode(), time.Hour)
-	if !storeDocument("policy") || storeDocument(catalog.LifecycleDocument) {
-		t.Error("expected the suspension to end with new rules, and not with another document")
+	if !storeDocument("policy") || storeDocument(documentName) {
+		t.Error("expected the suspension to end with a new document of that name, and not with another")
 	}
 }
 
