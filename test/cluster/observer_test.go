@@ -82,10 +82,10 @@ func TestObserverReadsButChangesNothing(t *testing.T) {
 	}
 	for _, line := range []string{
 		"tenant create other", "token create admin", "removals pause", "controller backup " + filepath.Join(t.TempDir(), "backup"),
-		"locate hot key",
 	} {
 		h.runCommand(line+flag, 1, "role=observer may not call")
 	}
+	h.runCommand("locate hot key"+flag, 1, "is read-only, and may not read the copies")
 	h.runCommand("credentials revoke "+joined.Identity, 0, "Revoked")
 	h.runCommand("tenant list"+flag, 1, "revoked")
 }
