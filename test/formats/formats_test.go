@@ -3,11 +3,14 @@
 // Each archive in testdata is a local cluster with throwaway credentials, and the description of its
 // contents as its own release served them. An archive never changes. A release that changes a format adds one:
 //
-//	go test ./test/formats -run Write -archive testdata/formats-5.zip
+//	go test ./test/formats -run WriteArchive -archive testdata/formats-5.zip
+//
+// Each archive in testdata/sites is a pair of linked clusters with backlogs, open imports, and SSE-C and SSE-KMS objects:
+//
+//	go test ./test/formats -run WriteSites -archive testdata/sites/formats-6.zip [-executable RELEASED_BINARY]
 package formats_test
 
 import (
-	"archive/zip"
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
@@ -35,18 +38,9 @@ func newClient(cluster *devcluster.Cluster) *s3.Client {
 }
 
 func TestEarlierFormatsOpenWhole(t *testing.T) {
-	paths := testutil.MustSucceed(filepath.Glob("testdata/*.zip"))
-	if len(paths) == 0 {
-		t.Fatal("testdata has no archive")
-	}
-	for _, path := range paths {
+	for _, path := range listArchives(t, "testdata") {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			archive, directory := testutil.MustSucceed(zip.OpenReader(path)), t.TempDir()
-			defer archive.Close()
-			testutil.RequireNoError(t, os.CopyFS(directory, archive))
-			for _, keyPath := range testutil.MustSucceed(filepath.Glob(filepath.Join(directory, "config", "*"))) {
-				testutil.RequireNoError(t, os.Chmod(keyPath, 0o600))
-			}
+			directory := extractArchive(t, path)
 			_, backupErr := os.Stat(filepath.Join(directory, backupName))
 			isVersion4 := backupErr == nil
 			executable := devclustertest.BuildExecutable(t)
@@ -107,41 +101,48 @@ func describeContents(t *testing.T, client *s3.Client) string {
 	var text strings.Builder
 	ctx := t.Context()
 	for _, bucket := range testutil.MustSucceed(client.ListBuckets(ctx, &s3.ListBucketsInput{})).Buckets {
-		fmt.Fprintln(&text, "bucket", *bucket.Name,
-			testutil.MustSucceed(client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: bucket.Name})).Status)
-		listing := testutil.MustSucceed(client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: bucket.Name}))
-		for _, marker := range listing.DeleteMarkers {
-			fmt.Fprintln(&text, "marker", *marker.Key, *marker.VersionId)
-		}
-		for _, version := range listing.Versions {
-			object := testutil.MustSucceed(client.GetObject(ctx, &s3.GetObjectInput{
-				Bucket: bucket.Name, Key: version.Key, VersionId: version.VersionId,
-			}))
-			fmt.Fprintf(&text, "version %s %s %s %d %x %v %s %s %s", *version.Key, *version.VersionId, *object.ETag, object.LastModified.Unix(),
-				sha256.Sum256(testutil.MustSucceed(io.ReadAll(object.Body))), object.Metadata, *object.ContentType,
-				aws.ToString(object.ChecksumCRC32), object.ObjectLockLegalHoldStatus)
-			for _, tag := range testutil.MustSucceed(client.GetObjectTagging(ctx,
-				&s3.GetObjectTaggingInput{Bucket: bucket.Name, Key: version.Key, VersionId: version.VersionId})).TagSet {
-				fmt.Fprint(&text, " ", *tag.Key, "=", *tag.Value)
-			}
-			if object.ServerSideEncryption != "" || object.StorageClass != "" {
-				fmt.Fprintf(&text, " encryption=%s class=%s", object.ServerSideEncryption, object.StorageClass)
-			}
-			fmt.Fprintln(&text)
-		}
-		for _, upload := range testutil.MustSucceed(client.ListMultipartUploads(ctx,
-			&s3.ListMultipartUploadsInput{Bucket: bucket.Name})).Uploads {
-			for _, part := range testutil.MustSucceed(client.ListParts(ctx, &s3.ListPartsInput{
-				Bucket: bucket.Name, Key: upload.Key, UploadId: upload.UploadId,
-			})).Parts {
-				fmt.Fprintln(&text, "part", *upload.Key, *upload.UploadId, *part.PartNumber, *part.ETag)
-			}
-		}
+		text.WriteString(describeBucket(t, client, bucket.Name))
 	}
 	rule := testutil.MustSucceed(client.GetBucketLifecycleConfiguration(ctx,
 		&s3.GetBucketLifecycleConfigurationInput{Bucket: new(lockedBucket)})).Rules[0]
 	fmt.Fprintln(&text, "rule", *rule.Filter.Prefix, *rule.Expiration.Days)
 	fmt.Fprintln(&text, "policy",
 		*testutil.MustSucceed(client.GetBucketPolicy(ctx, &s3.GetBucketPolicyInput{Bucket: new(lockedBucket)})).Policy)
+	return text.String()
+}
+
+func describeBucket(t *testing.T, client *s3.Client, bucket *string) string {
+	var text strings.Builder
+	ctx := t.Context()
+	fmt.Fprintln(&text, "bucket", *bucket,
+		testutil.MustSucceed(client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: bucket})).Status)
+	listing := testutil.MustSucceed(client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: bucket}))
+	for _, marker := range listing.DeleteMarkers {
+		fmt.Fprintln(&text, "marker", *marker.Key, *marker.VersionId)
+	}
+	for _, version := range listing.Versions {
+		object := testutil.MustSucceed(client.GetObject(ctx, &s3.GetObjectInput{
+			Bucket: bucket, Key: version.Key, VersionId: version.VersionId,
+		}))
+		fmt.Fprintf(&text, "version %s %s %s %d %x %v %s %s %s", *version.Key, *version.VersionId, *object.ETag, object.LastModified.Unix(),
+			sha256.Sum256(testutil.MustSucceed(io.ReadAll(object.Body))), object.Metadata, *object.ContentType,
+			aws.ToString(object.ChecksumCRC32), object.ObjectLockLegalHoldStatus)
+		for _, tag := range testutil.MustSucceed(client.GetObjectTagging(ctx,
+			&s3.GetObjectTaggingInput{Bucket: bucket, Key: version.Key, VersionId: version.VersionId})).TagSet {
+			fmt.Fprint(&text, " ", *tag.Key, "=", *tag.Value)
+		}
+		if object.ServerSideEncryption != "" || object.StorageClass != "" {
+			fmt.Fprintf(&text, " encryption=%s class=%s", object.ServerSideEncryption, object.StorageClass)
+		}
+		fmt.Fprintln(&text)
+	}
+	for _, upload := range testutil.MustSucceed(client.ListMultipartUploads(ctx,
+		&s3.ListMultipartUploadsInput{Bucket: bucket})).Uploads {
+		for _, part := range testutil.MustSucceed(client.ListParts(ctx, &s3.ListPartsInput{
+			Bucket: bucket, Key: upload.Key, UploadId: upload.UploadId,
+		})).Parts {
+			fmt.Fprintln(&text, "part", *upload.Key, *upload.UploadId, *part.PartNumber, *part.ETag)
+		}
+	}
 	return text.String()
 }

@@ -29,7 +29,12 @@ func runCommand(t *testing.T, cluster *devcluster.Cluster, arguments ...string) 
 }
 
 func executeCommand(cluster *devcluster.Cluster, arguments ...string) error {
+	return executeCommandWithEnvironment(cluster, nil, arguments...)
+}
+
+func executeCommandWithEnvironment(cluster *devcluster.Cluster, environment []string, arguments ...string) error {
 	command := exec.Command(cluster.Nodes()[0].Command[0], append(arguments, "--config", cluster.Describe().AdminConfigPath)...)
+	command.Env = append(command.Environ(), environment...)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("%v: %w\n%s", command, err, output)
 	}

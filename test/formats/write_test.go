@@ -1,21 +1,16 @@
 package formats_test
 
 import (
-	"archive/zip"
 	"bytes"
-	"errors"
-	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"ringstore/internal/cluster/config"
 	"ringstore/internal/service/admin"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/tools/devcluster"
@@ -32,8 +27,6 @@ const (
 	// pagedVersionCount makes a key spill its old versions to pages.
 	pagedVersionCount = 150
 )
-
-var archivePath = flag.String("archive", "", "file that TestWriteArchive creates")
 
 func TestWriteArchive(t *testing.T) {
 	if *archivePath == "" {
@@ -61,21 +54,8 @@ func TestWriteArchive(t *testing.T) {
 	crashNodeAfterWrites(t, cluster)
 	testutil.RequireNoError(t,
 		os.WriteFile(filepath.Join(options.Directory, descriptionName), []byte(describeContents(t, newClient(cluster))), 0o600))
-	for _, process := range cluster.Processes() {
-		testutil.RequireNoError(t, process.Kill())
-	}
-	testutil.RequireNoError(t, cluster.Stop())
-	for _, pattern := range []string{"logs", "locks", "config/*"} {
-		for _, path := range testutil.MustSucceed(filepath.Glob(filepath.Join(options.Directory, pattern))) {
-			if !slices.Contains([]string{admin.AuthorityFileName, config.MasterKeyFileName, admin.RecoveryKeyFileName}, filepath.Base(path)) {
-				testutil.RequireNoError(t, os.RemoveAll(path))
-			}
-		}
-	}
-	var contents bytes.Buffer
-	archive := zip.NewWriter(&contents)
-	testutil.RequireNoError(t, errors.Join(archive.AddFS(os.DirFS(options.Directory)), archive.Close()))
-	testutil.RequireNoError(t, os.WriteFile(*archivePath, contents.Bytes(), 0o644))
+	crashAndPruneCluster(t, cluster, options.Directory)
+	writeArchive(t, options.Directory)
 }
 
 func createLockedBucket(t *testing.T, client *s3.Client) {
