@@ -1,7 +1,7 @@
 # Original disks restore no quorum after a restore of the controllers
 
 **Found** by a model tester, on real processes. Three of five nodes started on empty disks, the controllers were restored from a current backup, and the
-original disks returned. All 64 GETs got 503. After `partition rebuild --all`, all 64 succeeded. Breaks O14.
+original disks returned. All 64 GETs got 503. After `partition rebuild --all`, all 64 succeeded.
 
 **Cause.** A restore, or a detected rollback, discards the controllers' list of [replaced disks](../protocol/returned-original-disks.md), because it may be outdated.
 
