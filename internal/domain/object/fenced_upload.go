@@ -36,7 +36,9 @@ func (h *objectRequest) copyFencedBlob(m *mutation, source blob.Ref) (register.W
 	}
 	reader := &sectionReader{section: section{blobs: h.blobs, owner: h.key, refs: []blob.Ref{source}, length: int64(source.Size)}}
 	defer reader.releaseBuffer()
-	copied, err := h.storeBlob(write, m, makeBlobCopier(h.blobs, source, reader, h.throttle))
+	transfer := h.startTransfer(reader)
+	copied, err := h.storeBlob(write, m, makeBlobCopier(h.blobs, source, transfer, h.throttle))
+	transfer.finishSegment()
 	if err != nil {
 		h.abandonUpload(write, err)
 	}

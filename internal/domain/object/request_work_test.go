@@ -1,12 +1,14 @@
 package object
 
 import (
+	"io"
 	"testing"
 	"time"
 
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/register/registertest"
 	"ringstore/internal/testing/testutil"
@@ -34,6 +36,19 @@ func (f *fixture) receiveRequest() Target {
 	target := f.target
 	target.Authorizer = &timedRequest{runtime: f.runtime, arrivedAt: f.runtime.Now()}
 	return target
+}
+
+func TestCopyOfFencedBlobIsWork(t *testing.T) {
+	t.Parallel()
+	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		target, payload := f.receiveRequest(), makePayload(f.makeData(2<<20))
+		payload.Reader = io.MultiReader(io.LimitReader(payload.Reader, payload.Size-1), hookReader(func() {
+			write := testutil.MustSucceed(f.nodeRecords.Begin(f.key, blob.Streamed))
+			testutil.MustSucceed(f.nodeRecords.RaiseFence(f.key, write.Origin))
+		}), payload.Reader)
+		testutil.MustSucceed(f.gateway.Put(PutInput{Target: target, Payload: payload}))
+		checkEqual(t, "work_duration of the upload and its copy", target.Authorizer.(*timedRequest).workDuration, 2*500*time.Millisecond)
+	})
 }
 
 // Another write arrives just before, and just after, the longest work of each operation and register.MaxReordering have ended.
