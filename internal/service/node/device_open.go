@@ -14,6 +14,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
+	"ringstore/internal/transport/rpc"
 )
 
 // diskStallTimeout is the time without a completed disk operation after which a node continues without a device.
@@ -177,6 +178,7 @@ func (o deviceOpener) openEntry(m *catalog.Map, entry *catalog.Device, setting c
 		CapacityBytes: uint64(setting.CapacityBytes), CacheBytes: setting.CacheBytes, ObserveSequence: evidence.ObserveSequence,
 		ObserveCommit: newCommitObserver(setting.Name), ObserveProgress: observeProgress, StallTimeout: o.stallTimeout, MustWait: o.mustStayOpen,
 		PermitsFormat5: o.permitsFormat5, MemoryBytes: o.memoryBytes, WALBytes: setting.WALBytes, IndexPool: o.indexPool,
+		DefersHeadroom: func() bool { return !o.getMap().ClusterVersion.Permits(rpc.GateHeadroomFile) },
 	})
 	if errors.Is(err, storage.ErrEmptyDirectory) {
 		return nil, fmt.Errorf("%w; %w", err, formatErr)

@@ -155,6 +155,9 @@ const (
 	// GateConditionalChange makes the change of a quota or a target fail if another command has replaced the value that it edits.
 	GateConditionalChange = Gate(ClusterVersion5)
 
+	// GateHeadroomFile lets a device allocate the headroom of its index in a file, whose space an earlier release cannot use.
+	GateHeadroomFile = Gate(ClusterVersion5)
+
 	// GateSpaceQuery lets an inventory report the space of its device, which a transition checks before it copies.
 	GateSpaceQuery = Gate(ClusterVersion5)
 
