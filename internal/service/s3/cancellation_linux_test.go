@@ -30,6 +30,7 @@ func TestDelayedRequests(t *testing.T) {
 		"overtaken-writes": testOvertakenWrites, "overtaken-bucket-changes": testOvertakenBucketChanges,
 		"recreated-bucket":         testWritesBeforeBucketCreation,
 		"pipelined-ffmpeg-uploads": testPipelinedFFmpegUploads, "reordered-ffmpeg-uploads": testReorderedFFmpegUploads,
+		"persistent-ffmpeg-deletes": testPersistentFFmpegDeletes,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -24,23 +24,32 @@ type unawaitedKey struct {
 	mutex sync.Mutex
 	// latest is among the requests that have reached their commit.
 	latest http1.Arrival
+	// latestUpload and latestDeletion are the last of their kind to have reached their commit.
+	latestUpload, latestDeletion http1.Arrival
 }
 
-// recordArrival reports whether no later request has reached its commit.
-func (k *unawaitedKey) recordArrival(arrival http1.Arrival) (isLatest bool) {
+// recordArrival reports whether arrival is its connection's first upload of the key.
+func (k *unawaitedKey) recordArrival(arrival http1.Arrival, isDeletion bool) (isFirstUpload bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	isLatest = !arrival.Precedes(k.latest)
-	if isLatest {
+	if !arrival.Precedes(k.latest) {
 		k.latest = arrival
 	}
-	return isLatest
+	if isDeletion {
+		k.latestDeletion = arrival
+		return false
+	}
+	isFirstUpload = !arrival.SharesConnection(k.latestUpload)
+	k.latestUpload = arrival
+	return isFirstUpload
 }
 
-func (k *unawaitedKey) isSuperseded(arrival http1.Arrival) bool {
+// isSuperseded reports whether a later request has reached its commit. With `-http_persistent 1`, ffmpeg deletes a segment on
+// a second connection, which can overtake the first. It deletes only what it has uploaded, so that DELETE follows the first upload.
+func (k *unawaitedKey) isSuperseded(arrival http1.Arrival, isFirstUpload bool) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return arrival.Precedes(k.latest)
+	return arrival.Precedes(k.latest) || isFirstUpload && arrival.WasQueuedDuring(k.latestDeletion)
 }
 
 // acquireUnawaitedKey precedes each commit attempt. The wait lasts for at most one other commit.
@@ -51,12 +60,13 @@ func (a *authorizer) acquireUnawaitedKey() error {
 	}
 	key := a.requester.handler.unawaitedKeys.FindOrAdd(catalog.MakeObjectKey(a.bucket.ID, a.key), new(unawaitedKey), 1)
 	arrival := request.exchange.DescribeArrival()
-	if !key.recordArrival(arrival) {
+	isFirstUpload := key.recordArrival(arrival, request.Method == "DELETE")
+	if key.isSuperseded(arrival, isFirstUpload) {
 		return errSuperseded
 	}
 	key.commitMutex.Lock()
 	request.unawaitedKey = key
-	if key.isSuperseded(arrival) {
+	if key.isSuperseded(arrival, isFirstUpload) {
 		request.releaseUnawaitedKey()
 		return errSuperseded
 	}

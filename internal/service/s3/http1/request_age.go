@@ -19,11 +19,13 @@ type inputClock struct {
 	blockSize      int
 	// waitEndedAt is the time of receipt of the input for which the current read has waited.
 	waitEndedAt time.Time
+	// resumedAt is the end of the connection's latest wait of over pipelineTimeout. Input has been continuous since then.
+	resumedAt time.Time
 }
 
 // restartAt begins a request, or a connection, whose first input arrived at arrivedAt or later.
 func (c *inputClock) restartAt(arrivedAt time.Time) {
-	*c = inputClock{arrivedAt: arrivedAt, blockStartedAt: arrivedAt}
+	*c = inputClock{arrivedAt: arrivedAt, blockStartedAt: arrivedAt, resumedAt: c.resumedAt}
 }
 
 // recordWait follows a read that has waited from startedAt until c.waitEndedAt. That time is no delay by the server. It also
@@ -32,6 +34,9 @@ func (c *inputClock) recordWait(startedAt time.Time) {
 	waitDuration := max(c.waitEndedAt.Sub(startedAt), 0)
 	delay := max(startedAt.Sub(c.arrivedAt)-waitDuration, 0)
 	c.arrivedAt = startedAt.Add(waitDuration - delay)
+	if waitDuration > pipelineTimeout {
+		c.resumedAt = c.waitEndedAt
+	}
 }
 
 // recordBytes drops the delays that over pathBufferSize bytes have followed: the client had not yet sent those bytes.

@@ -11,6 +11,10 @@ type Arrival struct {
 	// connectionNumber ascends in the order in which the connections were established.
 	connectionNumber uint64
 	isFirstRequest   bool
+	// isPersistent means `ffmpeg -http_persistent 1`. mayBePipelined is false if its client is seen to wait for responses.
+	isPersistent, mayBePipelined bool
+	// resumedAt is inputClock.resumedAt.
+	resumedAt time.Time
 }
 
 // DescribeArrival is called after the whole request has been read, and not concurrently with Read.
@@ -18,7 +22,20 @@ func (e *Exchange) DescribeArrival() Arrival {
 	c := e.connection
 	return Arrival{
 		startedAt: e.headReceivedAt, completedAt: c.socket.readReceiptTime(), connectionNumber: c.number, isFirstRequest: !c.isReused,
+		isPersistent: e.mayWithholdResponse(), mayBePipelined: c.withheld.isPipelining || !c.isReused, resumedAt: c.socket.clock.resumedAt,
 	}
+}
+
+// SharesConnection reports whether a and other arrived on one connection.
+func (a Arrival) SharesConnection(other Arrival) bool {
+	return a.connectionNumber == other.connectionNumber
+}
+
+// WasQueuedDuring reports whether a can have been in the backlog of its persistent connection when other arrived on a newer one.
+// That backlog extends into the client's send buffer, so no time of receipt orders the two.
+func (a Arrival) WasQueuedDuring(other Arrival) bool {
+	return a.isPersistent && a.mayBePipelined && other.isPersistent && a.connectionNumber < other.connectionNumber &&
+		a.resumedAt.Sub(other.startedAt) <= pipelineTimeout
 }
 
 // Precedes reports whether a was complete when other began. Below ArrivalResolution, it assumes that a client

@@ -1,0 +1,64 @@
+package s3
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ringstore/internal/testing/testutil"
+)
+
+// dialPersistentFFmpeg returns a function that pipelines requests, such as "PUT key", as `ffmpeg -http_persistent 1` does.
+func (f *fixture) dialPersistentFFmpeg() (sendRequests func(requests ...string)) {
+	socket := testutil.MustSucceed(new(net.Dialer).DialContext(f.Context(), "tcp", strings.TrimPrefix(f.endpoint, "http://")))
+	f.Cleanup(func() { _ = socket.Close() })
+	return func(requests ...string) {
+		var data []byte
+		for _, request := range requests {
+			method, key, _ := strings.Cut(request, " ")
+			data = fmt.Appendf(data, "%s /%s/%s HTTP/1.1\r\nHost: localhost\r\nUser-Agent: Lavf/62.3.100\r\nConnection: keep-alive\r\n"+
+				"Transfer-Encoding: chunked\r\n\r\n%s0\r\n\r\n", method, f.bucket, key, map[string]string{"PUT": "5\r\nvideo\r\n"}[method])
+		}
+		testutil.MustSucceed(socket.Write(data))
+	}
+}
+
+// testPersistentFFmpegDeletes delays the connection of the uploads until that of the deletions has been served.
+func testPersistentFFmpegDeletes(f *fixture) {
+	f.putPolicy(formatObjectStatement("Allow", "*", ""))
+	waitUntilStored := func(key string) {
+		testutil.WaitUntil(f.T, time.Minute, key+" is stored", func() bool { return f.send("HEAD", "/"+key, "").status == 200 })
+	}
+	var requestCount atomic.Int64
+	delayed, started, overtaken := *f, make(chan struct{}), make(chan struct{})
+	resumeUploads := sync.OnceFunc(func() { close(overtaken) })
+	defer resumeUploads()
+	delayed.dependencies.Catalog = delayedCatalog{f.dependencies.Catalog, func() {
+		if requestCount.Add(1) == 1 {
+			close(started)
+			<-overtaken
+		}
+	}}
+	delayed.startServer(ServerOptions{MaxRequestAge: time.Hour})
+	sendUploads := delayed.dialPersistentFFmpeg()
+	sendUploads("PUT first")
+	<-started
+	sendDeletions := delayed.dialPersistentFFmpeg()
+	sendDeletions("DELETE first", "DELETE second", "DELETE reused", "DELETE later", "PUT end-of-deletions")
+	waitUntilStored("end-of-deletions")
+	// These arrive after their DELETEs, as from a full send buffer.
+	sendUploads("PUT second", "PUT reused", "PUT reused", "PUT end-of-backlog")
+	resumeUploads()
+	waitUntilStored("end-of-backlog")
+	f.send("GET", "/first", "").expect("404 NoSuchKey")
+	f.send("GET", "/second", "").expect("404 NoSuchKey")
+	f.send("GET", "/reused", "").expect("200", "video")
+
+	// An upload that follows an idle period was in no backlog.
+	time.Sleep(2 * clientTimeout)
+	sendUploads("PUT later")
+	waitUntilStored("later")
+}
