@@ -26,10 +26,11 @@ type unawaitedKey struct {
 	latest http1.Arrival
 	// latestUpload and latestDeletion are the last of their kind to have reached their commit.
 	latestUpload, latestDeletion http1.Arrival
+	// isUploadRepeated means that the connection of latestUpload had uploaded the key before.
+	isUploadRepeated bool
 }
 
-// recordArrival reports whether arrival is its connection's first upload of the key.
-func (k *unawaitedKey) recordArrival(arrival http1.Arrival, isDeletion bool) (isFirstUpload bool) {
+func (k *unawaitedKey) recordArrival(arrival http1.Arrival, isDeletion bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if !arrival.Precedes(k.latest) {
@@ -37,19 +38,26 @@ func (k *unawaitedKey) recordArrival(arrival http1.Arrival, isDeletion bool) (is
 	}
 	if isDeletion {
 		k.latestDeletion = arrival
-		return false
+	} else {
+		k.latestUpload, k.isUploadRepeated = arrival, arrival.SharesConnection(k.latestUpload)
 	}
-	isFirstUpload = !arrival.SharesConnection(k.latestUpload)
-	k.latestUpload = arrival
-	return isFirstUpload
 }
 
-// isSuperseded reports whether a later request has reached its commit. With `-http_persistent 1`, ffmpeg deletes a segment on
-// a second connection, which can overtake the first. It deletes only what it has uploaded, so that DELETE follows the first upload.
-func (k *unawaitedKey) isSuperseded(arrival http1.Arrival, isFirstUpload bool) bool {
+// isSuperseded reports whether a later request has reached its commit.
+func (k *unawaitedKey) isSuperseded(arrival http1.Arrival) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return arrival.Precedes(k.latest) || isFirstUpload && arrival.WasQueuedDuring(k.latestDeletion)
+	// With `-http_persistent 1`, ffmpeg deletes a segment on another connection, which can overtake the upload.
+	// It deletes only what it has uploaded, so the DELETE follows the first upload, whatever their times of receipt are.
+	if !k.isUploadRepeated && k.latestUpload.WasQueuedDuring(k.latestDeletion) {
+		switch arrival {
+		case k.latestUpload:
+			return true
+		case k.latestDeletion:
+			return false
+		}
+	}
+	return arrival.Precedes(k.latest)
 }
 
 // acquireUnawaitedKey precedes each commit attempt. The wait lasts for at most one other commit.
@@ -60,13 +68,13 @@ func (a *authorizer) acquireUnawaitedKey() error {
 	}
 	key := a.requester.handler.unawaitedKeys.FindOrAdd(catalog.MakeObjectKey(a.bucket.ID, a.key), new(unawaitedKey), 1)
 	arrival := request.exchange.DescribeArrival()
-	isFirstUpload := key.recordArrival(arrival, request.Method == "DELETE")
-	if key.isSuperseded(arrival, isFirstUpload) {
+	key.recordArrival(arrival, request.Method == "DELETE")
+	if key.isSuperseded(arrival) {
 		return errSuperseded
 	}
 	key.commitMutex.Lock()
 	request.unawaitedKey = key
-	if key.isSuperseded(arrival, isFirstUpload) {
+	if key.isSuperseded(arrival) {
 		request.releaseUnawaitedKey()
 		return errSuperseded
 	}

@@ -2,12 +2,16 @@ package s3
 
 import (
 	"fmt"
+	"io"
+	"log/slog"
 	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"testing"
 	"time"
 
+	"ringstore/internal/service/s3/http1"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -61,4 +65,32 @@ func testPersistentFFmpegDeletes(f *fixture) {
 	time.Sleep(2 * clientTimeout)
 	sendUploads("PUT later")
 	waitUntilStored("later")
+}
+
+// The upload is received after its DELETE, and reaches its commit before it.
+func TestPipelinedUploadDoesNotSupersedeItsDelete(t *testing.T) {
+	arrivals, resumed := make(chan http1.Arrival, 3), make(chan struct{})
+	server := &http1.Server{Logger: slog.New(slog.DiscardHandler), StallTimeout: time.Minute, Handle: func(e *http1.Exchange) {
+		e.IsResponseOptional = true
+		_, _ = io.Copy(io.Discard, e) // A failure shows in the order.
+		arrivals <- e.DescribeArrival()
+		<-resumed
+		e.StartResponse(204, nil)
+	}}
+	listener := testutil.MustSucceed(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	f := &fixture{T: t, endpoint: listener.Addr().String(), bucket: "media"}
+	sendUploads := f.dialPersistentFFmpeg()
+	sendUploads("PUT first")
+	<-arrivals
+	f.dialPersistentFFmpeg()("DELETE second")
+	deletion := <-arrivals
+	time.Sleep(4 * http1.ArrivalResolution)
+	sendUploads("PUT second")
+	close(resumed)
+	var key unawaitedKey
+	key.recordArrival(<-arrivals, false)
+	key.recordArrival(deletion, true)
+	checkEqual(f, "the DELETE is superseded", key.isSuperseded(deletion), false)
 }

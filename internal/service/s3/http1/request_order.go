@@ -5,6 +5,9 @@ import "time"
 // ArrivalResolution bounds the error of the kernel's times of receipt: two ticks at 100 Hz, and rounding.
 const ArrivalResolution = 25 * time.Millisecond
 
+// maxUploadOverlap bounds how long a client's kernel still sends an upload, to a server that reads it, after the next one has begun.
+const maxUploadOverlap = time.Second
+
 // Arrival orders the writes that one Server has received.
 type Arrival struct {
 	startedAt, completedAt time.Time
@@ -13,8 +16,8 @@ type Arrival struct {
 	isFirstRequest   bool
 	// isPersistent means `ffmpeg -http_persistent 1`. mayBePipelined is false if its client is seen to wait for responses.
 	isPersistent, mayBePipelined bool
-	// resumedAt is inputClock.resumedAt.
-	resumedAt time.Time
+	// arrivedAt and resumedAt are those of inputClock.
+	arrivedAt, resumedAt time.Time
 }
 
 // DescribeArrival is called after the whole request has been read, and not concurrently with Read.
@@ -22,7 +25,8 @@ func (e *Exchange) DescribeArrival() Arrival {
 	c := e.connection
 	return Arrival{
 		startedAt: e.headReceivedAt, completedAt: c.socket.readReceiptTime(), connectionNumber: c.number, isFirstRequest: !c.isReused,
-		isPersistent: e.mayWithholdResponse(), mayBePipelined: c.withheld.isPipelining || !c.isReused, resumedAt: c.socket.clock.resumedAt,
+		isPersistent: e.mayWithholdResponse(), mayBePipelined: c.withheld.isPipelining || !c.isReused,
+		arrivedAt: c.socket.clock.arrivedAt, resumedAt: c.socket.clock.resumedAt,
 	}
 }
 
@@ -38,13 +42,17 @@ func (a Arrival) WasQueuedDuring(other Arrival) bool {
 		a.resumedAt.Sub(other.startedAt) <= pipelineTimeout
 }
 
-// Precedes reports whether a was complete when other began. Below ArrivalResolution, it assumes that a client
-// finishes a request before it opens the connection for its next one. The zero Arrival follows no other.
+// Precedes reports whether the client had sent a when other began. The zero Arrival follows no other.
 func (a Arrival) Precedes(other Arrival) bool {
-	if other.connectionNumber == 0 || a.connectionNumber == other.connectionNumber {
+	if other.connectionNumber == 0 || a.SharesConnection(other) || other.precedesByConnection(a) {
 		return false
 	}
-	gap := other.startedAt.Sub(a.completedAt)
-	return gap > ArrivalResolution ||
-		gap >= -ArrivalResolution && a.isFirstRequest && other.isFirstRequest && a.connectionNumber < other.connectionNumber
+	return a.precedesByConnection(other) || other.startedAt.Sub(a.completedAt) > ArrivalResolution
+}
+
+// precedesByConnection assumes that a client finishes a request before it opens the connection for its next one.
+// The times of receipt cannot show that: the part of a that exceeds the receive window arrives only once the server reads.
+func (a Arrival) precedesByConnection(other Arrival) bool {
+	return a.isFirstRequest && other.isFirstRequest && a.connectionNumber < other.connectionNumber &&
+		a.arrivedAt.Sub(other.startedAt) <= maxUploadOverlap
 }
