@@ -121,6 +121,8 @@ var gatewayGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/s3/http1"}, []mutation{
 		{"arrival-includes-handshake", "service/s3/http1", "run", "c.socket.readReceiptTime()", "time.Now()"},
+		{"long-upload-keeps-connection-order", "service/s3/http1", "precedesByConnection", "a.arrivedAt.Sub(other.startedAt) <= maxUploadOverlap",
+			"a.completedAt.Sub(other.startedAt) <= ArrivalResolution"},
 		{"pipelined-responses-are-withheld", "service/s3/http1", "writeBytes", "c.exchange.mayWithholdResponse()", "false"},
 		{"no-response-follows-discarded-ones", "service/s3/http1", "sendWithheldResponses", "c.withheld.hasOverflowed", "false"},
 		{"work-excludes-pauses", "service/s3/http1", "sumPauses", "gap > maxWorkSampleGap", "gap < 0"},
@@ -129,6 +131,7 @@ var gatewayGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/s3"}, []mutation{
 		{"arrival-orders-bucket-changes", "service/s3", "checkArrivalOrder", "changedAt > t.initialRevision", "changedAt < 0"},
+		{"pipelined-upload-precedes-delete", "service/s3", "isSuperseded", "!k.isUploadRepeated &&", "false &&"},
 		{"unawaited-writes-keep-order", "service/s3", "CheckCanceled", "a.acquireUnawaitedKey()", "error(nil)"},
 		{"arrival-follows-bucket-creation", "service/s3", "authorize", "t.checkBucketAge()", "error(nil)"},
 	}},
