@@ -1,0 +1,51 @@
+# Promises that changed at cluster version 5
+
+A model that wrote none of the fixes compared the docs with the promises of 98c747e1, the fourth release. It read the docs and the journal, and tested none of these changes.
+The table has each documented promise that a fix has weakened or changed. Purely stronger ones are omitted, and the [README](../../README.md#known-issues) lists the bugs that still break one.
+
+| Fourth release | Now | Reason |
+|---|---|---|
+| An overtaken write succeeds before the next overwrite, as a noncurrent version if the bucket has versioning | Once a bucket has had versioning, it gets `SlowDown` | [That version became current](../gateway/overtaken-version-became-current.md) when a client deleted all that it knew |
+| A delayed write is refused only if its key has a later one, or its partition has reclaimed a later tombstone | Also if it predates its gateway's knowledge of the bucket by 600 ms, or if the time is uncertain | It undid later writes in [a recreated bucket](../gateway/delayed-write-in-recreated-bucket.md), after [a time step](../gateway/time-step-hid-later-write.md) and with [an old clock sample](../gateway/clock-sample-of-any-age.md) |
+| An upload by ffmpeg takes effect although its connection is closed | It is discarded if its successor is ready, or within about 25 ms after another client's PUT or DELETE. ffmpeg does not notice | [An earlier playlist replaced the final one](../s3/ffmpeg-playlist-order.md), and the kernel's times are that coarse |
+| A closed connection cancels every DELETE | Not that of ffmpeg | [It never awaits the response](../gateway/ffmpeg-deletes-had-no-effect.md) |
+| CompleteMultipartUpload reports an error by its status | After 1.5 s, the SDK for C++ gets a 200 without the version's headers, and an error closes the connection | [That SDK gives up after 3 s of silence](../gateway/completion-silent-during-repair.md) |
+| DeleteObjects attempts every key | After 20 s and one 503, the remaining keys get `SlowDown`. A gateway runs 4 large ones of a tenant at a time | [They stopped the other tenants](../gateway/bulk-deletes-stopped-other-tenants.md) |
+| A transfer reserves its size | Up to four times that | [Uploads exceeded the memory limit](../gateway/uploads-exceeded-their-reservation.md) |
+| A half-closed connection cancels only writes | Also a download that waits behind 6 s of others under a bandwidth limit | [Clients that had left blocked their tenant](../gateway/bandwidth-limit-refused-idle-tenant.md) |
+| Writes to the listing shards of a stopping node wait at most 2 s | They can wait longer, and get 503 after 6 s | [The bound made listings omit writes](../listing/orderly-stop-omitted-writes.md) |
+| While Vault is down, only requests that need an uncached key get 503 | Every SSE-KMS write does | [Writes under a deleted key were unreadable](../access/write-under-deleted-vault-key.md) |
+| Forwarded addresses from outside `trusted_proxies` are ignored | They make the address unknown, so every `Deny` on it applies, and no `Allow` | [Address conditions failed open](../access/unknown-client-address.md) |
+| After a revocation, a write that it forbids has taken effect or never does. Only `partition rebuild` completes an undecided one | `device declare-lost` completes it too, and says so | [A saved object answered 503 permanently](../protocol/lineage-of-a-reproposal.md) |
+| A bucket log has the request's URI and referer, without a presigned signature or token | Only listed parameters keep their values, and a referer loses its query | [Logs held secrets](../access/secrets-in-bucket-logs.md) |
+| A gateway writes a log object 5 s after its first line | The line of a replica's read of a log object waits for the next one, and a crash can lose it | [A replicated bucket grew every 5 s](../gateway/replicated-bucket-logs-to-itself.md) |
+| PutBucketLogging needs a target of the same tenant | The key's scope must include it too | [A scoped key wrote outside its scope](../access/log-target-scope.md) |
+| Downloads are billed as far as they were transferred | The last, failed write of up to 1 MiB is not billed | [Unsent bytes were billed](../gateway/unsent-bytes-were-billed.md) |
+| The backlog of a target ends at `--max-backlog` | It can exceed that by 4,096 events | [A full backlog never drained](../events/full-backlog-never-drains.md) |
+| An expiration `Date` applies from that date of cluster time | Time gaps since the rule was set delay it, or for an older rule those since the bucket's creation | [A time step expired objects early](../removals/expiration-date-after-time-step.md), also [under older rules](../removals/expiration-date-of-older-rule.md) |
+| A retention ends by cluster time | The controllers' wall clocks must have reached its date too | [Time steps ended retentions early](../objects/retention-across-time-steps.md) |
+| Transitions wait for 12 reachable devices | Those must also keep 5% free | [They filled all disks](../removals/transitions-fill-disks.md) |
+| An import or failback inserts a version by its date | It lies below every local PUT and DELETE, even if it is really later | [The other cluster's clock decided what was current](../objects/order-without-foreign-clock.md) |
+| A DELETE of a null version covers the source's earlier null versions | It covers them at any date. Within 15 minutes, no finding may name the skipped one, which is an [open bug](../objects/open-null-version-after-delete.md) | [Two clocks decided whether it returned](../objects/import-null-version-clocks.md) |
+| A DELETE by an ID of a ringstore cluster that has not arrived succeeds | With a condition it gets `InvalidBucketState`, and so does the 65th of a key with a future date | [The version arrived afterwards](../objects/conditional-delete-before-import.md), and [a mark is bounded](../objects/order-without-foreign-clock.md) |
+| Beyond 256 deletes of a key, older absent versions count as deleted | They are `conflicting`, and the command fails | [Versions that nobody had deleted were skipped](../objects/versions-below-mark-limit.md) |
+| An import replaces no lock that a client has edited | It merges locks, so a later retention or a hold of the source applies | [A refused retention dropped a hold](../objects/refused-retention-dropped-hold.md) |
+| `--wait` succeeds with `absent_at_source` and `changed_during_run`, and `finish` checks nothing | Both need `--accept-differences` for any difference | [A migration served deleted objects](../objects/import-exit-status.md) |
+| An import or link stores each version under the bucket's encryption | Weaker encryption needs `--allow-weaker-encryption` | [Copies silently lost their encryption](../access/encryption-of-copies.md) |
+| The source's permissions are tested first, and no version fails for them later | A version whose tags or lock a policy hides fails | [It arrived without its lock](../objects/import-of-hidden-locks.md) |
+| Sites of cluster version 4 or later replicate | A primary at version 5 waits for its replica's upgrade, and a failback needs 5 at both | [An older replica discards failed changes](../objects/one-version-stopped-replication.md) |
+| While a mirrored delete waits, later changes wait with it | Other keys continue, and so do up to 8 newer versions of a failed one | [One version stopped its bucket](../objects/one-version-stopped-replication.md), and [more would leave it no position](../objects/overtaken-version-of-a-link.md) |
+| A version that is locked at the replica stays | Only until its lock ends. The delete stays queued, and raises `target_behind` | [A switch revived such versions](../objects/dropped-mirrored-deletes.md) |
+| No backfill brings a version back to a site that has deleted it | A failback can undo the expiries of either site. Deletes of clients stay | An expiry at one site [hid](../objects/failback-expiry-marker.md) or [removed](../objects/failback-expiry-of-current-version.md) a version that was current at the other |
+| A link's marks block every version that the bucket has deleted | Those of an earlier link are void | [A new link never received those versions](../objects/marks-of-earlier-link.md) |
+| In a failback, the new primary's tags and locks win | Locks merge, so a hold that only one site has released returns. Tags that only the old site has edited win | A failback [released a hold](../objects/failback-released-hold.md) and [reverted tags](../objects/adoption-of-tags.md) |
+| Tags and locks do not change `x-amz-replication-status` | It returns to `PENDING` | [`COMPLETED` ignored a missing lock](../objects/completed-ignored-locks.md) |
+| A failback ends only for a failed version, and otherwise waits | It also fails for any difference, and after a minute without progress | It [revived versions](../objects/dropped-mirrored-deletes.md), or [could leave both sites read-only](../objects/failback-unbounded-wait.md) |
+| `failover` and `trash restore` return mirrored deletes | Without a tripped breaker or paused removals, those of clients need `--undelete` | [A restore revived what clients had deleted](../objects/trash-restore-at-two-sites.md) |
+| After a restore, `removals resume` continues the catalog's orders, and its cluster version stays | An unconfirmed restore suspends or cancels them, and activates the highest version | [An old backup revived and destroyed objects](../controller/restored-orders.md) |
+| A recovery does not wait for a device that never started | After a forced restore every device counts as started | [The backup can predate its first start](../controller/restore-forgot-first-start.md) |
+| `Layout` says which zones and sites the lists survive | It claims only two nodes until the recent objects are confirmed, and below cluster version 5 | [Recent objects were unreadable without a site](../operations/site-verdict-of-recent-objects.md) |
+| `target set` replaces the tenants without a question, and a new address resets the authority | Removing a tenant needs a confirmation, and the authority stays | [It discarded backlogs](../events/target-set-discarded-backlogs.md) |
+| `node recover-index` finishes for every device of format 5 | With unidentified copies it needs `--discard-unidentified` | [It dropped the copies of earlier releases](../storage/index-recovery-dropped-upgraded-copies.md) |
+| A change of classes is refused only if a ring's own objects do not fit | The other ring and the trash count too | [It overfilled the devices](../operations/class-change-overfills-devices.md) |
+| `cluster init` without a master key creates an unencrypted cluster | It fails | [New clusters were silently unencrypted](../access/master-key-without-tokens.md) |
