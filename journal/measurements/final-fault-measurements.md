@@ -1,6 +1,6 @@
 # Measuring faults, overload and repair
 
-Three runs of each case at `c048b9f`, in the order of the columns. No run was dropped. [performance.md](../../docs/performance.md#faults-overload-and-repair) has the medians.
+Three runs of each case at `c048b9f`, in the order of the columns. No run was dropped. [performance.md](../../docs/performance.md) has later figures.
 
 ## Faults
 

@@ -9,7 +9,7 @@
 **Fix.** An arriving version never lies directly below a local expiry's marker. It goes above it, which is a valid history and removes nothing.
 Messages and listings state which markers are expiries. An adopting primary declines those, and queues their removal for the other site.
 
-**Failed attempts.** None was built. The review had proposed to drop the local marker, which would be a removal without a permit.
+**Failed attempts.** None was built. A model reviewer had proposed to drop the local marker, which would be a removal without a permit.
 
 **Cost.** An object that only the former primary had expired is visible again until the rules of the new one expire it. The site protocol has a new field.
 

@@ -11,4 +11,4 @@ The [order of the connections](ffmpeg-playlist-order.md) applied only within 25 
 
 **Limits.** The coordinator still compares the kernel's times. If a gateway stalls for over 600 ms and then commits the earlier long playlist first, the final one can count as overtaken. That was not run.
 
-**Tests.** `TestUploadAboveReceiveWindowPrecedesTheNextConnection` and `TestRecordingDoesNotPrecedeAnUploadThatItOutlasts`. The tester's script stored 8 of 8 final playlists, which alone proves little.
+**Tests.** `TestUploadAboveReceiveWindowPrecedesTheNextConnection` and `TestRecordingDoesNotPrecedeAnUploadThatItOutlasts`. The model tester's reproduction stored 8 of 8 final playlists, which alone proves little.

@@ -15,4 +15,4 @@ unless that connection has been idle since the DELETE. The gateway discards the 
 **Limits.** A deleted segment can remain if its connections reach different gateways, if the uploads stall in the network for over 250 ms, or if the DELETEs lag over 600 ms behind them.
 These follow from the rule, and were not run.
 
-**Tests.** `TestDelayedRequests/persistent-ffmpeg-deletes` and `TestPipelinedUploadDoesNotSupersedeItsDelete`. The tester's script, a DASH stream and two HLS streams of 1,500 segments now leave no deleted segment.
+**Tests.** `TestDelayedRequests/persistent-ffmpeg-deletes` and `TestPipelinedUploadDoesNotSupersedeItsDelete`. The model tester's reproduction, a DASH stream and two HLS streams of 1,500 segments now leave no deleted segment.

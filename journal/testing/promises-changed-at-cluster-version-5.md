@@ -7,7 +7,7 @@ The table has each documented promise that a fix has weakened or changed. Purely
 |---|---|---|
 | An overtaken write succeeds before the next overwrite, as a noncurrent version if the bucket has versioning | Once a bucket has had versioning, it gets `SlowDown` | [That version became current](../gateway/overtaken-version-became-current.md) when a client deleted all that it knew |
 | A delayed write is refused only if its key has a later one, or its partition has reclaimed a later tombstone | Also if it predates its gateway's knowledge of the bucket by 600 ms, or if the time is uncertain | It undid later writes in [a recreated bucket](../gateway/delayed-write-in-recreated-bucket.md), after [a time step](../gateway/time-step-hid-later-write.md) and with [an old clock sample](../gateway/clock-sample-of-any-age.md) |
-| An upload by ffmpeg takes effect although its connection is closed | It is discarded if its successor is ready, or within about 25 ms after another client's PUT or DELETE. ffmpeg does not notice | [An earlier playlist replaced the final one](../s3/ffmpeg-playlist-order.md), and the kernel's times are that coarse |
+| An upload by ffmpeg takes effect although its connection is closed | It is discarded if its successor is ready, if ffmpeg has deleted its key since, or within about 25 ms after another client's PUT or DELETE. ffmpeg does not notice | [An earlier playlist replaced the final one](../s3/ffmpeg-playlist-order.md), [an upload undid a DELETE](../s3/ffmpeg-pipelined-upload-undid-delete.md), and the kernel's times are that coarse |
 | A closed connection cancels every DELETE | Not that of ffmpeg | [It never awaits the response](../gateway/ffmpeg-deletes-had-no-effect.md) |
 | CompleteMultipartUpload reports an error by its status | After 1.5 s, the SDK for C++ gets a 200 without the version's headers, and an error closes the connection | [That SDK gives up after 3 s of silence](../gateway/completion-silent-during-repair.md) |
 | DeleteObjects attempts every key | After 20 s and one 503, the remaining keys get `SlowDown`. A gateway runs 4 large ones of a tenant at a time | [They stopped the other tenants](../gateway/bulk-deletes-stopped-other-tenants.md) |
