@@ -32,6 +32,9 @@ var accessGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/s3"}, []mutation{
 		{"forwarded-peer-is-trusted", "service/s3", "applyForwardedHeaders", "!trustedProxies.containsAddress(client)", "false"},
+		{"unknown-address-fails-closed", "service/s3/access", "holds", "request.IsAddressUnknown && ", "false && "},
+		{"unknown-address-matches-denial", "service/s3/access", "holds", "SourceIPKey {\n\t\treturn isDenial", "SourceIPKey {\n\t\treturn false"},
+		{"provider-needs-secure-url", "service/s3", "RoundTrip", "!catalog.IsSecureProviderURL(request.URL)", "false"},
 		{"forwarded-hop-is-trusted", "service/s3", "applyForwardedHeaders", " && trustedProxies.containsAddress(client)", ""},
 		{"forwarded-address-is-valid", "service/s3", "applyForwardedHeaders", "!client.IsValid()", "false"},
 		{"reset-keeps-pipelined-uploads", "service/s3/http1", "writeToSocket", "c.exchange.IsResponseOptional &&", "false &&"},

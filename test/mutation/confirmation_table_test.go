@@ -22,10 +22,10 @@ var confirmationGroups = []mutationGroup{
 		{"refuted-proposal-has-no-predecessor", "replication/register/rules", "DecideProposal", " && !evidence.IsRefuted", ""},
 		{"reclaimed-tombstone-is-no-refutation", "replication/register/rules", "IsOutdated", " && other.IsTombstone", " && false"},
 		{"void-record-is-no-refutation", "replication/register/rules", "IsOutdated", " && !other.CompleteThrough.Less(local.CompleteThrough)", ""},
+		{"deferred-write-precedes-no-older-one", "replication/register", "evaluateAfterDeferred", "!c.isOvertaken(trial.record.History, update)", "true"},
 	}},
 	{[]string{"internal/domain/object"}, []mutation{
 		{"overtaken-write-is-deferred", "replication/register", "evaluateBatch", "c.deferUpdate(update)", "false"},
-		{"deferred-write-precedes-no-older-one", "replication/register", "evaluateAfterDeferred", "!c.isOvertaken(trial.record.History, update)", "true"},
 		{"deferred-write-needs-overwrite", "replication/register", "evaluateAfterDeferred", "!update.isOverwrite() || ", ""},
 		{"deferred-write-needs-applied-overwrite", "replication/register", "evaluateAfterDeferred",
 			" && trial.record.History.FindWrite(update.ID) != nil", ""},

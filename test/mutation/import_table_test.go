@@ -29,6 +29,8 @@ var importGroups = []mutationGroup{
 		{"early-foreign-delete-is-refused", "domain/object", "checkSourceIsRemoved", "!value.HasRemovedSource(id)", "value.HasTrash()"},
 		{"early-native-delete-is-marked", "domain/object/machine", "noteAbsentDeletion", "!u.bucket.Import.IsOpen()", "u.configuration.Link == nil"},
 		{"import-needs-current-encryption", "domain/object", "Authorize", "a.selectEncryption(bucket) != a.encryption", "false"},
+		{"import-keeps-service-encryption", "domain/object", "checkEncryption", "required == encryption.ModeService", "false"},
+		{"import-keeps-cluster-encryption", "domain/object", "checkEncryption", "!k.hasMasterKey", "false"},
 		{"import-keeps-legal-hold", "domain/object/machine", "mergeInto", " && !attributes.Source.HasEdited(EditedLock)", ""},
 		{"primary-adopts-no-release", "domain/object/machine", "mergeInto", "e.Merge == MergeAtImport && ", ""},
 		{"merge-shortens-no-retention", "domain/object/machine", "mergeInto", "max(governance, sourceGovernance)", "sourceGovernance+0*governance"},
@@ -56,6 +58,8 @@ var importGroups = []mutationGroup{
 		{"plain-404-is-no-deletion", "service/s3source", "classifyError", "isDeleteMarkerResponse(err)", "status == http.StatusNotFound"},
 		{"only-linked-bucket-proves-deletion", "service/s3source", "classifyError", "identityErr != nil", "identityErr != nil && false"},
 		{"link-lists-only-its-bucket", "service/s3source", "checkIdentity", "string(identity) != s.identity", "identity == nil"},
+		{"other-document-is-refused", "service/s3source", "Do", "!strings.HasSuffix(c.document.XMLName.Local, c.rootSuffix)",
+			`!strings.HasSuffix(c.document.XMLName.Local, "")`},
 		{"source-range-is-checked", "service/s3source", "getRange", "actual != expectedRange", "false"},
 	}},
 }

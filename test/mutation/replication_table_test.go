@@ -10,7 +10,7 @@ var replicationGroups = []mutationGroup{
 		{"absent-version-delete-is-marked", "domain/object/machine", "noteAbsentDeletion", "mark.addRemoved(removed)", ""},
 		{"absent-version-delete-is-mirrored", "domain/object/machine", "makeChange", "u.absentVersions, nil", "nil, nil"},
 		{"future-version-deletes-are-bounded", "domain/object/machine", "checkAbsentDeletion", ".Add(MaxClockOffset)", ".AddDate(9, 0, 0)"},
-		{"mirrored-delete-marks-absent-version", "domain/object/machine", "mirrorDeletion", "mark.addRemoved(mirror.Removed)", ""},
+		{"mirrored-delete-marks-absent-version", "domain/object/machine", "mirrorDeletion", "mark.addRemoved(entry)", ""},
 		{"mirrored-delete-applies-once", "domain/object/machine", "HasAppliedDeletion", "r.DeletedAt == mirror.Removed.DeletedAt", "false"},
 		{"mirrored-delete-needs-permit", "domain/importer", "applyDeletion", "removal.ObjectCount > 0 && !budget", "false && !budget"},
 		{"backfill-reports-extra-version", "domain/importer", "reportsExtraVersions", " || w.bucket.Import.IsReplica()", ""},
@@ -24,6 +24,9 @@ var replicationGroups = []mutationGroup{
 		{"sender-waits-for-older-site", "domain/importer", "checkReceiverProtocol", "receiver < sender", "false"},
 		{"next-ballot-finds-deferred-events", "domain/stream", "loadQueue", "h.HasDeferredQueue", "false"},
 		{"locked-mirrored-delete-needs-no-permit", "domain/object", "CheckDeletionLock", "k.FindDeletionTarget(id, deletedAt) == nil", "true"},
+		{"locked-mirrored-delete-is-refunded", "domain/importer", "applyDeletion", "budget.releaseVersion(removal.ByteCount)", ""},
+		{"link-write-needs-access-key", "domain/importer", "Authorize", "m.FindAccessKey(a.request.AccessKeyID) == nil", "false"},
+		{"undone-expiry-checks-tags", "domain/object", "checkUndoneExpiry", "pending.condition.UndoesExpiry", "false"},
 		{"mirrored-delete-uses-trash", "domain/object/machine", "removeVersion", " && !u.command.isMirrored()", ""},
 		{"primary-marks-its-deletions", "domain/object/machine", "noteRemovedSource", " || u.configuration.Link != nil", ""},
 		{"sites-have-distinct-timestamps", "domain/object/machine", "issueTimestamp", "u.value.LastTimestamp%2 != link.TimestampParity", "false"},
@@ -42,6 +45,12 @@ var replicationGroups = []mutationGroup{
 	}},
 	{[]string{"internal/domain/importer"}, []mutation{
 		{"mirrored-delete-needs-live-permit", "domain/importer", "reserveVersion", " || !now.Before(b.deadline)", ""},
+		{"link-write-needs-current-policy", "domain/importer", "Authorize", "bucket.Revision > a.request.BucketRevision", "false"},
+		{"link-write-needs-active-tenant", "domain/importer", "Authorize", "m.FindTenant(bucket.Tenant).IsSuspended", "false"},
+	}},
+	{[]string{"internal/domain/object/machine"}, []mutation{
+		{"only-client-deletion-is-proven", "domain/object/machine", "ExplainAbsence", " && removed.Cause == removedByClient", ""},
+		{"void-mark-proves-no-deletion", "domain/object/machine", "ExplainAbsence", "v.DropVoidMark(link)", ""},
 	}},
 	{[]string{"internal/service/controller/state"}, []mutation{
 		{"link-mode-needs-current-run", "service/controller/state", "setLinkMode", "bucket.Import.Run != mode.PreviousRun", "false"},

@@ -21,6 +21,7 @@ import (
 var (
 	sampleSize  = flag.Int("sample", 0, "run only this many mutants; 0 runs all")
 	sampleIndex = flag.Int("sample-index", 0, "selects the sample; consecutive indexes cover all mutants")
+	testFilter  = flag.String("tests", "", "run only the tests that match this pattern against each mutant")
 
 	// failurePattern matches the first failed test and its next two lines, or a panic.
 	failurePattern = regexp.MustCompile(`(?m)^(--- FAIL: .*\n.*\n.*|panic: .*|fatal error: .*)`)
@@ -102,7 +103,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		t.Parallel()
 		overlayPath := writeOverlay(t, m)
 		for _, packagePath := range packages {
-			failure, err := runTests(packagePath, overlayPath, "")
+			failure, err := runTests(packagePath, overlayPath, *testFilter)
 			if err != nil {
 				t.Fatal(err)
 			}

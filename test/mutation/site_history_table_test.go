@@ -7,7 +7,7 @@ var siteHistoryGroups = []mutationGroup{
 		{"declined-marker-is-removed", "domain/object", "declineMarker", "request.Mirror.DeclinedID = marker.ID", ""},
 		{"version-lies-above-local-expiry", "domain/object", "findGap", "isLocal && !stored.IsExpiryMarker() && k", "isLocal && k"},
 		{"replica-fetches-its-expired-versions", "domain/object", "PlanVersion", "h.bucket.Import.IsReplica() || ", ""},
-		{"primary-fetches-expired-current-version", "domain/object", "isExpiryInvalid", "h.configuration.Link == nil", "true"},
+		{"primary-fetches-expired-current-version", "domain/object", "isExpiryInvalid", "h.configuration.Link == nil", "h != nil"},
 		{"expired-write-blocks-adoption", "domain/object", "hasExpiredUnreplicatedWrite", "write.IsLocal && ", "false && "},
 		{"marker-outlasts-deleted-version", "domain/object", "CheckDeletionOrder", "count > 1", "false"},
 		{"mark-is-void-under-another-link", "domain/object/machine", "DropVoidMark", "mark.MarkID != link.MarkID", "false"},

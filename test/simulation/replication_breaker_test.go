@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/domain/importer"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 // replicateVersions sets the tenant's hourly limit to removalLimit, and returns versionCount versions that both sites have.
@@ -61,6 +62,30 @@ func TestLockedMirroredDeleteIsRefunded(t *testing.T) {
 	retention := object.Retention{Mode: object.Governance, RetainUntil: s.world.Now().Add(time.Hour).UnixMilli()}
 	s.requireResult("", func() error { return s.objects.PutRetention(s.makeTarget(1, siteKey), ids[0], retention, false) })
 	s.removeVersion(0, ids[0])
+	s.requireReplicaTrash(0, false)
+	s.removeVersion(0, ids[1])
+	s.requireReplicaTrash(1, false)
+}
+
+// The lock follows the replica's read of the key, so only the commit of the delete finds it.
+func TestMirroredDeleteRefusedAtItsCommitIsRefunded(t *testing.T) {
+	s, isPermitRequested := newSiteScenario(t), false
+	ids := s.replicateVersions(1, 2)
+	s.network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (delay time.Duration, isDropped bool) {
+		if method.Name != "control.request_permit" || isPermitRequested {
+			return 0, false
+		}
+		isPermitRequested = true
+		return time.Second / 2, false
+	}
+	s.sites.isCut = true
+	s.removeVersion(0, ids[0])
+	s.sites.isCut = false
+	if !s.world.RunUntil(time.Minute, func() bool { return isPermitRequested }) {
+		t.Fatal("the replica has requested no permit")
+	}
+	retention := object.Retention{Mode: object.Governance, RetainUntil: s.world.Now().Add(time.Hour).UnixMilli()}
+	s.requireResult("", func() error { return s.objects.PutRetention(s.makeTarget(1, siteKey), ids[0], retention, false) })
 	s.requireReplicaTrash(0, false)
 	s.removeVersion(0, ids[1])
 	s.requireReplicaTrash(1, false)

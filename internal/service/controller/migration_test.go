@@ -101,13 +101,23 @@ func TestBackupOfFormat1IsRestored(t *testing.T) {
 	entries := loadFormat1Log()
 	backup := entries[len(entries)-1].Snapshot
 	expected := testutil.MustSucceed(state.Decode(backup))
-	r, restored := new(restoration), state.New()
-	testutil.RequireNoError(t, r.adoptBackupLocked(backup, "test"))
-	supplyCatalog(t, r, expected.Map(), len(expected.Map().Nodes))
-	_, _, err := restored.Apply(&state.Command{Restore: testutil.MustSucceed(encodeRestore(r, 1, true))})
-	testutil.RequireNoError(t, err)
-	requireSameTenants(t, restored.Map(), expected.Map())
-	if limit := restored.Map().Settings.TenantBucketLimit; limit != catalog.DefaultSettings().TenantBucketLimit {
-		t.Errorf("a setting that format 1 lacks is %d, expected its default", limit)
+	for _, catalogCount := range []int{0, len(expected.Map().Nodes)} {
+		t.Run(fmt.Sprint("catalog_count=", catalogCount), func(t *testing.T) {
+			r, restored := new(restoration), state.New()
+			testutil.RequireNoError(t, r.adoptBackupLocked(backup, "test"))
+			supplyCatalog(t, r, expected.Map(), catalogCount)
+			_, _, err := restored.Apply(&state.Command{Restore: testutil.MustSucceed(encodeRestore(r, 1, true))})
+			testutil.RequireNoError(t, err)
+			expectedCatalog := expected.Map().Snapshot()
+			for index, tenant := range expectedCatalog.Tenants {
+				// A restore that no node confirms cancels the purge of a tenant.
+				expectedCatalog.Tenants[index] = new(*tenant)
+				expectedCatalog.Tenants[index].IsPurging = tenant.IsPurging && catalogCount > 0
+			}
+			requireSameTenants(t, restored.Map(), testutil.MustSucceed(catalog.NewMapFromSnapshot(expectedCatalog)))
+			if limit := restored.Map().Settings.TenantBucketLimit; limit != catalog.DefaultSettings().TenantBucketLimit {
+				t.Errorf("a setting that format 1 lacks is %d, expected its default", limit)
+			}
+		})
 	}
 }

@@ -1,11 +1,13 @@
 package controller
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/controller/state"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
@@ -30,5 +32,19 @@ func TestDelayedChangeUndoesNoLaterOne(t *testing.T) {
 	}
 	if sendResumption(ticket).NextTicket != 0 || c.getStatus().AreRemovalsPaused {
 		t.Error("the change with the current ticket has had no effect")
+	}
+}
+
+// Both changes have passed the check of administerWithTicket, and have then waited in the leader.
+func TestTicketAdmitsOneAppend(t *testing.T) {
+	l, change := new(leader), controlapi.AdminChange{ResumeRemovals: true, Ticket: drawTicket()}
+	l.ticket.Store(change.Ticket)
+	first, second := state.Command{Administer: &change}, state.Command{Administer: &change}
+	testutil.RequireNoError(t, l.useTicket(&first))
+	if first.Administer.Ticket != 0 || !first.Administer.ResumeRemovals {
+		t.Errorf("appended_change=%+v, expected the change without its ticket", first.Administer)
+	}
+	if err := l.useTicket(&second); !errors.Is(err, errUsedTicket) {
+		t.Errorf("error=%v for the second use of a ticket, expected %v", err, errUsedTicket)
 	}
 }

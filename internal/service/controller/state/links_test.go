@@ -17,6 +17,11 @@ func makeLinkStart(bucket catalog.BucketID, link catalog.Link) controlapi.AdminC
 }
 
 func TestLinkOwnsItsTargetAndRole(t *testing.T) {
+	t.Run("paused relink", func(t *testing.T) { testLinkOwnership(t, true) })
+	t.Run("unpaused relink", func(t *testing.T) { testLinkOwnership(t, false) })
+}
+
+func testLinkOwnership(t *testing.T, isRelinkPaused bool) {
 	d := statetest.NewDriver(t, 5, 4)
 	bucket := createImportedBucket(d)
 	d.Administer(makeLinkStart(bucket, catalog.Link{ID: "first"}), 0)
@@ -36,12 +41,18 @@ func TestLinkOwnsItsTargetAndRole(t *testing.T) {
 	}
 	d.Administer(failover, rpc.CodeConflict)
 	relink := makeLinkStart(bucket, catalog.Link{ID: "second", IsPrimary: true})
-	relink.ChangeImport.Start.IsPaused = true
+	relink.ChangeImport.Start.IsPaused = isRelinkPaused
 	d.Administer(relink, 0)
 	d.Restart()
 	second := d.Map().FindBucket(bucket).Import
-	if second.Link.Target != target.ID || !first.SuspendsLifecycle() || second.SuspendsLifecycle() {
-		t.Errorf("link=%+v, expected target_id=%d, and lifecycle rules only at a primary", second.Link, target.ID)
+	if second.Link.Target != target.ID || !first.SuspendsLifecycle() || second.SuspendsLifecycle() == isRelinkPaused {
+		t.Errorf("link=%+v, expected target_id=%d, and lifecycle rules only at a primary that adopts nothing", second.Link, target.ID)
+	}
+	d.Administer(controlapi.AdminChange{ChangeImport: &controlapi.ImportChange{
+		Bucket: bucket, LinkMode: &controlapi.LinkMode{PreviousRun: second.Run, IsPrimary: true, IsPaused: true},
+	}}, 0)
+	if d.Map().FindBucket(bucket).Import.SuspendsLifecycle() {
+		t.Error("the lifecycle rules of the primary stay suspended after the end of its adoption")
 	}
 	d.Administer(controlapi.AdminChange{ChangeImport: &controlapi.ImportChange{Bucket: bucket, Finishes: true}}, 0)
 	if !d.Map().IsTargetRemoved(target.ID) {

@@ -20,12 +20,21 @@ func TestRestorePassesTheEpochsOfRestoresThatSkippedAFullGap(t *testing.T) {
 	startReversal(d, 0)
 	issued := d.Map().Epoch
 	restoreAtTime(d, backup, nil, time.Hour+time.Minute)
+	uncorrected := d.Map()
 	for range 2 {
 		d.Execute(state.Command{PromisedEpoch: uint32(issued)}, 0)
 	}
 	isSkipped := func(skipped catalog.EpochRange) bool { return skipped.After < issued && issued < skipped.Before }
 	if skipped := d.Map().SkippedEpochs; len(skipped) != 2 || !slices.ContainsFunc(skipped, isSkipped) || d.Map().Epoch <= issued {
 		t.Errorf("skipped_epochs=%v after the report of a disk, expected a second range with issued_epoch=%d", skipped, issued)
+	}
+
+	for name, newest := range map[string]*catalog.Map{"before": uncorrected, "after": d.Map()} {
+		restoreAtTime(d, backup, newest, time.Hour+10*time.Minute)
+		if skipped := d.Map().SkippedEpochs; !slices.ContainsFunc(skipped, isSkipped) {
+			t.Errorf("skipped_epochs=%v after a later restore with the catalog from %s the report, expected a range with issued_epoch=%d",
+				skipped, name, issued)
+		}
 	}
 }
 

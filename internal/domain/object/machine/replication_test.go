@@ -1,0 +1,31 @@
+package machine
+
+import (
+	"errors"
+	"testing"
+
+	"ringstore/internal/cluster/catalog"
+)
+
+func TestAbsenceProvesOnlyDeletionByClientUnderCurrentLink(t *testing.T) {
+	const id, deletedAt, markID = "removed", 1000, 7
+	digest := new(SourceVersion{ID: id}.MakeDescriptor()).ComputeSourceDigest()
+	for name, testCase := range map[string]struct {
+		cause             removalCause
+		link              *catalog.Link
+		expectedDeletedAt int64
+	}{
+		"deletion by a client":     {removedByClient, &catalog.Link{MarkID: markID}, deletedAt},
+		"local expiry":             {0, &catalog.Link{MarkID: markID}, 0},
+		"expiry at the other site": {removedByOtherSiteExpiry, &catalog.Link{MarkID: markID}, 0},
+		"later link":               {removedByClient, &catalog.Link{MarkID: markID + 1}, 0},
+		"no link":                  {removedByClient, nil, 0},
+	} {
+		removed := removedSource{Digest: digest, DeletedAt: deletedAt, Cause: testCase.cause}
+		value := Value{ImportMark: &ImportMark{MarkID: markID, Removed: []removedSource{removed}}}
+		failure, found := errors.AsType[*Error](value.ExplainAbsence(testCase.link, id, AbsentSelector))
+		if !found || failure.DeletedAt != testCase.expectedDeletedAt {
+			t.Errorf("%s: error=%#v, expected deleted_at=%d", name, failure, testCase.expectedDeletedAt)
+		}
+	}
+}
