@@ -210,7 +210,10 @@ def check_history() -> None:
         deleted_here=len(deleted),
         absent_at_source=1,
     )
-    check_counts(run_import(bucket), imported=2, updated=1, deleted_here=len(deleted), absent_at_source=1)
+    check_counts(
+        run_import(bucket, expected_code=1), imported=2, updated=1, deleted_here=len(deleted), absent_at_source=1
+    )
+    check_counts(run_import(bucket, "--accept-differences"), deleted_here=len(deleted), absent_at_source=1)
     assert TARGET.get_object(Bucket=bucket, Key="many/8")["Body"].read() == b"changed"
     for key in ("many/7", "many/9", "mixed"):
         assert get_error_code(TARGET.get_object, Bucket=bucket, Key=key) == "NoSuchKey"
@@ -252,7 +255,7 @@ def check_cut_over() -> None:
     bucket = "plain"
     for client in (SOURCE, TARGET):
         client.create_bucket(Bucket=bucket)
-    for key in ("deleted", "overwritten", "replaced"):
+    for key in ("deleted", "overwritten", "replaced", "unchanged"):
         SOURCE.put_object(Bucket=bucket, Key=key, Body=b"first")
     # MinIO does not reveal the sizes of parts whose numbers have gaps.
     upload_parts(bucket, "gaps", {2: PART_SIZE, 5: PART_SIZE + 3, 9: 10})
@@ -264,10 +267,13 @@ def check_cut_over() -> None:
     )
     for key in ("deleted", "overwritten", "replaced"):
         SOURCE.put_object(Bucket=bucket, Key=key, Body=b"second")
-    TARGET.delete_object(Bucket=bucket, Key="deleted")
+    for key in ("deleted", "unchanged"):
+        TARGET.delete_object(Bucket=bucket, Key=key)
     TARGET.put_object(Bucket=bucket, Key="overwritten", Body=b"local")
-    check_counts(run_import(bucket, expected_code=1), imported=1, deleted_here=1, conflicting=1)
-    assert get_error_code(TARGET.get_object, Bucket=bucket, Key="deleted") == "NoSuchKey"
+    # Two clocks cannot order the source's second PUT of "deleted" and the target's DELETE, so that is a conflict too.
+    check_counts(run_import(bucket, expected_code=1), imported=1, deleted_here=1, conflicting=2)
+    for key in ("deleted", "unchanged"):
+        assert get_error_code(TARGET.get_object, Bucket=bucket, Key=key) == "NoSuchKey"
     assert [TARGET.get_object(Bucket=bucket, Key=key)["Body"].read() for key in ("overwritten", "replaced")] == [
         b"local",
         b"second",
@@ -276,7 +282,9 @@ def check_cut_over() -> None:
     TARGET.put_bucket_lifecycle_configuration(Bucket=bucket, LifecycleConfiguration={"Rules": rules})
     assert len(TARGET.get_bucket_lifecycle_configuration(Bucket=bucket)["Rules"]) == 1
     assert "Expiration" not in TARGET.head_object(Bucket=bucket, Key="replaced")
-    run_command("imports", "finish", bucket, "--yes")
+    assert "--accept-differences" in run_command("imports", "finish", bucket, "--yes", expected_code=1)["error"]
+    assert "Expiration" not in TARGET.head_object(Bucket=bucket, Key="replaced")
+    run_command("imports", "finish", bucket, "--yes", "--accept-differences")
     assert "Expiration" in TARGET.head_object(Bucket=bucket, Key="replaced")
     assert "has ended" in run_import(bucket, expected_code=1)["error"]
 
