@@ -34,7 +34,7 @@ var accessGroups = []mutationGroup{
 		{"forwarded-peer-is-trusted", "service/s3", "applyForwardedHeaders", "!trustedProxies.containsAddress(client)", "false"},
 		{"unknown-address-fails-closed", "service/s3/access", "holds", "request.IsAddressUnknown && ", "false && "},
 		{"unknown-address-matches-denial", "service/s3/access", "holds", "SourceIPKey {\n\t\treturn isDenial", "SourceIPKey {\n\t\treturn false"},
-		{"provider-needs-secure-url", "service/s3", "RoundTrip", "!catalog.IsSecureProviderURL(request.URL)", "false"},
+		{"provider-needs-secure-url", "service/s3", "RoundTrip", "!catalog.IsSecureProviderURL", "false && !catalog.IsSecureProviderURL"},
 		{"forwarded-hop-is-trusted", "service/s3", "applyForwardedHeaders", " && trustedProxies.containsAddress(client)", ""},
 		{"forwarded-address-is-valid", "service/s3", "applyForwardedHeaders", "!client.IsValid()", "false"},
 		{"reset-keeps-pipelined-uploads", "service/s3/http1", "writeToSocket", "c.exchange.IsResponseOptional &&", "false &&"},
