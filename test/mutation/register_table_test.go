@@ -57,6 +57,8 @@ var registerGroups = []mutationGroup{
 			"version.Min(checkpoint, status.Reply.Markers.CompleteThrough)", "statuses[0].Reply.Markers.CompleteThrough"},
 		{"copy-only-chosen", "replication/register", "findChosen", "if !c.isKnownChosen(changed.Key, record.Version) {", "if false {"},
 		{"copy-floor", "replication/register", "storeCopies", "case r.state.Markers.Floor.Less(copied):", "case true:"},
+		{"copied-tombstone-uses-reserve", "replication/register", "storeCopies", "entry.Record.State.IsTombstone", "false"},
+		{"copied-live-record-leaves-reserve", "replication/register", "storeCopies", "entry.Record.State.IsTombstone", "true"},
 		{"clear-complete", "replication/register", "ExecuteRecordRemoval", "if plan.Reason == ReasonSurplus {", "if false {"},
 		{"drop-after-floor", "replication/register", "PlanRecordRemoval", "case held.CompleteThrough.Less(held.Floor):", "default:"},
 		{"install-resolves", "replication/register", "readInstallPage", "changes = append(changes, change{Key: key})", ""},

@@ -440,9 +440,11 @@ func (r *replica) accept(request *acceptRequest, check func() error, done func(e
 }
 
 // storeCopies stores chosen records. It ignores the promise and the seal, but respects the floor.
+//
+// A batch of tombstones uses the reserve, as their deletes do: no tombstone is reclaimed before the checkpoint that needs these copies.
+// Live records must not, because the other voters can accept any number of them while this device is full.
 func (r *replica) storeCopies(entries []Entry, isPrimary bool) error {
 	return r.update(func(batch *replicaBatch) error {
-		batch.UsesReserve = r.isRecovering.Load()
 		for _, entry := range entries {
 			held, err := r.readVersionLocked(entry.Key)
 			switch copied := entry.Record.Version; {
@@ -451,6 +453,7 @@ func (r *replica) storeCopies(entries []Entry, isPrimary bool) error {
 			case !held.Less(copied):
 			case r.state.Markers.Floor.Less(copied):
 				r.putRecordLocked(batch, entry.Key, held, entry.Record)
+				batch.UsesReserve = batch.UsesReserve && (entry.Record.State.IsTombstone || r.isRecovering.Load())
 			case isPrimary && r.state.Markers.CompleteThrough.Less(copied):
 				return rpc.Errorf(rpc.CodeConflict, "partition=%v version=%v is not above floor=%v", r.partition, copied, r.state.Markers.Floor)
 			}
