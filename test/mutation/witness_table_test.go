@@ -25,9 +25,9 @@ var witnessGroups = []mutationGroup{
 		{"restore-awaits-witness-majority", "service/controller", "listRequiredNodesLocked",
 			"state.IsWitnessMajority(m, isSilent)", "false"},
 		{"voter-log-is-complete", "service/controller", "markCompleteVote",
-			"t.terms.isConfirmed(parseLogEnd(owner.Stats()).Term)", "true"},
+			"t.terms.isLogComplete(parseLogEnd(owner.Stats()).Term)", "true"},
 		{"candidate-log-is-complete", "service/controller", "countVote",
-			"request.LastLogTerm == c.confirmedTerm", "true"},
+			"c.isLogCompleteLocked(request.LastLogTerm)", "true"},
 	}},
 	{[]string{"internal/service/controller/state"}, []mutation{
 		{"former-witnesses-hold-their-end", "service/controller/state", "FindWitnessedRevision",

@@ -177,6 +177,11 @@ func (c *testCluster) newClient(peer rpc.Peer) *controlapi.Client {
 }
 
 func (c *testCluster) startFollower(peer rpc.Peer) *controlapi.Follower {
+	return c.startFollowerOnEndpoint(c.newEndpoint(peer))
+}
+
+func (c *testCluster) startFollowerOnEndpoint(endpoint *rpc.Endpoint) *controlapi.Follower {
+	peer := endpoint.Peer()
 	config := controlapi.FollowerConfig{ControllerAddresses: c.addresses, Logger: c.logger}
 	if peer.Role == rpc.RoleNode {
 		config.StateDirectory = c.getDirectory(peer)
@@ -186,7 +191,7 @@ func (c *testCluster) startFollower(peer rpc.Peer) *controlapi.Follower {
 	c.t.Cleanup(follower.Close)
 	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	defer cancel()
-	testutil.RequireNoError(c.t, follower.Start(ctx, c.newEndpoint(peer)))
+	testutil.RequireNoError(c.t, follower.Start(ctx, endpoint))
 	return follower
 }
 
@@ -204,12 +209,14 @@ func (c *testCluster) syncFollower(follower *controlapi.Follower) {
 // testNode has the single device with its own ID.
 type testNode struct {
 	*controlapi.Follower
+	endpoint *rpc.Endpoint
 	started  controlapi.StartedDevice
 	sequence atomic.Uint64
 }
 
 func (c *testCluster) startNode(id int, found controlapi.Position) *testNode {
-	node, device := &testNode{Follower: c.startFollower(rpc.NodePeer(ring.NodeID(id)))}, ring.DeviceID(id)
+	endpoint := c.newEndpoint(rpc.NodePeer(ring.NodeID(id)))
+	node, device := &testNode{Follower: c.startFollowerOnEndpoint(endpoint), endpoint: endpoint}, ring.DeviceID(id)
 	client := node.Client().WithTimeout(testTimeout)
 	reply, err := client.StartDevices(nil, controlapi.StartRequest{Devices: []controlapi.DevicePosition{{Device: device, Position: found}}})
 	testutil.RequireNoError(c.t, err)

@@ -181,6 +181,8 @@ func startUpgradedEmptyController(t *testing.T) (c *testCluster, backup []byte, 
 	c.initialize(5, 16, "node-down-after=1h")
 	for _, node := range c.startNodes(5)[1:] {
 		node.Close()
+		// An open endpoint redials, so the leader would count the node as upgraded and activate its version.
+		node.endpoint.Close()
 	}
 	backup = testutil.MustSucceed(c.admin.Backup())
 	c.eraseControllers(1)

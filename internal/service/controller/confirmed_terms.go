@@ -19,6 +19,9 @@ var completeLogMark = []byte("complete")
 type confirmedTerms struct {
 	mutex         sync.Mutex
 	confirmedTerm uint64
+	// candidateLogTerm is the last term of the complete log with which this controller has won its latest election.
+	// The log still ends in that term if Raft has abandoned the election before the votes arrived.
+	candidateLogTerm uint64
 	// completeVoteCount counts the other controllers with complete logs that have voted for this one in electionTerm.
 	electionTerm      uint64
 	completeVoteCount int
@@ -27,13 +30,26 @@ type confirmedTerms struct {
 func (c *confirmedTerms) confirm(term uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.confirmedTerm = max(c.confirmedTerm, term)
+	if term > c.confirmedTerm {
+		c.confirmedTerm, c.candidateLogTerm = term, 0
+	}
 }
 
 func (c *confirmedTerms) isConfirmed(term uint64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return term != 0 && term == c.confirmedTerm
+}
+
+// isLogComplete reports whether the log of this controller, which ends in lastLogTerm, is complete.
+func (c *confirmedTerms) isLogComplete(lastLogTerm uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isLogCompleteLocked(lastLogTerm)
+}
+
+func (c *confirmedTerms) isLogCompleteLocked(lastLogTerm uint64) bool {
+	return lastLogTerm != 0 && (lastLogTerm == c.confirmedTerm || lastLogTerm == c.candidateLogTerm)
 }
 
 // followLeader confirms the term of a confirmed leader among peers, if own shows that this controller has caught up with it.
@@ -49,7 +65,7 @@ func (c *confirmedTerms) followLeader(own *probeReply, peers map[uint32]*probeRe
 func (c *confirmedTerms) countVote(request *raft.RequestVoteRequest, response *raft.RequestVoteResponse, voterCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	areBothComplete := request.LastLogTerm == c.confirmedTerm && bytes.Equal(response.Peers, completeLogMark)
+	areBothComplete := c.isLogCompleteLocked(request.LastLogTerm) && bytes.Equal(response.Peers, completeLogMark)
 	if !response.Granted || !areBothComplete || request.Term < c.electionTerm {
 		return
 	}
@@ -57,8 +73,8 @@ func (c *confirmedTerms) countVote(request *raft.RequestVoteRequest, response *r
 		c.electionTerm, c.completeVoteCount = request.Term, 0
 	}
 	c.completeVoteCount++
-	if c.completeVoteCount >= voterCount/2 {
-		c.confirmedTerm = request.Term
+	if c.completeVoteCount >= voterCount/2 && request.Term > c.confirmedTerm {
+		c.confirmedTerm, c.candidateLogTerm = request.Term, request.LastLogTerm
 	}
 }
 
@@ -73,7 +89,7 @@ func (t *gatedTransport) markCompleteVote(call raft.RPC) raft.RPC {
 	go func() {
 		select {
 		case response := <-responses:
-			if vote, isVote := response.Response.(*raft.RequestVoteResponse); isVote && t.terms.isConfirmed(parseLogEnd(owner.Stats()).Term) {
+			if vote, isVote := response.Response.(*raft.RequestVoteResponse); isVote && t.terms.isLogComplete(parseLogEnd(owner.Stats()).Term) {
 				vote.Peers = completeLogMark
 			}
 			call.Respond(response.Response, response.Error)

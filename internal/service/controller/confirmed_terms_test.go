@@ -28,3 +28,18 @@ func TestOnlyAMajorityOfCompleteLogsConfirmsATerm(t *testing.T) {
 		}
 	}
 }
+
+// Raft abandons an election whose votes arrive after the election timeout, and then appends nothing in that term.
+func TestLogStaysCompleteAfterAnAbandonedElection(t *testing.T) {
+	terms, vote := confirmedTerms{confirmedTerm: 4}, &raft.RequestVoteResponse{Granted: true, Peers: completeLogMark}
+	for term := uint64(5); term <= 7; term++ {
+		terms.countVote(&raft.RequestVoteRequest{Term: term, LastLogTerm: 4}, vote, 3)
+		if !terms.isConfirmed(term) {
+			t.Fatalf("term=%d is unconfirmed after a majority of complete votes", term)
+		}
+	}
+	terms.countVote(&raft.RequestVoteRequest{Term: 9, LastLogTerm: 8}, vote, 3)
+	if terms.isConfirmed(9) {
+		t.Error("term=9 is confirmed, although the log ends in the unconfirmed term=8")
+	}
+}

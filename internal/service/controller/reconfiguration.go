@@ -93,20 +93,25 @@ func (c *controller) isAtListedAddress(id uint32, deadline time.Time) bool {
 	return c.getChangedSet() == nil || c.endpoint.ProbeAddress(ctx, controlapi.ControllerPeer(id)) == nil
 }
 
-// inspectControllers probes each controller, and sends it the master key.
-func (l *leader) inspectControllers() state.ControllerHealth {
+// inspectControllers probes each controller, and sends it the master key. It repeats that for a voter that fails, until
+// voterTimeout has passed.
+func (l *leader) inspectControllers(voterTimeout time.Duration) state.ControllerHealth {
 	health, ids := state.ControllerHealth{VoterIDs: l.listVoterIDs()}, l.listControllerIDs()
 	requiredIndex, areWorking := l.raft.AppliedIndex(), make([]bool, len(ids))
-	sched.ForEach(sched.System{}, len(ids), len(ids), func(index int) {
-		if ids[index] == l.id {
-			areWorking[index] = true
-			return
-		}
-		reply, err := probeMethod.Call(sched.System{}, l.endpoint, controlapi.ControllerPeer(ids[index]), &rpc.Empty{},
-			time.Now().Add(probeTimeout))
+	isWorking := func(id uint32) bool {
+		reply, err := probeMethod.Call(sched.System{}, l.endpoint, controlapi.ControllerPeer(id), &rpc.Empty{}, time.Now().Add(probeTimeout))
 		hasCaughtUp := err == nil && reply.IsAdmitted && reply.GroupID == l.store.GroupID() && reply.Log.Index+maxWorkingLag >= requiredIndex
-		areWorking[index] = hasCaughtUp && l.isAtListedAddress(ids[index], time.Now().Add(probeTimeout)) &&
-			l.exchangeMasterKey(ids[index], l.encodeMasterKey(l.masterKey.Key())) == nil
+		return hasCaughtUp && l.isAtListedAddress(id, time.Now().Add(probeTimeout)) &&
+			l.exchangeMasterKey(id, l.encodeMasterKey(l.masterKey.Key())) == nil
+	}
+	deadline := time.Now().Add(voterTimeout)
+	sched.ForEach(sched.System{}, len(ids), len(ids), func(index int) {
+		for id := ids[index]; id != l.id && !isWorking(id); {
+			if !slices.Contains(health.VoterIDs, id) || !time.Now().Before(deadline) || !sched.SleepContext(l.lifetime, replicationRetryDelay) {
+				return
+			}
+		}
+		areWorking[index] = true
 	})
 	for index, id := range ids {
 		if areWorking[index] {
@@ -115,6 +120,10 @@ func (l *leader) inspectControllers() state.ControllerHealth {
 	}
 	return health
 }
+
+// voterFailureTimeout is the time for which a voter fails every probe before a removal or a move counts it as failed.
+// A single probe also fails during a redial, or a brief pause of either process.
+const voterFailureTimeout = 3 * probeTimeout
 
 // maxWorkingLag is the number of entries that a working controller may lack. Raft sends as many in one message.
 const maxWorkingLag = 64
@@ -165,7 +174,7 @@ func (l *leader) commitControllerChange(caller rpc.Peer, change *controlapi.Cont
 		return state.Result{}, err
 	}
 	m := l.machine.getMap()
-	if accessState(l, func(s *state.State) bool { return s.HasResult(change.ID) }) {
+	if l.hasResult(change.ID) {
 		return state.Result{Revision: m.Revision}, nil
 	}
 	l.directory.Adopt(m.Controllers)
@@ -173,7 +182,14 @@ func (l *leader) commitControllerChange(caller rpc.Peer, change *controlapi.Cont
 	if err := l.waitForWitnesses(m.Revision, changeConfirmationTimeout); err != nil {
 		return state.Result{}, err
 	}
-	health := l.inspectControllers()
+	var health state.ControllerHealth
+	if change.OldAddress != "" {
+		health = l.inspectControllers(voterFailureTimeout)
+	}
+	// The end of the term cuts the inspection short.
+	if l.lifetime.Err() != nil {
+		return state.Result{}, l.makeRedirect()
+	}
 	next, id, err := state.PlanControllerChange(l.directory.Current(), change, health)
 	if err != nil {
 		return state.Result{}, err
@@ -210,7 +226,7 @@ func (l *leader) watchOwnAddress() {
 		if l.directory.Current().FindAddress(l.id) == l.initialAddress || l.isAtListedAddress(l.id, time.Now().Add(probeTimeout)) {
 			continue
 		}
-		health := l.inspectControllers()
+		health := l.inspectControllers(0)
 		otherIDs := slices.DeleteFunc(health.WorkingIDs, func(id uint32) bool { return id == l.id })
 		if isVoterMajority(otherIDs, health.VoterIDs) {
 			l.transferLeadership(l.lifetime, func(id uint32) bool { return slices.Contains(otherIDs, id) })
@@ -247,7 +263,7 @@ func (l *leader) promoteController() error {
 			})
 		}
 	}
-	health := l.inspectControllers()
+	health := l.inspectControllers(0)
 	index := slices.IndexFunc(pendingIDs, health.MayPromote)
 	if index < 0 {
 		return nil

@@ -320,7 +320,22 @@ func (r *restoration) checkCaller(caller rpc.Peer, unconfirmedErr error) error {
 	return state.CheckNotRevoked(r.nodeCatalog, caller)
 }
 
+// restoreBackup also answers a request that is repeated because its reply was lost. Its second attempt fails, at the
+// latest on the catalog that the first has committed.
 func (l *leader) restoreBackup(caller rpc.Peer, request *controlapi.RestoreRequest) (*controlapi.ChangeReply, error) {
+	reply, err := l.commitRestore(caller, request)
+	if err != nil && l.hasResult(request.ID) {
+		return &controlapi.ChangeReply{Revision: l.machine.getMap().Revision}, nil
+	}
+	return reply, err
+}
+
+// hasResult reports whether a recent command with id has succeeded.
+func (l *leader) hasResult(id controlapi.RequestID) bool {
+	return accessState(l, func(s *state.State) bool { return s.HasResult(id) })
+}
+
+func (l *leader) commitRestore(caller rpc.Peer, request *controlapi.RestoreRequest) (*controlapi.ChangeReply, error) {
 	// The full wait gives nodes that the backup lacks time to poll, and lets earlier permits lapse.
 	startedAt, backupCount := time.Now(), l.restoration.getBackupCount()
 	l.waitUntil(planTimeout, func() bool { return time.Since(startedAt) >= offerTimeout && !l.restoration.isUploadExpected() })

@@ -178,6 +178,9 @@ func (c *controller) startRaft(ctx context.Context, address net.Addr) (err error
 	config.BatchApplyCh = true
 	c.transport = newGatedTransport(ctx, c.endpoint, address, c.store.GroupID, config.Logger)
 	c.transport.isDiskStalled = c.isDiskStalled
+	if c.options.observeTerms != nil {
+		c.options.observeTerms(&c.transport.terms)
+	}
 	c.raft, err = raft.NewRaft(config, c.machine, c.store, c.store, c.store.Snapshots(), c.transport)
 	c.transport.owner.Store(c.raft)
 	return err
@@ -224,6 +227,8 @@ type Options struct {
 	supportedVersion rpc.ClusterVersion
 	// readWallClock, if set, replaces time.Now in probe replies.
 	readWallClock func() time.Time
+	// observeTerms, if set, receives the confirmed terms of the controller before Raft starts.
+	observeTerms func(*confirmedTerms)
 	// readBootClock defaults to sched.System.BootNow.
 	readBootClock func() time.Time
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -283,19 +284,45 @@ func TestDeadControllerAndRestartOfAnotherNeedNoOperator(t *testing.T) {
 
 func TestElectionByCompleteLogsNeedsNoWitness(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, keepWholeLog)
+	var terms [3]atomic.Pointer[confirmedTerms]
+	c := startCluster(t, len(terms), func(options *Options) {
+		keepWholeLog(options)
+		options.observeTerms = terms[options.Credentials.Peer().ID-1].Store
+	})
+	listConfirmedTerms := func() (confirmed []uint64) {
+		for index := range terms {
+			observed := terms[index].Load()
+			observed.mutex.Lock()
+			confirmed = append(confirmed, observed.confirmedTerm)
+			observed.mutex.Unlock()
+		}
+		return confirmed
+	}
+	getTerm := func(id uint32) uint64 {
+		return c.waitForProbe(id%3+1, id, func(*probeReply) bool { return true }).Term
+	}
 	c.initialize(5, 16, "node-down-after=1h")
 	nodes := c.startNodes(5)
 	c.waitForReplication()
-	// The others learn of the confirmed leader with their next probe.
-	time.Sleep(witnessDelay)
+	var firstTerm uint64
+	c.waitForStatus("all controllers learned of the confirmed leader", func(status *controlapi.Status) bool {
+		firstTerm = getTerm(status.LeaderID)
+		return slices.Equal(listConfirmedTerms(), []uint64{firstTerm, firstTerm, firstTerm})
+	})
 	for _, node := range nodes[1:] {
 		node.Close()
 	}
 	before := c.getStatus()
 	c.stopControllers(before.LeaderID)
-	if status := c.getStatus(); status.IsHalted() || status.Revision != before.Revision {
-		t.Errorf("is_unconfirmed=%t revision=%d, expected a confirmed revision=%d", status.IsUnconfirmed, status.Revision, before.Revision)
+	status := c.getStatus()
+	if status.ForkEvidence != "" || status.Revision != before.Revision {
+		t.Errorf("fork_evidence=%q revision=%d, expected none and revision=%d", status.ForkEvidence, status.Revision, before.Revision)
+	}
+	// The first successor must be confirmed. If it is deposed before the others have probed it, the second is not.
+	if confirmed := listConfirmedTerms(); slices.Max(confirmed) == firstTerm {
+		t.Errorf("confirmed_terms=%v, expected one above term=%d", confirmed, firstTerm)
+	} else if term := getTerm(status.LeaderID); status.IsUnconfirmed && slices.Max(confirmed) >= term {
+		t.Errorf("the leader of term=%d is unconfirmed with confirmed_terms=%v", term, confirmed)
 	}
 }
 
