@@ -31,6 +31,8 @@ func TestDelayedRequests(t *testing.T) {
 		"recreated-bucket":         testWritesBeforeBucketCreation,
 		"pipelined-ffmpeg-uploads": testPipelinedFFmpegUploads, "reordered-ffmpeg-uploads": testReorderedFFmpegUploads,
 		"persistent-ffmpeg-deletes": testPersistentFFmpegDeletes,
+		"persistent-ffmpeg-backlog": testPersistentFFmpegBacklog,
+		"lagging-ffmpeg-delete":     testLaggingFFmpegDelete,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

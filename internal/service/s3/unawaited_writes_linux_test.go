@@ -30,33 +30,43 @@ func (f *fixture) dialPersistentFFmpeg() (sendRequests func(requests ...string))
 	}
 }
 
-// testPersistentFFmpegDeletes delays the connection of the uploads until that of the deletions has been served.
-func testPersistentFFmpegDeletes(f *fixture) {
+func (f *fixture) waitUntilStored(key string) {
+	testutil.WaitUntil(f.T, time.Minute, key+" is stored", func() bool { return f.send("HEAD", "/"+key, "").status == 200 })
+}
+
+// startDelayingGateway also returns a function that opens a connection whose firstRequest has started, and waits for resumeRequests.
+func (f *fixture) startDelayingGateway() (gateway *fixture, dialDelayed func(firstRequest string) (sendRequests func(...string), resumeRequests func())) {
 	f.putPolicy(formatObjectStatement("Allow", "*", ""))
-	waitUntilStored := func(key string) {
-		testutil.WaitUntil(f.T, time.Minute, key+" is stored", func() bool { return f.send("HEAD", "/"+key, "").status == 200 })
-	}
-	var requestCount atomic.Int64
-	delayed, started, overtaken := *f, make(chan struct{}), make(chan struct{})
-	resumeUploads := sync.OnceFunc(func() { close(overtaken) })
-	defer resumeUploads()
+	var nextDelay atomic.Pointer[chan struct{}]
+	delayed, started := *f, make(chan struct{})
 	delayed.dependencies.Catalog = delayedCatalog{f.dependencies.Catalog, func() {
-		if requestCount.Add(1) == 1 {
-			close(started)
-			<-overtaken
+		if resumed := nextDelay.Swap(nil); resumed != nil {
+			started <- struct{}{}
+			<-*resumed
 		}
 	}}
 	delayed.startServer(ServerOptions{MaxRequestAge: time.Hour})
-	sendUploads := delayed.dialPersistentFFmpeg()
-	sendUploads("PUT first")
-	<-started
+	return &delayed, func(firstRequest string) (func(...string), func()) {
+		resumed, sendRequests := make(chan struct{}), delayed.dialPersistentFFmpeg()
+		nextDelay.Store(&resumed)
+		sendRequests(firstRequest)
+		<-started
+		return sendRequests, sync.OnceFunc(func() { close(resumed) })
+	}
+}
+
+// testPersistentFFmpegDeletes delays the connection of the uploads until that of the deletions has been served.
+func testPersistentFFmpegDeletes(f *fixture) {
+	delayed, dialDelayed := f.startDelayingGateway()
+	sendUploads, resumeUploads := dialDelayed("PUT first")
+	defer resumeUploads()
 	sendDeletions := delayed.dialPersistentFFmpeg()
 	sendDeletions("DELETE first", "DELETE second", "DELETE reused", "DELETE later", "PUT end-of-deletions")
-	waitUntilStored("end-of-deletions")
+	f.waitUntilStored("end-of-deletions")
 	// These arrive after their DELETEs, as from a full send buffer.
 	sendUploads("PUT second", "PUT reused", "PUT reused", "PUT end-of-backlog")
 	resumeUploads()
-	waitUntilStored("end-of-backlog")
+	f.waitUntilStored("end-of-backlog")
 	f.send("GET", "/first", "").expect("404 NoSuchKey")
 	f.send("GET", "/second", "").expect("404 NoSuchKey")
 	f.send("GET", "/reused", "").expect("200", "video")
@@ -64,7 +74,38 @@ func testPersistentFFmpegDeletes(f *fixture) {
 	// An upload that follows an idle period was in no backlog.
 	time.Sleep(2 * clientTimeout)
 	sendUploads("PUT later")
-	waitUntilStored("later")
+	f.waitUntilStored("later")
+}
+
+// testPersistentFFmpegBacklog lets another client replace a key whose last upload is still in the backlog of a connection.
+func testPersistentFFmpegBacklog(f *fixture) {
+	_, dialDelayed := f.startDelayingGateway()
+	sendUploads, resumeUploads := dialDelayed("PUT first")
+	defer resumeUploads()
+	f.send("PUT", "/first", "edited").expect("200")
+	time.Sleep(4 * http1.ArrivalResolution)
+	// These arrive after that PUT, as from a full send buffer.
+	sendUploads("PUT first", "PUT end-of-backlog")
+	resumeUploads()
+	f.waitUntilStored("end-of-backlog")
+	testutil.ExpectFailure(f.T, "an upload from ffmpeg's send buffer replaces a later PUT", string(f.send("GET", "/first", "").body) != "edited")
+}
+
+// testLaggingFFmpegDelete commits an upload from a connection's backlog before the DELETE that was received ahead of it.
+func testLaggingFFmpegDelete(f *fixture) {
+	_, dialDelayed := f.startDelayingGateway()
+	sendUploads, resumeUploads := dialDelayed("PUT first")
+	defer resumeUploads()
+	sendDeletions, resumeDeletions := dialDelayed("DELETE second")
+	defer resumeDeletions()
+	sendDeletions("PUT end-of-deletions")
+	time.Sleep(time.Second)
+	sendUploads("PUT second")
+	resumeUploads()
+	f.waitUntilStored("second")
+	resumeDeletions()
+	f.waitUntilStored("end-of-deletions")
+	testutil.ExpectFailure(f.T, "an upload from ffmpeg's send buffer overtakes its DELETE", f.send("HEAD", "/second", "").status == 200)
 }
 
 // The upload is received after its DELETE, and reaches its commit before it.
