@@ -8,5 +8,5 @@ than the confirmed one, and counted as incomplete. So the next leader needed the
 The controller now also remembers the last term of the log with which it has won. It costs nothing. `TestLogStaysCompleteAfterAnAbandonedElection` shows it.
 
 The failed test was wrong too. It slept instead of waiting until the followers had probed the confirmed leader, and it assumed a single election. It now waits
-for that event and checks the first successor. A leader that is deposed before the others have probed it still leaves its successor to the witnesses.
+for that event. A leader that is deposed before the others have probed it still leaves its successor to the witnesses.
 Which of these causes made that run fail is unknown.

@@ -20,6 +20,10 @@ Each figure is one run of 200 s on an oversubscribed host.
 In the last two runs the resident size of the node still grew, by 53 and 75 MiB in that minute, to at most 342 MiB. One heap profile had 141 MiB live, about half of it in caches.
 No longer run shows where it levels off. The run with client load on 48 nodes was not made.
 
+**Still open.** A third run of the last build, on a host with a load of about 200, ended with 1,690 requests, above the reproduction's limit of 1,500.
+The node grew from 299 to 358 MiB in the last minute, and 168 partitions moved. No profile was taken. By reading, a queue admits any burst until the first deadlines pass,
+and the limits of the queues add up. `TestBurstOfAbandonedHandlersIsBounded` shows the first as an expected failure.
+
 **Rejected.** One limit of running handlers for every method: a hung disk, or a partition without a quorum, would take it from all others, and nested calls could block each other.
 
 **Cost.** Each request takes two more mutexes. The header uses 12 spare bits, once both sides support cluster version 5.
