@@ -26,6 +26,19 @@ func (s historyScenario) adoptVersions() importer.Counts {
 	return s.site.waitForCounts(s.primary)
 }
 
+// expireScratchVersions waits until a rule of site 1 on the tag class=scratch has removed the only version.
+func (s historyScenario) expireScratchVersions() {
+	bucket, filter := s.getMap().FindBucket(s.sites.buckets[1]), lifecycle.Filter{Tags: []object.Tag{{Key: "class", Value: "scratch"}}}
+	change := &controlapi.BucketConfiguration{Bucket: bucket.ID, IfRevision: bucket.Revision, Name: object.LifecycleDocument}
+	change.Document = testutil.MustSucceed(object.EncodeLifecycle(&lifecycle.Configuration{Rules: []lifecycle.Rule{
+		{ID: "expire", IsEnabled: true, Filter: filter, ExpirationDays: 1, NoncurrentDays: 1},
+	}}))
+	s.admin.Run(time.Minute, func() {
+		testutil.MustSucceed(s.admin.controller.ChangeBucket(controlapi.BucketChange{Configure: change}))
+	})
+	s.waitForVersions(1, "expiry")
+}
+
 func TestFailbackKeepsVersionThatOnlyTheFormerPrimaryHasRestored(t *testing.T) {
 	s := newHistoryScenario(t)
 	expired, current := s.addVersion(0), s.addVersion(0)
@@ -54,15 +67,7 @@ func TestFailbackRevivesNothingThatIsDueByItsTags(t *testing.T) {
 			s.waitForSite(1)
 			s.failOver()
 			s.setClassTag(1, id, "scratch")
-			bucket, filter := s.getMap().FindBucket(s.sites.buckets[1]), lifecycle.Filter{Tags: []object.Tag{{Key: "class", Value: "scratch"}}}
-			change := &controlapi.BucketConfiguration{Bucket: bucket.ID, IfRevision: bucket.Revision, Name: object.LifecycleDocument}
-			change.Document = testutil.MustSucceed(object.EncodeLifecycle(&lifecycle.Configuration{Rules: []lifecycle.Rule{
-				{ID: "expire", IsEnabled: true, Filter: filter, ExpirationDays: 1, NoncurrentDays: 1},
-			}}))
-			s.admin.Run(time.Minute, func() {
-				testutil.MustSucceed(s.admin.controller.ChangeBucket(controlapi.BucketChange{Configure: change}))
-			})
-			s.waitForVersions(1, "expiry")
+			s.expireScratchVersions()
 			if counts := s.adoptVersions(); counts.Imported != 0 {
 				t.Errorf("counts=%+v, expected no imported version", counts)
 			}
@@ -110,4 +115,74 @@ func TestOutageLetsNoNewerVersionsOvertakeOneForGood(t *testing.T) {
 	s.sites.isCut = false
 	s.waitForSite(1)
 	s.requireStatus(1, first, "REPLICA")
+}
+
+func TestFailbackKeepsExpiredVersionThatTheFormerPrimaryHasRetagged(t *testing.T) {
+	s := newHistoryScenario(t)
+	id := s.addVersion(0)
+	s.setClassTag(0, id, "scratch")
+	s.waitForSite(1)
+	s.failOver()
+	s.setClassTag(0, id, "keep")
+	s.expireScratchVersions()
+	if counts := s.adoptVersions(); counts.Imported != 1 {
+		t.Errorf("counts=%+v, expected one imported version", counts)
+	}
+	s.waitForVersions(1, "expiry", id)
+}
+
+func TestFailbackReportsExpiredVersionWhoseEditedTagsHaveLeftTheTrash(t *testing.T) {
+	s := newHistoryScenario(t)
+	id := s.addVersion(0)
+	s.waitForSite(1)
+	s.failOver()
+	s.setClassTag(1, id, "scratch")
+	s.applyChange(controlapi.AdminChange{ChangeSettings: []string{"trash-retention=1s"}})
+	s.expireScratchVersions()
+	s.runUntil(time.Hour, func() error {
+		if value := s.site.readChosenValue(1); value.HasTrash() {
+			return fmt.Errorf("site=1 has trash=%v, expected none", value.Trash)
+		}
+		return nil
+	})
+	if counts := s.adoptVersions(); counts.Imported != 0 || counts.Conflicting != 1 {
+		t.Errorf("counts=%+v, expected only one conflict", counts)
+	}
+}
+
+func TestFailbackAdoptsTagsAfterLockEditAtThePrimary(t *testing.T) {
+	s := newHistoryScenario(t)
+	id := s.addVersion(0)
+	s.waitForSite(1)
+	s.switchRoles()
+	s.failOver()
+	s.setClassTag(1, id, "keep")
+	s.site.setLegalHold(id, true)
+	s.adoptVersions()
+	if tags := s.listVersions(0, siteKey)[0].Tags; len(tags) != 1 || tags[0].Value != "keep" {
+		t.Errorf("tags=%v, expected class=keep", tags)
+	}
+}
+
+func TestLaterMessageOfLongHistoryWaitsForFailedVersion(t *testing.T) {
+	const versionsPerMessage = 2048
+	s := newSiteScenario(t)
+	s.sites.isCut = true
+	ids := make([]object.VersionID, versionsPerMessage+20)
+	for index := range ids {
+		ids[index] = s.writeVersion(s.putVersion, 0, "")
+	}
+	failing, last := ids[versionsPerMessage-1], ids[len(ids)-1]
+	s.sites.readErrors, s.sites.isCut = map[object.VersionID]error{failing: importer.ErrUnreadable}, false
+	s.runUntil(time.Hour, func() error {
+		var err error
+		s.runTask(func() {
+			_, err = s.objects.Head(object.GetInput{Target: s.makeTarget(1, siteKey), VersionID: ids[versionsPerMessage-2]})
+		})
+		return err
+	})
+	s.requireStatus(1, last, "absent")
+	s.sites.readErrors = nil
+	s.waitForSite(1)
+	s.requireStatus(1, last, "REPLICA")
 }

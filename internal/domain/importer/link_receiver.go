@@ -149,7 +149,8 @@ func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) (isFini
 		t.reportFailedVersion(keyIndex, version.ID, err)
 		t.attemptCount = 1
 		hasPosition := !slices.Contains([]object.Code{object.CodeImportConflict, object.CodeImportDeleted}, object.GetCode(err))
-		if mayBeAbsent && hasPosition && max(len(changes.Versions)-index-1, len(changes.Deleted)) > maxOvertakingChangeCount {
+		if mayBeAbsent && hasPosition && max(len(changes.Versions)-index-1, len(changes.Deleted))+changes.LaterChangeCount > maxOvertakingChangeCount {
+			t.reportWaitingKey(keyIndex)
 			return false
 		}
 	}
@@ -172,6 +173,12 @@ func (t *keyTransfer) reportFailedVersion(keyIndex int, id object.VersionID, cau
 		t.incompleteKeys = append(t.incompleteKeys, keyIndex)
 		t.report.addReport(makeFindingReport(classifyFailure(cause), t.name, id, cause))
 	}
+}
+
+func (t *keyTransfer) reportWaitingKey(keyIndex int) {
+	t.stateMutex.Lock()
+	defer t.stateMutex.Unlock()
+	t.waitingKeys = append(t.waitingKeys, keyIndex)
 }
 
 func (t *keyTransfer) reportFailedDeletion(id object.VersionID, cause error) {

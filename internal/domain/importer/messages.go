@@ -44,6 +44,8 @@ type batchReply struct {
 	Protocol Protocol
 	// FailedDeletions holds the elements of KeyChanges.Deleted that are not applied.
 	FailedDeletions []change
+	// WaitingKeys holds the IncompleteKeys whose later changes must not overtake an absent version.
+	WaitingKeys []int
 }
 
 // change names a version of a key.
@@ -73,6 +75,8 @@ type KeyChanges struct {
 	ExpiredWrite uint64
 	// PendingEdits is object.History.PendingEdits, and adds to Edited.
 	PendingEdits []machine.PendingEdit
+	// LaterChangeCount counts the versions and deletions of the key in later messages.
+	LaterChangeCount int
 }
 
 // Deletion is the removal of one version by a client or a lifecycle rule.

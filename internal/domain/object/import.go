@@ -187,6 +187,8 @@ type PendingVersion struct {
 	listed     SourceVersion
 	// condition lacks the Run and the Sequence.
 	condition machine.ImportCondition
+	// trashed is positionGap.trashed.
+	trashed *machine.Descriptor
 }
 
 // PutVersion stores pending after it has verified the size, the ETag and the checksum. contents is nil for a delete marker.
@@ -198,8 +200,9 @@ func (k *KeyImport) PutVersion(pending PendingVersion, contents *SourceContents)
 		put.Version.Attributes = contents.Attributes
 		put.Version.Attributes.Source = source
 		put.Version.Attributes.Lock, err = k.convertLock(&put.Version, contents)
-		err = cmp.Or(err, k.checkUndoneExpiry(&pending, contents.Attributes.Tags), k.checkEncryption(contents.RequiredEncryption),
-			put.Version.Attributes.Validate())
+		tags, expiryErr := k.checkUndoneExpiry(&pending, contents.Attributes.Tags)
+		put.Version.Attributes.Tags = tags
+		err = cmp.Or(err, expiryErr, k.checkEncryption(contents.RequiredEncryption), put.Version.Attributes.Validate())
 	}
 	switch {
 	case err != nil:

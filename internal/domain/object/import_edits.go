@@ -41,7 +41,7 @@ func (k *KeyImport) makeMerge(stored *machine.Descriptor, source *SourceContents
 	}
 	if link := k.request.configuration.Link; link != nil && link.IsPrimary {
 		edit.Merge = machine.MergeUneditedAtPrimary
-		if k.value.MayHaveUnconfirmedEdit(link, stored) {
+		if k.value.MayHaveUnconfirmedTags(link, stored) {
 			edit.Merge = machine.MergeAtPrimary
 		}
 	} else if link != nil {

@@ -37,7 +37,9 @@ func (k *KeyImport) PlanVersion(history []SourceVersion, index int) (PendingVers
 	if err != nil {
 		return pending, err
 	}
-	pending.condition.TrashedTimestamp = gap.trashedTimestamp
+	if gap.trashed != nil {
+		pending.condition.TrashedTimestamp, pending.trashed = gap.trashed.Timestamp, gap.trashed
+	}
 	pending.condition.UndoesExpiry = hasExpired && (h.bucket.Import.IsReplica() || k.isExpiryInvalid(history, index, gap))
 	positionErr := k.assignPosition(version, gap, len(history)-index)
 	err = k.value.CheckImport(version, pending.condition.UndoesExpiry)
@@ -62,10 +64,8 @@ type positionGap struct {
 	hasUnreplicatedWrite bool
 	// presentLower and presentUpper are the bounds without the trash.
 	presentLower, presentUpper int64
-	// trashedTimestamp is machine.ImportCondition.TrashedTimestamp.
-	trashedTimestamp int64
-	// trashedTags belongs to that copy.
-	trashedTags []Tag
+	// trashed is an earlier copy of the arriving version in the trash, or nil.
+	trashed *machine.Descriptor
 	// isOccupied means that a client has written a version with the ID of the arriving one.
 	isOccupied bool
 }
@@ -117,8 +117,8 @@ func (k *KeyImport) findGap(history []SourceVersion, index int, version *machine
 	return gap, err
 }
 
-// listPositionsAbove returns the present and the trashed versions above gap.lower, oldest first. It sets gap.trashedTimestamp
-// for an earlier copy of version, which it omits.
+// listPositionsAbove returns the present and the trashed versions above gap.lower, oldest first. It sets gap.trashed
+// to an earlier copy of version, which it omits.
 func (k *KeyImport) listPositionsAbove(gap *positionGap, version *machine.Descriptor) ([]*machine.Descriptor, error) {
 	above := k.versions[k.searchVersions(gap.lower+1):]
 	if !k.value.HasTrash() || len(above) == 0 && version.Timestamp > k.value.LastTimestamp && k.value.CountRelocations() == 0 {
@@ -131,7 +131,7 @@ func (k *KeyImport) listPositionsAbove(gap *positionGap, version *machine.Descri
 		switch entry := &trash[index]; {
 		case entry.WasAdded:
 		case entry.ComputeSourceDigest() == digest:
-			gap.trashedTimestamp, gap.trashedTags = entry.Timestamp, entry.Attributes.Tags
+			gap.trashed = entry
 		case entry.Timestamp > gap.lower && k.imported[entry.ComputeSourceDigest()] == nil:
 			above = append(above, entry)
 		}
@@ -169,7 +169,16 @@ func (k *KeyImport) isExpiryInvalid(history []SourceVersion, index int, gap posi
 		k.hasExpiredUnreplicatedWrite(history[:index]) {
 		return false
 	}
-	return !k.isDueAsCurrent(history[index], gap.trashedTags, len(history) == 1)
+	tags := k.selectReturningTags(gap.trashed, nil)
+	return !k.isDueAsCurrent(history[index], tags, len(history) == 1)
+}
+
+// selectReturningTags returns the tags that a merge at this primary would give an expired version. trashed is its copy, or nil.
+func (k *KeyImport) selectReturningTags(trashed *machine.Descriptor, sourceTags []Tag) []Tag {
+	if trashed != nil && trashed.Attributes.Source.HasEdited(machine.EditedTags) && k.value.MayHaveUnconfirmedTags(k.request.configuration.Link, trashed) {
+		return trashed.Attributes.Tags
+	}
+	return sourceTags
 }
 
 func (k *KeyImport) isDueAsCurrent(listed SourceVersion, tags []Tag, isOnlyVersion bool) bool {
@@ -178,12 +187,19 @@ func (k *KeyImport) isDueAsCurrent(listed SourceVersion, tags []Tag, isOnlyVersi
 	return h.readClock().CheckVersionAge(h.configuration.StoredLifecycle, version.MakeLifecycleVersion(h.key.Name(), 0, isOnlyVersion)).IsDue
 }
 
-// checkUndoneExpiry completes isExpiryInvalid with the tags of the source, because the trash may no longer hold the version.
-func (k *KeyImport) checkUndoneExpiry(pending *PendingVersion, tags []Tag) error {
-	if pending.condition.UndoesExpiry && !k.request.bucket.Import.IsReplica() && k.isDueAsCurrent(pending.listed, tags, false) {
-		return machine.NewError(CodeImportDeleted, "a lifecycle rule has removed the version, and it is still due")
+// checkUndoneExpiry completes isExpiryInvalid with sourceTags, which no listing shows. It returns the tags to store.
+func (k *KeyImport) checkUndoneExpiry(pending *PendingVersion, sourceTags []Tag) ([]Tag, error) {
+	if !pending.condition.UndoesExpiry || k.request.bucket.Import.IsReplica() {
+		return sourceTags, nil
 	}
-	return nil
+	tags := k.selectReturningTags(pending.trashed, sourceTags)
+	switch {
+	case k.isDueAsCurrent(pending.listed, tags, false):
+		return nil, machine.NewError(CodeImportDeleted, "a lifecycle rule has removed the version, and it is still due")
+	case pending.trashed == nil && k.value.MayHaveUnconfirmedTags(k.request.configuration.Link, &pending.descriptor):
+		return nil, machine.NewError(CodeImportConflict, "a lifecycle rule has removed the version here, maybe for tags that the other site lacks")
+	}
+	return tags, nil
 }
 
 // assignPosition gives version a Timestamp in gap. remainingCount counts it and the newer versions of the source.

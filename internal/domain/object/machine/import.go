@@ -78,10 +78,12 @@ type ImportMark struct {
 	PendingEdits []PendingEdit
 }
 
-// PendingEdit is the latest change of the tags or the lock of one version.
+// PendingEdit is the latest change of the tags, or that of the lock, of one version.
 type PendingEdit struct {
 	// Digest is the source digest of the version, or 0 for all versions. Number is the ImportMark.EditCount after the change.
 	Digest, Number uint64
+	// IsLockOnly means that the tags are unchanged.
+	IsLockOnly bool
 }
 
 // Acknowledgment means that the other site of the catalog.Link that was created at LinkedAt has the versions up to Timestamp,
@@ -314,7 +316,7 @@ func (u *update) importVersion() error {
 
 // checkImportedEdit applies to an Edit of version, which the source has changed.
 func (u *update) checkImportedEdit(condition *ImportCondition, version *Descriptor) error {
-	if u.command.Edit.Merge == MergeUneditedAtPrimary && u.value.MayHaveUnconfirmedEdit(u.configuration.Link, version) {
+	if u.command.Edit.Merge == MergeUneditedAtPrimary && u.value.MayHaveUnconfirmedTags(u.configuration.Link, version) {
 		return NewError(CodeImportStale, "a client has edited the version since it was read")
 	}
 	if source := version.Attributes.Source; u.command.Edit.Merge == 0 && !u.bucket.Import.IsReplica() && (source == nil || source.IsEdited) {

@@ -198,10 +198,11 @@ func (z *ImportMark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.EditCount)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.PendingEdits)))
 	for za0002 := range z.PendingEdits {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint64(o, z.PendingEdits[za0002].Digest)
 		o = msgp.AppendUint64(o, z.PendingEdits[za0002].Number)
+		o = msgp.AppendBool(o, z.PendingEdits[za0002].IsLockOnly)
 	}
 	return
 }
@@ -377,6 +378,14 @@ func (z *ImportMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0005--; zb0005 == 0 {
 					break
 				}
+				z.PendingEdits[za0002].IsLockOnly, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PendingEdits", za0002, "IsLockOnly")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
 				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -407,7 +416,7 @@ func (z *ImportMark) Msgsize() (s int) {
 	for za0001 := range z.Removed {
 		s += z.Removed[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + z.MarkID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PendingEdits) * (15 + msgp.Uint64Size + msgp.Uint64Size))
+	s += msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + z.MarkID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PendingEdits) * (26 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize))
 	return
 }
 
@@ -540,10 +549,11 @@ func (z *MirroredDeletion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z PendingEdit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Digest)
 	o = msgp.AppendUint64(o, z.Number)
+	o = msgp.AppendBool(o, z.IsLockOnly)
 	return
 }
 
@@ -572,6 +582,14 @@ func (z *PendingEdit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsLockOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLockOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -586,7 +604,7 @@ func (z *PendingEdit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z PendingEdit) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -17,7 +17,7 @@ const (
 	MergeAtImport
 	// MergeAtPrimary is like MergeAtImport, but releases no legal hold.
 	MergeAtPrimary
-	// MergeUneditedAtPrimary also takes the tags, for a version of which the other site has confirmed every edit.
+	// MergeUneditedAtPrimary also takes the tags, for a version of which the other site has confirmed every edit of them.
 	MergeUneditedAtPrimary
 )
 

@@ -16,13 +16,21 @@ func (u *update) notePendingEdit(version *Descriptor) {
 	if link == nil || !link.IsPrimary || edit.Import != nil || edit.ReplacesACL || !u.input.Map.ClusterVersion.Permits(rpc.GateSiteProtocol1) {
 		return
 	}
-	mark, digest := u.openImportMark(), version.ComputeSourceDigest()
+	mark := u.openImportMark()
 	mark.EditCount++
-	mark.PendingEdits = slices.DeleteFunc(mark.PendingEdits, func(pending PendingEdit) bool { return pending.Digest == digest })
+	added := PendingEdit{Digest: version.ComputeSourceDigest(), Number: mark.EditCount, IsLockOnly: !edit.ReplacesTags}
+	mark.PendingEdits = slices.DeleteFunc(mark.PendingEdits, func(pending PendingEdit) bool {
+		return pending.Digest == added.Digest && pending.IsLockOnly == added.IsLockOnly
+	})
 	if len(mark.PendingEdits) == maxPendingEditCount {
-		mark.PendingEdits, digest = nil, 0
+		added.IsLockOnly = added.IsLockOnly && len(selectTagEdits(mark.PendingEdits)) == 0
+		mark.PendingEdits, added.Digest = nil, 0
 	}
-	mark.PendingEdits = append(mark.PendingEdits, PendingEdit{Digest: digest, Number: mark.EditCount})
+	mark.PendingEdits = append(mark.PendingEdits, added)
+}
+
+func selectTagEdits(edits []PendingEdit) []PendingEdit {
+	return slices.DeleteFunc(slices.Clone(edits), func(edit PendingEdit) bool { return edit.IsLockOnly })
 }
 
 // HasPendingEdit reports whether edits may include one of version.
@@ -37,7 +45,7 @@ func (mark *ImportMark) acknowledgeEdits(editCount uint64) {
 	}
 }
 
-// MayHaveUnconfirmedEdit is true under a link from before rpc.GateSiteHistories, whose earlier edits no mark lists. link may be nil.
-func (v *Value) MayHaveUnconfirmedEdit(link *catalog.Link, version *Descriptor) bool {
-	return getMarkID(link) == 0 || v.ImportMark != nil && HasPendingEdit(v.ImportMark.PendingEdits, version)
+// MayHaveUnconfirmedTags is true under a link from before rpc.GateSiteHistories, whose earlier edits no mark lists. link may be nil.
+func (v *Value) MayHaveUnconfirmedTags(link *catalog.Link, version *Descriptor) bool {
+	return getMarkID(link) == 0 || v.ImportMark != nil && HasPendingEdit(selectTagEdits(v.ImportMark.PendingEdits), version)
 }
