@@ -12,7 +12,7 @@ var siteHistoryGroups = []mutationGroup{
 		{"unknown-tags-block-undone-expiry", "domain/object", "checkUndoneExpiry", "pending.trashed == nil && ", "false && "},
 		{"lock-edit-is-no-tag-edit", "domain/object/machine", "notePendingEdit", "!edit.ReplacesTags", "false"},
 		{"later-message-waits-for-version", "domain/importer", "sendKeys", "isWaiting[message[0].Name]", "false"},
-		{"later-message-counts-as-overtaking", "domain/importer", "applyKeyChanges", "+changes.LaterChangeCount", ""},
+		{"later-message-counts-as-overtaking", "domain/importer", "applyKeyChanges", "changes.LaterChangeCount > 0 || ", ""},
 		{"expired-write-blocks-adoption", "domain/object", "hasExpiredUnreplicatedWrite", "write.IsLocal && ", "false && "},
 		{"marker-outlasts-deleted-version", "domain/object", "CheckDeletionOrder", "count > 1", "false"},
 		{"mark-is-void-under-another-link", "domain/object/machine", "DropVoidMark", "mark.MarkID != link.MarkID", "false"},

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -185,4 +186,27 @@ func TestLaterMessageOfLongHistoryWaitsForFailedVersion(t *testing.T) {
 	s.sites.readErrors = nil
 	s.waitForSite(1)
 	s.requireStatus(1, last, "REPLICA")
+}
+
+func TestVersionsWithLargeTagsLeaveSpaceForFailedVersion(t *testing.T) {
+	s := newSiteScenario(t)
+	s.sites.isCut = true
+	failing, tags := s.writeVersion(s.putVersion, 0, ""), make([]object.Tag, 10)
+	for index := range tags {
+		tags[index] = object.Tag{Key: fmt.Sprint(index), Value: strings.Repeat("v", 256)}
+	}
+	var last object.VersionID
+	for range 40 {
+		last = s.writeVersion(s.putVersion, 0, "")
+		s.requireResult("", func() error {
+			_, err := s.objects.PutTags(s.makeTarget(0, siteKey), last, tags)
+			return err
+		})
+	}
+	s.sites.readErrors, s.sites.isCut = map[object.VersionID]error{failing: importer.ErrUnreadable}, false
+	s.world.RunFor(time.Minute)
+	s.requireStatus(1, last, "absent")
+	s.sites.readErrors = nil
+	s.waitForSite(1)
+	s.requireStatus(1, failing, "REPLICA")
 }

@@ -25,7 +25,7 @@ const (
 	// changesAttemptCount bounds the attempts at one change. The Sender repeats a key that fails without delaying the others.
 	changesAttemptCount = 2
 	// maxOvertakingChangeCount is far below the newer versions that a record holds, and the deletions that a mark lists.
-	maxOvertakingChangeCount = 8
+	maxOvertakingChangeCount = 64
 	// A node transfers versions of up to maxTransferByteCount at a time. A larger one than maxBufferedByteCount is streamed, and counts as that.
 	maxTransferByteCount = 512 << 20
 	maxBufferedByteCount = 16 << 20
@@ -119,12 +119,20 @@ func (c *KeyChanges) isEdited(version object.SourceVersion) bool {
 }
 
 // applyKeyChanges applies the versions and edits of changes, which has keyIndex in its message. It reports each failure, because no
-// error shows whether its cause will end. It stops at an absent version that so many changes follow that it could lose its position.
+// error shows whether its cause will end. It copies no version above an absent one that so many changes follow that it could lose its position.
 func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) (isFinished bool) {
+	isWaiting, firstAbsentIndex := false, len(changes.Versions)
 	for index, version := range changes.Versions {
+		if isWaiting && !changes.isEdited(version) {
+			continue
+		}
 		mayBeAbsent := true
 		err := t.retryStep(func() error {
 			mayBeAbsent = t.key.FindVersion(version) == nil
+			isWaiting = isWaiting || mayBeAbsent && !t.key.CanInsertBelow(changes.Versions[firstAbsentIndex:])
+			if mayBeAbsent && isWaiting {
+				return nil
+			}
 			if mayBeAbsent {
 				byteCount := min(max(version.Size, 1), maxBufferedByteCount)
 				t.transferBytes.Acquire(byteCount, time.Time{})
@@ -149,10 +157,15 @@ func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) (isFini
 		t.reportFailedVersion(keyIndex, version.ID, err)
 		t.attemptCount = 1
 		hasPosition := !slices.Contains([]object.Code{object.CodeImportConflict, object.CodeImportDeleted}, object.GetCode(err))
-		if mayBeAbsent && hasPosition && max(len(changes.Versions)-index-1, len(changes.Deleted))+changes.LaterChangeCount > maxOvertakingChangeCount {
-			t.reportWaitingKey(keyIndex)
-			return false
+		if mayBeAbsent && hasPosition {
+			firstAbsentIndex = min(firstAbsentIndex, index)
+			overtakingCount := max(len(changes.Versions)-index-1, len(changes.Deleted))
+			isWaiting = isWaiting || changes.LaterChangeCount > 0 || overtakingCount > maxOvertakingChangeCount
 		}
+	}
+	if isWaiting {
+		t.reportWaitingKey(keyIndex)
+		return false
 	}
 	t.attemptCount = changesAttemptCount
 	// A later message or run aborts the uploads if the key cannot be read now.

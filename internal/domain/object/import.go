@@ -165,6 +165,17 @@ func (k *KeyImport) FindVersion(version SourceVersion) *Info {
 	return nil
 }
 
+// CanInsertBelow reports whether a record has space for an older version beside those of newer that the key holds, and one more.
+func (k *KeyImport) CanInsertBelow(newer []SourceVersion) bool {
+	byteCount := 0
+	for _, version := range newer {
+		if stored := k.findDescriptor(version); stored != nil {
+			byteCount += stored.Msgsize()
+		}
+	}
+	return byteCount < machine.MaxRecordVersionsSize/2
+}
+
 // ListOtherVersions returns the imported versions of the key that are not among listed, in order of ID.
 func (k *KeyImport) ListOtherVersions(listed []SourceVersion) (ids []VersionID) {
 	isListed := map[VersionID]bool{}
