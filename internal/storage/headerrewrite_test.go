@@ -74,6 +74,7 @@ func TestBadBlockCostsIndexRecoveryOnlyBlobsThatItHoldsOrNames(t *testing.T) {
 	}
 	testutil.RequireNoError(t, errors.Join(prepareAndCommit(device, batch.Operations...), device.Close()))
 	operationBytes := len(appendOperation(nil, &batch.Operations[0], location{}))
+	blobsPerBlock, minVerifiedCount := directio.BlockBytes/len(batch.Operations[0].Blob.Data)+2, len(batch.Operations)
 	for start := 0; start < len(original.findInode(firstSegmentPath).data); start += directio.BlockBytes {
 		filesystem := removeIndex(original)
 		recovery := buildRecoveryOptions(filesystem)
@@ -87,5 +88,7 @@ func TestBadBlockCostsIndexRecoveryOnlyBlobsThatItHoldsOrNames(t *testing.T) {
 			progress.DamagedFrameCount == 0 && int(progress.RejectedCount) != lostCount {
 			t.Errorf("offset=%d progress=%+v, expected a report of at most %d lost blobs", start, progress, maxLostCount)
 		}
+		minVerifiedCount = min(minVerifiedCount, int(progress.VerifiedCount))
 	}
+	testutil.ExpectFailure(t, "a bad block in the operations of a frame costs intact blobs", len(batch.Operations)-minVerifiedCount > blobsPerBlock)
 }

@@ -11,4 +11,7 @@ Deletes cannot be verified, so the sweep collects their copies. The command repo
 
 **Cost.** None on an intact disk. A block of operations still costs the copies whose headers it held.
 
+**Still open.** A later run of the reproduction lost 26 copies of 2 KB, probably because the bad block also held the operations at the end of the previous frame.
+Only those name the blobs, so a fix needs a second copy of them, and a new device format. The first test marks this as an expected failure.
+
 **Tests.** `TestBadBlockCostsIndexRecoveryOnlyBlobsThatItHoldsOrNames`. `TestIndexRecoverySearchesPastDamagedFrames` now expects the blobs of both damaged frames.
