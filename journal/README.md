@@ -30,8 +30,10 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The read-only administrator is a role, not a flag](access/observer.md)
 - [Credentials issued without tokens ignored `certificate_lifetime`](access/offline-certificate-lifetime.md)
 - [An import committed plaintext after `encryption enable`](access/plaintext-of-an-import.md)
+- [Presigned URLs reached the logs as a copy source or a bucket name](access/presigned-urls-in-copy-sources.md)
 - [Signing keys were fetched over plain HTTP](access/provider-transport.md)
 - [QuotaExceeded disclosed the owner's usage](access/quota-error-disclosed-usage.md)
+- [Above the request rate, DeleteObjects got 200 and deleted nothing](access/rate-refusal-of-delete-objects.md)
 - [A copy with invalid credentials was missing from the source's log](access/refused-copies-in-logs.md)
 - [A repeated catalog change succeeded before it was in force](access/repeated-change-was-not-in-force.md)
 - [A repeated completion ignored a denied ACL header](access/repeated-completion-ignored-denial.md)
@@ -68,6 +70,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 ## controller
 
+- [An abandoned election made a complete log count as incomplete](controller/abandoned-election-needed-the-witnesses.md)
 - [After a restore, a move to dead nodes could not be aborted](controller/announced-commits.md)
 - [Controllers that go back in time](controller/catalog-forks.md)
 - [Why 385 MB of bucket documents cost 4 to 6 GB](controller/catalog-memory.md)
@@ -104,6 +107,9 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A move let the voters of a discarded placement serve old objects](controller/move-after-discarded-placement.md)
 - [Finding nodes that run but cannot be reached](controller/node-reachability.md)
 - [The nodes are witnesses of the controllers' history](controller/nodes-as-witnesses.md)
+- [One missed probe made a voter count as failed](controller/one-missed-probe-counted-as-a-failure.md)
+- [Open: confirming a finished import revives deleted objects](controller/open-confirmed-finished-import.md)
+- [Open: five faults after a restore without the nodes' catalogs](controller/open-unconfirmed-restores.md)
 - [Original disks restore no quorum after a restore of the controllers](controller/original-disks-after-restore.md)
 - [A pending bucket creation was never confirmed](controller/pending-creation-was-never-confirmed.md)
 - [Concurrent heartbeats could lower the Raft term](controller/raft-heartbeat-term-race.md)
@@ -111,6 +117,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A refused command forked the catalog in an upgrade](controller/refused-commands-in-the-log.md)
 - [Refused bucket documents passed through Raft](controller/refused-documents-in-raft.md)
 - [rclone could not upload a file without controllers](controller/repeated-creation-needed-controllers.md)
+- [A restore that had succeeded reported "the cluster is already initialized"](controller/repeated-restore-reported-a-conflict.md)
 - [`scenario chaos` passed after a node had crashed](controller/restart-hid-crash.md)
 - [A restore without the nodes' catalogs reused epochs and IDs](controller/restore-below-disk-epochs.md)
 - [A backup from before cluster version 3 gave stale reads](controller/restore-below-version-3.md)
@@ -158,6 +165,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A delayed write looked recent if its gateway's clock sample was old](gateway/clock-sample-of-any-age.md)
 - [pyarrow lost a large upload after the loss of a node](gateway/completion-silent-during-repair.md)
 - [Concurrent uploads that could not all fit were all admitted](gateway/concurrent-oversized-uploads.md)
+- [The copy of a fenced PUT counted as a wait](gateway/copy-of-fenced-put-was-a-wait.md)
 - [A copy sent no keep-alive while it waited for memory](gateway/copy-silent-during-memory-wait.md)
 - [A delayed write appeared in a later bucket of the same name](gateway/delayed-write-in-recreated-bucket.md)
 - [A tenant at its limit of downloads could not list](gateway/downloads-block-listings.md)
@@ -172,6 +180,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A DeleteBucket of over 25 s never succeeded](gateway/long-work-counted-as-pause.md)
 - [Thousands of headers made one request expensive](gateway/many-headers.md)
 - [nginx repeated a write that a gateway had committed](gateway/nginx-repeated-writes.md)
+- [Open: replicated log buckets still grow without clients](gateway/open-replicated-log-cycles.md)
 - [The goodput of an overload, and where a quiet tenant waits](gateway/overload-goodput.md)
 - [Overload: the test bed, the pieces, and what remains](gateway/overload-isolation.md)
 - [An overload of slow nodes, and the tenant of a small read](gateway/overload-of-slow-nodes.md)
@@ -186,7 +195,9 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Behind nginx, pyarrow could not copy a large object](gateway/proxy-buffered-keep-alive.md)
 - [A PUT that waited for admission committed after its client had left](gateway/put-committed-after-client-left.md)
 - [Writes under a tenant's quota hung for minutes](gateway/quota-hung-writes.md)
+- [Concurrent writes were refused within the quota](gateway/quota-refused-concurrent-writes.md)
 - [Request and bandwidth limits for the whole cluster](gateway/rate-limits.md)
+- [With an empty log prefix, reads by version ID got no log object](gateway/reads-by-version-waited-in-log.md)
 - [An absent key inherits the time of its partition's latest reclaimed tombstone](gateway/reclaimed-tombstone-keeps-arrival.md)
 - [A refused empty PUT made the AWS CLI hang](gateway/refused-empty-put-kept-connection.md)
 - [A replicated bucket that logged to itself grew forever](gateway/replicated-bucket-logs-to-itself.md)
@@ -288,12 +299,15 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 ## objects
 
+- [A failback reverted a tag edit that only the former primary had made](objects/adoption-of-tags.md)
 - [A small cold PUT became visible without all data fragments](objects/cold-put-visible-without-data-fragment.md)
 - [COMPLETED ignored later tags and locks](objects/completed-ignored-locks.md)
 - [An import revived a version after a conditional DELETE](objects/conditional-delete-before-import.md)
 - [Deletes never reached the replica, and a switch revived them](objects/dropped-mirrored-deletes.md)
 - [Tagging old versions wrote a quadratic amount of data](objects/edited-page-growth.md)
 - [An encrypted blob has blocks that are 16 bytes longer](objects/encrypted-blocks.md)
+- [A failback trashed a version that the former primary had retagged to keep it](objects/expiry-by-outdated-tags.md)
+- [A failback revived a version that the new primary had tagged for expiry](objects/expiry-by-tags-that-left-the-trash.md)
 - [A dry run canceled a failback in progress](objects/failback-dry-run.md)
 - [A failback hid a newer version below an expiry's marker](objects/failback-expiry-marker.md)
 - [A failback trashed the current version](objects/failback-expiry-of-current-version.md)
@@ -311,23 +325,33 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An import never ended under the source's rate limit](objects/import-under-a-rate-limit.md)
 - [An import remembers deletions, not a position](objects/import-with-history.md)
 - [A failed PUT was completed after its fragments were gone](objects/late-put-without-blob.md)
+- [A failback reverted the only tag edit after a lock edit at the new primary](objects/lock-edit-is-no-tag-edit.md)
 - [One site's wrong clock ended a retention early at the other](objects/lock-under-foreign-clock.md)
 - [After a restore, records contradicted their bucket's configuration](objects/lost-bucket-configuration.md)
 - [A lost page of versions could never be removed](objects/lost-pages.md)
 - [The marks of an earlier link kept a new replica empty](objects/marks-of-earlier-link.md)
 - [A lost page blocked the writes to a key with many pages](objects/merge-of-lost-page.md)
 - [A paused node applied mirrored deletes after its permit](objects/mirrored-delete-permit.md)
+- [A failback trashed a version that only the former primary had restored](objects/mirrored-expiry-is-no-delete.md)
 - [Hashing and caching at the gateway](objects/object-data-path.md)
 - [Deleting a paged version sets a bit](objects/object-page-bitmap.md)
 - [Old versions live in immutable pages](objects/object-version-pages.md)
 - [One version stopped the replication of its bucket](objects/one-version-stopped-replication.md)
+- [Open: a source's late clock shortens lifecycle ages](objects/open-age-under-late-source-clock.md)
+- [Open: a lost expiry stays at the replica, and another bucket fails a failback](objects/open-lost-expiry-and-barrier.md)
+- [Open: a later null version of the source is skipped without a finding](objects/open-null-version-after-delete.md)
+- [Open: restored versions out of order, and doubled IDs](objects/open-order-of-restored-versions.md)
+- [Open: a time step ends the retention of a paged version from the future](objects/open-retention-of-paged-version.md)
 - [Another cluster's clock decided the order of versions](objects/order-without-foreign-clock.md)
+- [Newer versions overtook a failed one for good](objects/overtaken-version-of-a-link.md)
+- [The second message of a long history overtook 2,048 waiting versions](objects/overtaking-across-messages.md)
 - [A PUT counted copies on nodes that had died during its upload](objects/put-counted-lost-copies.md)
 - [Losers of racing conditional writes got 503 instead of 412](objects/racing-conditional-writes.md)
 - [A refused retention dropped a legal hold at both sites](objects/refused-retention-dropped-hold.md)
 - [A large version was downloaded again every 20 s](objects/repeated-large-transfer.md)
 - [A replica served a deleted object once its marker had expired](objects/replica-exposed-locked-version.md)
 - [One restart failed a large PUT after its whole body](objects/restart-failed-large-put.md)
+- [A restored suspension of versioning destroyed null versions](objects/restored-suspension-of-versioning.md)
 - [A time step voided the retention of an open upload, and two restores any retention](objects/retention-across-time-steps.md)
 - [A second site is two imports that never end](objects/second-site.md)
 - [A slow PUT got 503 on a busy key](objects/slow-put-below-fence.md)
@@ -337,7 +361,9 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Cold versions in a hot bucket](objects/storage-classes.md)
 - [A restore of the trash did not fit replication](objects/trash-restore-at-two-sites.md)
 - [A gateway's crash left a part uncounted](objects/uncounted-part-after-gateway-crash.md)
+- [A failback revived a version that a rule with a tag filter had expired](objects/undone-expiry-needs-the-tags.md)
 - [A version below the mark's limit counted as deleted](objects/versions-below-mark-limit.md)
+- [A version that failed held back the legal holds of newer ones](objects/waiting-key-skips-holds.md)
 
 ## operations
 
@@ -492,6 +518,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A bucket that a restore had dropped stopped the reclamation of all tombstones](removals/dropped-bucket-stopped-reclamation.md)
 - [A due current version kept all older versions in the trash](removals/due-current-version-blocked-restore.md)
 - [After a time step, a rule with a future date expired new objects](removals/expiration-date-after-time-step.md)
+- [A time step still advanced the date of a rule from an earlier release](removals/expiration-date-of-older-rule.md)
 - [An expiry removed a null version that no rule matched](removals/expiry-replaced-null-version.md)
 - [The fragments of a refused cold-class PUT stayed for 3 days](removals/failed-cold-class-write.md)
 - [A removal took effect after its purge was cancelled](removals/late-removal-after-cancel.md)
@@ -574,7 +601,12 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The retry of an interrupted DeleteBucket failed for 2 minutes](s3/delete-bucket-retry.md)
 - [A version listing restarted a key after a deleted null version](s3/deleted-null-marker.md)
 - [`mc cp --enc-s3` failed for multipart objects](s3/encryption-headers-of-a-completion.md)
+- [The backlog of an ffmpeg that has exited undoes later writes](s3/ffmpeg-backlog-undoes-later-writes.md)
+- [Behind HAProxy, ffmpeg's exit discards its last segments](s3/ffmpeg-behind-http-proxy.md)
 - [ffmpeg's exit discarded its last segments](s3/ffmpeg-exit-discarded-segments.md)
+- [An upload from ffmpeg's send buffer overtakes its own DELETE](s3/ffmpeg-lagging-delete-is-refused.md)
+- [A long earlier playlist replaced the final one at one gateway](s3/ffmpeg-long-playlist-order.md)
+- [ffmpeg's pipelined uploads undid its DELETEs](s3/ffmpeg-pipelined-upload-undid-delete.md)
 - [The last uploads of ffmpeg's persistent connection were dropped](s3/ffmpeg-pipelined-uploads-dropped.md)
 - [An earlier playlist replaced the final one, and an upload undid a DELETE](s3/ffmpeg-playlist-order.md)
 - [ffmpeg's uploads could take effect out of order](s3/ffmpeg-uploads-out-of-order.md)
@@ -621,7 +653,9 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Empty containers kept a disk full](storage/empty-containers-kept-disk-full.md)
 - [Failed writes exhausted the reserve of full devices](storage/failed-writes-exhausted-the-reserve.md)
 - [Without controllers, hung reads used up a node's request limit](storage/fetches-behind-hung-read.md)
+- [Full primaries kept their tombstones](storage/full-primaries-kept-tombstones.md)
 - [A damaged disk that hung late in the start blocked its node](storage/hang-in-loss-acknowledgement.md)
+- [After a step back, `headroom` kept a full device from deleting](storage/headroom-after-step-back.md)
 - [Holes in live blobs were not reported](storage/holes-in-live-blobs-were-not-reported.md)
 - [Three system calls could cost more than their disk](storage/hung-and-interrupted-system-calls.md)
 - [A hung disk kept the other disks from opening](storage/hung-disk-directory-lock.md)
@@ -642,6 +676,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The write-ahead log moves to the index's disk](storage/log-on-flash.md)
 - [The end of the blob migration was not logged](storage/migration-end-was-not-logged.md)
 - [A node exited if all its disks were slow at its start](storage/node-exited-on-slow-disks.md)
+- [Open: an original index directory trusts containers that its image has reused](storage/open-reused-container-ids.md)
 - [Overwrites exhausted the reserve of a shard's full disks](storage/overwrites-exhausted-the-reserve.md)
 - [Parts used up the reserve of a full listing shard](storage/parts-exhaust-reserve.md)
 - [A repaired sector cut the log at the next start](storage/repaired-sector-cut-the-log.md)
@@ -666,11 +701,14 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [One seek for a small cold GET](storage/stored-plain-copies.md)
 - [A delete of a noncurrent null version was refused on full disks](storage/suspended-delete-on-full-disks.md)
 - [Tombstones exhausted the reserve of a filesystem that another program had filled](storage/tombstones-exhausted-the-reserve.md)
+- [An unreadable sector of `hole-sequence` failed every start](storage/unreadable-hole-sequence.md)
 - [One unreadable sector failed every start of its device](storage/unreadable-sector-blocked-start.md)
+- [An unreadable sector of a short segment failed every start](storage/unreadable-short-segment.md)
 
 ## testing
 
 - [A second reader found the changed tests of abandoned writes and of three limits as strict](testing/abandoned-write-tests-review.md)
+- [Archives of linked sites](testing/archives-of-linked-sites.md)
 - [An obsolete range must outlive moves, re-proposals and later settlements](testing/barrier-and-backlog-review.md)
 - [`bench` exited with 0 when its bucket was missing](testing/bench-missing-bucket.md)
 - [Load generator: verifying every answer cheaply](testing/bench-verification.md)
@@ -696,6 +734,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Promise check of encryption, imports, the second site and credentials](testing/promise-check-new-capabilities.md)
 - [Promise check of the second release](testing/promise-check-second-release.md)
 - [Independent check of the promises](testing/promise-check.md)
+- [Promises that changed at cluster version 5](testing/promises-changed-at-cluster-version-5.md)
 - [One stall of the host excused a whole load, and a log can feed itself through a replica](testing/review-of-changed-tests-and-workers.md)
 - [The limit on obsolete ranges must count the stored ones](testing/review-of-the-testers-fixes.md)
 - [Second reading of the tests that cluster version 4 and the witnesses changed](testing/review-of-version-and-witness-tests.md)
@@ -703,6 +742,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Three copies of one fragment confirmed a cold blob](testing/simulated-write-without-data-fragment.md)
 - [How protocol code runs in the simulation](testing/simulation-runtime.md)
 - [Tests that needed a fast host](testing/slow-hosts.md)
+- [Stopped test nodes activated a cluster version](testing/stopped-test-nodes-activated-a-cluster-version.md)
 - [Storage: crash tests](testing/storage-crash-tests.md)
 - [A test lost its ports while it waited for processors](testing/test-port-reservation.md)
 - [A test restored a hook without waiting for its reader](testing/test-restored-hook-during-probe.md)
