@@ -88,7 +88,7 @@ func testPersistentFFmpegBacklog(f *fixture) {
 	sendUploads("PUT first", "PUT end-of-backlog")
 	resumeUploads()
 	f.waitUntilStored("end-of-backlog")
-	testutil.ExpectFailure(f.T, "an upload from ffmpeg's send buffer replaces a later PUT", string(f.send("GET", "/first", "").body) != "edited")
+	testutil.ExpectFailure(f.T, "an upload from ffmpeg's send buffer replaces a later PUT", f.send("GET", "/first", "").body != "edited")
 }
 
 // testLaggingFFmpegDelete commits an upload from a connection's backlog before the DELETE that was received ahead of it.
