@@ -18,4 +18,4 @@ If both sites have changed the tags, the new primary's decide, and the first ste
 
 ## Test
 
-`TestFailbackKeepsExpiredVersionThatTheFormerPrimaryHasRetagged`.
+`TestFailbackKeepsExpiredVersionThatTheFormerPrimaryHasRetagged`. `TestFailbackReportsExpiredVersionThatBothSitesHaveRetagged` is an expected failure.

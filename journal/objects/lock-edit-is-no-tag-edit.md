@@ -17,4 +17,4 @@ One byte in each entry. Above 16 entries, one entry still stands for all version
 
 ## Test
 
-`TestFailbackAdoptsTagsAfterLockEditAtThePrimary`.
+`TestFailbackAdoptsTagsAfterLockEditAtThePrimary`. `TestFailbackAdoptsTagsAfterManyEditsOfOtherVersions` is an expected failure.

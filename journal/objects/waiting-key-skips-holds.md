@@ -17,4 +17,4 @@ Later versions still wait, and so do the edits in later messages of a divided hi
 
 ## Test
 
-`TestSimulationWithLocksAndUnreadableVersions` and `TestVersionsWithLargeTagsLeaveSpaceForFailedVersion`.
+`TestSimulationWithLocksAndUnreadableVersions` and `TestVersionsWithLargeTagsLeaveSpaceForFailedVersion`. `TestManyVersionsOvertakeAnUnreadableOne` is an expected failure.
