@@ -305,6 +305,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An import revived a version after a conditional DELETE](objects/conditional-delete-before-import.md)
 - [Deletes never reached the replica, and a switch revived them](objects/dropped-mirrored-deletes.md)
 - [Tagging old versions wrote a quadratic amount of data](objects/edited-page-growth.md)
+- [Tag edits took the space of a version that had failed](objects/edits-took-the-space-of-a-failed-version.md)
 - [An encrypted blob has blocks that are 16 bytes longer](objects/encrypted-blocks.md)
 - [A failback trashed a version that the former primary had retagged to keep it](objects/expiry-by-outdated-tags.md)
 - [A failback revived a version that the new primary had tagged for expiry](objects/expiry-by-tags-that-left-the-trash.md)

@@ -33,9 +33,9 @@ var replicationGroups = []mutationGroup{
 		{"import-promotes-newer-versions", "domain/object/machine", "promoteNewerVersions", "!u.value.IsPositionPaged(version)", "true"},
 		{"comparing-primary-takes-no-changes", "cluster/catalog", "AcceptsWrites", "i.IsReplica()", "i.Link != nil"},
 		{"changes-need-their-link", "domain/importer", "decodeChanges", " || link.ID != changes.Link", ""},
-		{"edit-event-fences-older-reads", "domain/importer", "applyKeyChanges", "return t.key.UpdateVersion(version, source)",
+		{"edit-event-fences-older-reads", "domain/importer", "applyKeyChanges", "err = t.key.UpdateVersion(version, source)",
 			"if source.Attributes.Lock == t.key.FindVersion(version).Lock && len(source.Attributes.Tags) == 0 {\nreturn nil\n}\n" +
-				"return t.key.UpdateVersion(version, source)"},
+				"err = t.key.UpdateVersion(version, source)"},
 		{"feed-barrier-waits-for-events", "replication/register", "handleFlushFeed", "c.waitUntilFed()", "nil"},
 		{"feed-barrier-confirms-ballot", "replication/register", "handleFlushFeed", "c.confirmBallot()", "error(nil)"},
 		{"gap-starts-backfill", "service/controller/state", "startBackfill", "bucket == nil", "true"},

@@ -188,20 +188,44 @@ func TestLaterMessageOfLongHistoryWaitsForFailedVersion(t *testing.T) {
 	s.requireStatus(1, last, "REPLICA")
 }
 
-func TestVersionsWithLargeTagsLeaveSpaceForFailedVersion(t *testing.T) {
-	s := newSiteScenario(t)
-	s.sites.isCut = true
-	failing, tags := s.writeVersion(s.putVersion, 0, ""), make([]object.Tag, 10)
+func (s siteScenario) setLargeTags(id object.VersionID) {
+	tags := make([]object.Tag, 10)
 	for index := range tags {
 		tags[index] = object.Tag{Key: fmt.Sprint(index), Value: strings.Repeat("v", 256)}
 	}
+	s.requireResult("", func() error {
+		_, err := s.objects.PutTags(s.makeTarget(0, siteKey), id, tags)
+		return err
+	})
+}
+
+func TestLaterTagEditsLeaveSpaceForFailedVersion(t *testing.T) {
+	s := newSiteScenario(t)
+	s.sites.isCut = true
+	failing, ids := s.writeVersion(s.putVersion, 0, ""), make([]object.VersionID, 60)
+	for index := range ids {
+		ids[index] = s.writeVersion(s.putVersion, 0, "")
+	}
+	s.sites.readErrors, s.sites.isCut = map[object.VersionID]error{failing: importer.ErrUnreadable}, false
+	s.world.RunFor(time.Minute)
+	s.requireStatus(1, ids[len(ids)-1], "REPLICA")
+	for _, id := range ids {
+		s.setLargeTags(id)
+	}
+	s.world.RunFor(5 * time.Minute)
+	s.sites.readErrors = nil
+	s.waitForSite(1)
+	s.requireStatus(1, failing, "REPLICA")
+}
+
+func TestVersionsWithLargeTagsLeaveSpaceForFailedVersion(t *testing.T) {
+	s := newSiteScenario(t)
+	s.sites.isCut = true
+	failing := s.writeVersion(s.putVersion, 0, "")
 	var last object.VersionID
 	for range 40 {
 		last = s.writeVersion(s.putVersion, 0, "")
-		s.requireResult("", func() error {
-			_, err := s.objects.PutTags(s.makeTarget(0, siteKey), last, tags)
-			return err
-		})
+		s.setLargeTags(last)
 	}
 	s.sites.readErrors, s.sites.isCut = map[object.VersionID]error{failing: importer.ErrUnreadable}, false
 	s.world.RunFor(time.Minute)

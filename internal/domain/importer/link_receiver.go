@@ -129,8 +129,10 @@ func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) (isFini
 		mayBeAbsent := true
 		err := t.retryStep(func() error {
 			mayBeAbsent = t.key.FindVersion(version) == nil
-			isWaiting = isWaiting || mayBeAbsent && !t.key.CanInsertBelow(changes.Versions[firstAbsentIndex:])
-			if mayBeAbsent && isWaiting {
+			// An edit can enlarge a descriptor, so it needs space like a copy.
+			isFull := !t.key.CanInsertBelow(changes.Versions[firstAbsentIndex:])
+			isWaiting = isWaiting || isFull
+			if isFull || mayBeAbsent && isWaiting {
 				return nil
 			}
 			if mayBeAbsent {
@@ -147,7 +149,12 @@ func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) (isFini
 			if err != nil {
 				return err
 			}
-			return t.key.UpdateVersion(version, source)
+			err = t.key.UpdateVersion(version, source)
+			if firstAbsentIndex < index {
+				// CanInsertBelow needs the new size of the descriptor.
+				t.key = nil
+			}
+			return err
 		})
 		// The deletion of such a version is a later change, which follows in one of the two queues.
 		isDeleted := errors.Is(err, ErrVanished) || object.GetCode(err) == object.CodeImportDeleted && !t.bucket.Import.IsReplica()
