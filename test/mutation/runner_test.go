@@ -31,6 +31,9 @@ var (
 	inconclusivePattern = regexp.MustCompile(`test timed out|no seed covered`)
 )
 
+// requiredTests names the test that must catch a mutant which can block another test of its package until the timeout.
+var requiredTests = map[string]string{"wal-keeps-share-for-reserve": "^TestOrdinaryWritesLeaveHalfOfWALWhileSegmentsLag$"}
+
 // runTests returns the first failure of packagePath, or "" if it passes. overlayPath and testPattern may be empty.
 func runTests(packagePath, overlayPath, testPattern string) (failure string, err error) {
 	command := exec.Command("go", "test", "-count=1", "-failfast", "-timeout=10m", "-vet=off", "-ldflags=-s -w",
@@ -103,7 +106,7 @@ func TestMutantsAreCaught(t *testing.T) {
 		t.Parallel()
 		overlayPath := writeOverlay(t, m)
 		for _, packagePath := range packages {
-			failure, err := runTests(packagePath, overlayPath, *testFilter)
+			failure, err := runTests(packagePath, overlayPath, cmp.Or(*testFilter, requiredTests[m.name]))
 			if err != nil {
 				t.Fatal(err)
 			}
