@@ -312,6 +312,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A dry run canceled a failback in progress](objects/failback-dry-run.md)
 - [A failback hid a newer version below an expiry's marker](objects/failback-expiry-marker.md)
 - [A failback trashed the current version](objects/failback-expiry-of-current-version.md)
+- [A failback keeps the delete marker of an expiry by outdated tags](objects/failback-keeps-marker-of-outdated-tags.md)
 - [A failback never ended for a large version below newer ones](objects/failback-large-version.md)
 - [A failback released the hold of the old primary](objects/failback-released-hold.md)
 - [An interrupted failback could not be repeated](objects/failback-repetition.md)
@@ -349,12 +350,14 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A PUT counted copies on nodes that had died during its upload](objects/put-counted-lost-copies.md)
 - [Losers of racing conditional writes got 503 instead of 412](objects/racing-conditional-writes.md)
 - [A refused retention dropped a legal hold at both sites](objects/refused-retention-dropped-hold.md)
+- [A repeated failback reverts the tags of a version that has returned](objects/repeated-failback-reverts-returned-tags.md)
 - [A large version was downloaded again every 20 s](objects/repeated-large-transfer.md)
 - [A replica served a deleted object once its marker had expired](objects/replica-exposed-locked-version.md)
 - [One restart failed a large PUT after its whole body](objects/restart-failed-large-put.md)
 - [A restored suspension of versioning destroyed null versions](objects/restored-suspension-of-versioning.md)
 - [A time step voided the retention of an open upload, and two restores any retention](objects/retention-across-time-steps.md)
 - [A second site is two imports that never end](objects/second-site.md)
+- [Deletes that arrive one by one all overtake a failed version](objects/single-deletes-overtake-failed-version.md)
 - [A slow PUT got 503 on a busy key](objects/slow-put-below-fence.md)
 - [A small hot PUT counted a replica on a dead node](objects/slow-round-counted-dead-replica.md)
 - [A slow small PUT and a repeated Complete counted lost copies](objects/small-put-counted-lost-replicas.md)

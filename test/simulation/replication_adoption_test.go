@@ -29,15 +29,19 @@ func (s historyScenario) adoptVersions() importer.Counts {
 
 // expireScratchVersions waits until a rule of site 1 on the tag class=scratch has removed the only version.
 func (s historyScenario) expireScratchVersions() {
+	s.setScratchRule(1)
+	s.waitForVersions(1, "expiry")
+}
+
+func (s historyScenario) setScratchRule(noncurrentDayCount int32) {
 	bucket, filter := s.getMap().FindBucket(s.sites.buckets[1]), lifecycle.Filter{Tags: []object.Tag{{Key: "class", Value: "scratch"}}}
 	change := &controlapi.BucketConfiguration{Bucket: bucket.ID, IfRevision: bucket.Revision, Name: object.LifecycleDocument}
 	change.Document = testutil.MustSucceed(object.EncodeLifecycle(&lifecycle.Configuration{Rules: []lifecycle.Rule{
-		{ID: "expire", IsEnabled: true, Filter: filter, ExpirationDays: 1, NoncurrentDays: 1},
+		{ID: "expire", IsEnabled: true, Filter: filter, ExpirationDays: 1, NoncurrentDays: noncurrentDayCount},
 	}}))
 	s.admin.Run(time.Minute, func() {
 		testutil.MustSucceed(s.admin.controller.ChangeBucket(controlapi.BucketChange{Configure: change}))
 	})
-	s.waitForVersions(1, "expiry")
 }
 
 func TestFailbackKeepsVersionThatOnlyTheFormerPrimaryHasRestored(t *testing.T) {

@@ -58,3 +58,46 @@ func TestManyVersionsOvertakeAnUnreadableOne(t *testing.T) {
 	s.runTask(func() { _, err = s.objects.Head(object.GetInput{Target: s.makeTarget(1, siteKey), VersionID: last}) })
 	testutil.ExpectFailure(t, "readable versions wait behind an unreadable one of their key", err != nil)
 }
+
+func TestSingleDeletesLeaveUnreadableVersionReplicable(t *testing.T) {
+	s := newSiteScenario(t)
+	s.sites.isCut = true
+	failing := s.writeVersion(s.putVersion, 0, "")
+	s.sites.readErrors, s.sites.isCut = map[object.VersionID]error{failing: importer.ErrUnreadable}, false
+	for range 300 {
+		s.removeVersion(0, s.writeVersion(s.putVersion, 0, ""))
+		s.world.RunFor(time.Second)
+	}
+	s.sites.readErrors = nil
+	s.world.RunFor(10 * time.Minute)
+	var err error
+	s.runTask(func() { _, err = s.objects.Head(object.GetInput{Target: s.makeTarget(1, siteKey), VersionID: failing}) })
+	testutil.ExpectFailure(t, "300 single deletes make an unreadable version of their key a conflict", err != nil)
+	s.removeVersion(0, failing)
+}
+
+func TestFailbackRemovesExpiryMarkerOfOutdatedTags(t *testing.T) {
+	s := newHistoryScenario(t)
+	id := s.addVersion(0)
+	s.setClassTag(0, id, "scratch")
+	s.waitForSite(1)
+	s.failOver()
+	s.setClassTag(0, id, "keep")
+	s.setScratchRule(0)
+	s.waitForVersions(1, id, "expiry")
+	s.adoptVersions()
+	testutil.ExpectFailure(t, "a failback keeps the marker of an expiry by outdated tags", s.listVersions(1, siteKey)[0].IsDeleteMarker)
+}
+
+func TestRepeatedAdoptionKeepsTagsOfReturnedVersion(t *testing.T) {
+	s := newHistoryScenario(t)
+	id, newer := s.addVersion(0), s.addVersion(0)
+	s.waitForSite(1)
+	s.failOver()
+	s.site.removeVersion(0, newer)
+	s.setClassTag(1, id, "keep")
+	s.expireAt(1, 0, 1, newer)
+	s.adoptVersions()
+	s.adoptVersions()
+	testutil.ExpectFailure(t, "a repeated failback reverts the tags of a returned version", len(s.listVersions(1, siteKey)[0].Tags) == 0)
+}
