@@ -169,6 +169,18 @@ const (
 
 	// GateLockMerge merges the tags, the retention and the legal hold of an imported version separately, and gives it a second retention.
 	GateLockMerge = Gate(ClusterVersion5)
+
+	// GateDuplicateVersions makes a removal name the further descriptors that pages hold of its version.
+	GateDuplicateVersions = Gate(ClusterVersion5)
+
+	// GatePagedLockStart makes the edit of a paged retention store its start, which the coordinator's refusal supplies.
+	GatePagedLockStart = Gate(ClusterVersion5)
+
+	// GateBucketEvidence makes the devices store that a bucket has had versioning, or that its import has ended, and return that to a restored catalog.
+	GateBucketEvidence = Gate(ClusterVersion5)
+
+	// GateAgeOffset stores by how much the clock of an imported version's source was behind.
+	GateAgeOffset = Gate(ClusterVersion5)
 )
 
 // Permits reports whether a cluster whose active version is v may use gate.
