@@ -175,6 +175,7 @@ func TestStartAfterPowerLossUnderLoadOnFullFilesystem(t *testing.T) {
 }
 
 func verifyStartAfterPowerLossUnderLoad(t *testing.T, frameBytes int) {
+	testutil.SetTimeout(t, 3*time.Minute)
 	filesystem := newFaultFS()
 	options := buildFullOptions(filesystem)
 	options.tuning.maintenanceInterval, options.tuning.minSegmentBytes = 100*time.Millisecond, 1<<30

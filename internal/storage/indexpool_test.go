@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/testing/testutil"
 )
 
 func TestDevicesLeaveSpaceForAllIndexesOfTheirFilesystem(t *testing.T) {
+	testutil.SetTimeout(t, 3*time.Minute)
 	const deviceCount, capacityBytes, valueBytes = 8, 8 << 20, 16 << 10
 	flash, pool := separateIndexFS{newFaultFS(), capacityBytes}, new(IndexPool)
 	flash.intercept = flash.checkIndexWrite

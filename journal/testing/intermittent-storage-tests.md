@@ -1,4 +1,4 @@
-# Two storage tests failed now and then
+# Storage tests failed now and then
 
 **Found.** By a model, when they failed under unrelated mutations. Both faults were in the tests.
 
@@ -8,3 +8,14 @@
 | `TestMissingFileAfterPowerLossIsReported` | 8 | With a full ring, the last frame went straight to its segment, where its loss [looks like a torn write](../../docs/storage.md#lost-data) | It frees a full ring before the last batch |
 
 Afterwards each passed 2,400 runs on two processors.
+
+## A read error now flushes the log
+
+CI failed in `TestReadErrorAffectsOnlyItsBlob`, and so did 20 of 300 runs under the race detector. The test reads a blob while all segments are
+unreadable, closes the device, and expected the next Open to fail. But a read error now starts a flush of the log, which raced with Close. After
+that flush Open needs no frame, and it succeeded with every batch and no loss. The device was right.
+
+The first guess, that compaction had removed the first segment, was wrong: both outcomes had the same files.
+
+`TestUnreadableUnflushedLogFailsOpen` now requires the failure on a log that is certainly unflushed. The old test accepts a successful Open only
+with the last sequence number and no reported loss, and still checks the contents after restarts.

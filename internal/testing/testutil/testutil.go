@@ -2,6 +2,7 @@
 package testutil
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -22,6 +23,12 @@ func MustSucceed[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
+}
+
+// SetTimeout ends the process if the test still runs after timeout. It is for a test whose calls block if the code is wrong.
+func SetTimeout(t testing.TB, timeout time.Duration) {
+	timer := time.AfterFunc(timeout, func() { panic(fmt.Sprintf("test=%s is blocked: timeout=%v", t.Name(), timeout)) })
+	t.Cleanup(func() { timer.Stop() })
 }
 
 // WaitUntil polls isDone on the real clock, and ends the test if timeout passes first.
