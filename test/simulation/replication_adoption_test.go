@@ -80,29 +80,6 @@ func TestFailbackRevivesNothingThatIsDueByItsTags(t *testing.T) {
 	}
 }
 
-func TestFailbackAdoptsTagsUnlessThePrimaryHasEditedThemToo(t *testing.T) {
-	for _, expected := range []string{"former", "primary"} {
-		t.Run(expected, func(t *testing.T) {
-			s := newHistoryScenario(t)
-			id := s.addVersion(0)
-			s.setClassTag(0, id, "replicated")
-			s.waitForSite(1)
-			s.switchRoles()
-			s.failOver()
-			s.setClassTag(1, id, "former")
-			if expected == "primary" {
-				s.setClassTag(0, id, expected)
-			}
-			s.failBack()
-			for site := range 2 {
-				if tags := s.listVersions(site, siteKey)[0].Tags; len(tags) != 1 || tags[0].Value != expected {
-					t.Errorf("site=%d has tags=%v", site, tags)
-				}
-			}
-		})
-	}
-}
-
 func TestOutageLetsNoNewerVersionsOvertakeOneForGood(t *testing.T) {
 	s := newSiteScenario(t)
 	s.sites.isCut = true

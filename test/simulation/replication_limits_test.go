@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -9,40 +8,6 @@ import (
 	"ringstore/internal/domain/object"
 	"ringstore/internal/testing/testutil"
 )
-
-func TestFailbackReportsExpiredVersionThatBothSitesHaveRetagged(t *testing.T) {
-	s := newHistoryScenario(t)
-	id := s.addVersion(0)
-	s.waitForSite(1)
-	s.failOver()
-	s.setClassTag(0, id, "keep")
-	s.setClassTag(1, id, "scratch")
-	s.expireScratchVersions()
-	counts := s.adoptVersions()
-	testutil.ExpectFailure(t, "a failback neither keeps nor reports an expired version that both sites have retagged",
-		counts.Imported == 0 && counts.Conflicting == 0 && counts.Different == 0)
-}
-
-func TestFailbackAdoptsTagsAfterManyEditsOfOtherVersions(t *testing.T) {
-	s := newHistoryScenario(t)
-	ids := make([]object.VersionID, 20)
-	for index := range ids {
-		ids[index] = s.addVersion(0)
-	}
-	s.waitForSite(1)
-	s.switchRoles()
-	s.failOver()
-	s.setClassTag(1, ids[len(ids)-1], "keep")
-	for _, id := range ids[:len(ids)-1] {
-		s.setClassTag(0, id, "scratch")
-	}
-	s.adoptVersions()
-	isAdopted := false
-	for _, version := range s.listVersions(0, siteKey) {
-		isAdopted = isAdopted || slices.Contains(version.Tags, object.Tag{Key: "class", Value: "keep"})
-	}
-	testutil.ExpectFailure(t, "over 16 edits at the new primary override the only tag edit of another version", !isAdopted)
-}
 
 func TestManyVersionsOvertakeAnUnreadableOne(t *testing.T) {
 	s := newSiteScenario(t)
@@ -74,30 +39,4 @@ func TestSingleDeletesLeaveUnreadableVersionReplicable(t *testing.T) {
 	s.runTask(func() { _, err = s.objects.Head(object.GetInput{Target: s.makeTarget(1, siteKey), VersionID: failing}) })
 	testutil.ExpectFailure(t, "300 single deletes make an unreadable version of their key a conflict", err != nil)
 	s.removeVersion(0, failing)
-}
-
-func TestFailbackRemovesExpiryMarkerOfOutdatedTags(t *testing.T) {
-	s := newHistoryScenario(t)
-	id := s.addVersion(0)
-	s.setClassTag(0, id, "scratch")
-	s.waitForSite(1)
-	s.failOver()
-	s.setClassTag(0, id, "keep")
-	s.setScratchRule(0)
-	s.waitForVersions(1, id, "expiry")
-	s.adoptVersions()
-	testutil.ExpectFailure(t, "a failback keeps the marker of an expiry by outdated tags", s.listVersions(1, siteKey)[0].IsDeleteMarker)
-}
-
-func TestRepeatedAdoptionKeepsTagsOfReturnedVersion(t *testing.T) {
-	s := newHistoryScenario(t)
-	id, newer := s.addVersion(0), s.addVersion(0)
-	s.waitForSite(1)
-	s.failOver()
-	s.site.removeVersion(0, newer)
-	s.setClassTag(1, id, "keep")
-	s.expireAt(1, 0, 1, newer)
-	s.adoptVersions()
-	s.adoptVersions()
-	testutil.ExpectFailure(t, "a repeated failback reverts the tags of a returned version", len(s.listVersions(1, siteKey)[0].Tags) == 0)
 }

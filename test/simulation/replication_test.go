@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -195,11 +196,18 @@ func (m *siteModel) runTaskUntil(check func() error) {
 }
 
 // waitForSite waits until the run of site is done, and the other site has delivered its changes.
-func (m *siteModel) waitForSite(site int) {
+func (m *siteModel) waitForSite(site int) { m.waitForSiteExcept(site, "") }
+
+// waitForSiteExcept also accepts deferred changes whose causes all contain acceptedCause, unless that is empty.
+func (m *siteModel) waitForSiteExcept(site int, acceptedCause string) {
+	isRefused := func(cause string) bool { return acceptedCause == "" || !strings.Contains(cause, acceptedCause) }
 	(&importModel{gateway: m.gateway, bucket: m.sites.buckets[site]}).waitForRun()
 	m.world.RunFor(10 * time.Second)
 	m.runUntil(importTimeout, func() error {
 		status, err := m.fetchLinkStatus(1 - site)
+		if err == nil && status.Deferred != nil && len(status.Deferred.Causes) > 0 && !slices.ContainsFunc(status.Deferred.Causes, isRefused) {
+			status.EventCount -= status.Deferred.EventCount
+		}
 		if err == nil && (status.EventCount > 0 || status.HasGap) {
 			err = fmt.Errorf("site=%d has status=%+v", 1-site, status)
 		}
@@ -207,11 +215,11 @@ func (m *siteModel) waitForSite(site int) {
 	})
 }
 
-// rejoinSite has the first steps of `replication failback`.
+// rejoinSite has the first steps of `replication failback`. Its operator accepts only the conflicts of tags that both sites have edited.
 func (m *siteModel) rejoinSite() {
 	m.changeMode(0, modeFenced)
 	m.changeMode(1, modeAdopting)
-	m.waitForSite(1)
+	m.waitForSiteExcept(1, "both sites may have changed the tags")
 	m.changeMode(1, modePrimary)
 	m.changeMode(0, modeReplica)
 }

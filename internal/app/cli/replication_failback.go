@@ -236,7 +236,7 @@ func (f *failback) writeReports(writer io.Writer) {
 		title string
 		link  *admin.Link
 	}{
-		{"Not replicated from here. The other site adopts the missing versions and stronger locks. Where both have changed tags, its own win:", f.Unreplicated},
+		{"Not replicated from here. The other site adopts the missing versions, changed tags and stronger locks, but no conflict:", f.Unreplicated},
 		{"Adopted by the other site:", f.Adopted},
 		{"Fetched by this site:", f.Backfill},
 	} {

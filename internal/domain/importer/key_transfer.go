@@ -163,9 +163,20 @@ func (t *keyTransfer) importVersion(index int) error {
 	return err
 }
 
+func (t *keyTransfer) planVersion(index int) (object.PendingVersion, error) {
+	if !t.key.NeedsSourceTags(t.history[index]) {
+		return t.key.PlanVersion(t.history, index)
+	}
+	metadata, err := t.source.ReadMetadata(t.name, t.history[index])
+	if err != nil {
+		return object.PendingVersion{}, err
+	}
+	return t.key.PlanVersionWithMetadata(t.history, index, metadata)
+}
+
 func (t *keyTransfer) copyVersion(index int, isDryRun bool) error {
 	version := t.history[index]
-	pending, err := t.key.PlanVersion(t.history, index)
+	pending, err := t.planVersion(index)
 	if err != nil || isDryRun {
 		return cmp.Or(err, errMissing)
 	}
@@ -252,11 +263,12 @@ func (t *keyTransfer) mergeAttributes(version object.SourceVersion, stored *obje
 	hasOtherChecksum := source.Checksum.Algorithm == stored.Checksum.Algorithm && !bytes.Equal(source.Checksum.Digest, stored.Checksum.Digest)
 	switch {
 	case err != nil:
+	case comparison.TagConflict != nil:
+		err = comparison.TagConflict
 	// The copy of a version that a client has written here also stores the default headers of a response.
 	case hasOtherChecksum || stored.Source != nil && !slices.Equal(stored.Headers, expected.Headers):
 		err = fmt.Errorf("%w: checksum=%v headers=%v", errDifferent, source.Checksum, expected.Headers)
-	// The comparison before a failback lists the tags that the primary will replace at the other site.
-	case isDryRun && (comparison.LacksChange || comparison.KeepsTags && t.bucket.Import.Link != nil):
+	case isDryRun && comparison.LacksChange:
 		err = fmt.Errorf("%w: tags=%v lock=%+v", errDifferent, expected.Tags, expected.Lock)
 	case comparison.KeepsLock:
 		err = fmt.Errorf("%w: lock=%+v is weaker than the one here", errDifferent, expected.Lock)

@@ -123,14 +123,14 @@ func (s *Sender) DeliverEvents(m *catalog.Map, events []event.Event) error {
 		outcome = s.confirmKeys(keys)
 	} else {
 		outcome, err = s.sendKeys(m, keys)
-		if err == nil && bucket.Import.IsOpen() {
-			err = sched.TryEach(s.Runtime, len(keys), maxChangedKeyConcurrency, func(index int) error {
-				if name := keys[index].Name; !outcome.isIncomplete[name] {
-					return s.Objects.AcknowledgeHistory(catalog.MakeObjectKey(s.Bucket, name), bucket.Import.Link, histories[index])
-				}
-				return nil
-			})
-		}
+	}
+	if err == nil && bucket.Import.IsOpen() {
+		err = sched.TryEach(s.Runtime, len(keys), maxChangedKeyConcurrency, func(index int) error {
+			if name := keys[index].Name; !outcome.isIncomplete[name] {
+				return s.Objects.AcknowledgeHistory(catalog.MakeObjectKey(s.Bucket, name), bucket.Import.Link, histories[index])
+			}
+			return nil
+		})
 	}
 	deferral := &stream.DeferredError{Events: outcome.selectRemainingEvents(events), Causes: outcome.causes}
 	switch {

@@ -114,6 +114,8 @@ type GetOutput struct {
 	Expiration *lifecycle.Expiration
 	// ReplicationStatus is S3's x-amz-replication-status, or empty.
 	ReplicationStatus string
+	// HasConfirmedTags means that the bucket is replicated, and that the other site has confirmed each change of the tags here.
+	HasConfirmedTags bool
 	// LockTime is the time against which the retention is checked now. It is zero without one.
 	LockTime time.Time
 	// Body is nil for Head and if IsNotModified. Otherwise the caller closes it.

@@ -183,6 +183,7 @@ func (h *objectRequest) findVersion(id VersionID, withBlob bool) (*machine.Descr
 	if link := h.configuration.Link; link != nil {
 		value.DropVoidMark(link)
 		h.replicationStatus = value.GetReplicationStatus(link, &versions[index])
+		h.hasConfirmedTags = !value.MayHaveUnconfirmedTags(link, &versions[index])
 	}
 	return &versions[index], copies, machine.CheckReadable(&versions[index], s)
 }
@@ -206,6 +207,7 @@ func (h *objectRequest) makeGetOutput(version *machine.Descriptor, input *GetInp
 		output.Lock = output.Lock.Resolve(output.LockTime)
 	}
 	output.Expiration, output.ReplicationStatus = h.findExpiration(version), h.replicationStatus
+	output.HasConfirmedTags = h.hasConfirmedTags
 	switch {
 	case input.PartNumber != 0:
 		err = h.selectPart(version, input.PartNumber, &output)

@@ -29,6 +29,8 @@ type SourceContents struct {
 	Attributes Attributes
 	// LockTime is the time against which the store has just checked the retention, or zero if it is unknown.
 	LockTime time.Time
+	// HasConfirmedTags means that the store is the other site of a link, and that this site has received each change of the tags there.
+	HasConfirmedTags bool
 	// Checksum is zero if the store has none.
 	Checksum checksum.Value
 	// PartSizes is nil for a version that is stored as one blob. Otherwise its sum is the size of the version.
@@ -198,8 +200,8 @@ type PendingVersion struct {
 	listed     SourceVersion
 	// condition lacks the Run and the Sequence.
 	condition machine.ImportCondition
-	// trashed is positionGap.trashed.
-	trashed *machine.Descriptor
+	// editedCopy, unless it is nil, is a copy in the trash with whose tags the version returns.
+	editedCopy *machine.Descriptor
 }
 
 // PutVersion stores pending after it has verified the size, the ETag and the checksum. contents is nil for a delete marker.
@@ -211,9 +213,11 @@ func (k *KeyImport) PutVersion(pending PendingVersion, contents *SourceContents)
 		put.Version.Attributes = contents.Attributes
 		put.Version.Attributes.Source = source
 		put.Version.Attributes.Lock, err = k.convertLock(&put.Version, contents)
-		tags, expiryErr := k.checkUndoneExpiry(&pending, contents.Attributes.Tags)
-		put.Version.Attributes.Tags = tags
-		err = cmp.Or(err, expiryErr, k.checkEncryption(contents.RequiredEncryption), put.Version.Attributes.Validate())
+		if pending.editedCopy != nil {
+			put.Version.Attributes.Tags = pending.editedCopy.Attributes.Tags
+			source.IsEdited, source.EditedFields = true, machine.EditedTags
+		}
+		err = cmp.Or(err, k.checkEncryption(contents.RequiredEncryption), put.Version.Attributes.Validate())
 	}
 	switch {
 	case err != nil:

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"slices"
 
 	"ringstore/internal/domain/object/machine"
@@ -32,32 +33,29 @@ func newSecondRetentionError() error {
 	return machine.NewError(CodeImportConflict, "the version needs two retentions, and so cluster_version=%d", rpc.GateLockMerge)
 }
 
-// makeMerge returns the edit that merges source into stored, and its result.
-func (k *KeyImport) makeMerge(stored *machine.Descriptor, source *SourceContents) (edit *machine.EditCommand, merged Attributes, _ error) {
+// makeMerge returns the edit that merges source into stored, its result, and the conflict of tags that it leaves.
+func (k *KeyImport) makeMerge(stored *machine.Descriptor, source *SourceContents) (edit *machine.EditCommand, merged Attributes, conflict, _ error) {
 	lock, err := k.convertLock(stored, source)
 	edit = &machine.EditCommand{
 		Selector: stored.MakeSelector(), Attributes: Attributes{Tags: source.Attributes.Tags, Lock: lock}, Import: new(k.condition),
 		Merge: machine.MergeAtImport,
 	}
 	if link := k.request.configuration.Link; link != nil && link.IsPrimary {
-		edit.Merge = machine.MergeUneditedAtPrimary
-		if k.value.MayHaveUnconfirmedTags(link, stored) {
-			edit.Merge = machine.MergeAtPrimary
-		}
+		edit.Merge, conflict = k.selectPrimaryMerge(stored, source)
 	} else if link != nil {
 		edit.Merge = machine.MergeAtReplica
 	}
 	merged = stored.Attributes
 	edit.ApplyTo(&merged)
-	return edit, merged, err
+	return edit, merged, conflict, err
 }
 
 // AttributeComparison relates the tags and the lock of a version to those at its source.
 type AttributeComparison struct {
 	// LacksChange means that UpdateVersion would change what clients see, and NeedsUpdate that it would change anything.
 	LacksChange, NeedsUpdate bool
-	// KeepsTags means that the tags differ after UpdateVersion, because a client has changed them here.
-	KeepsTags bool
+	// TagConflict is the CodeImportConflict with which UpdateVersion would end, or nil.
+	TagConflict error
 	// KeepsLock means that the lock is stronger after UpdateVersion, although it should follow the source.
 	KeepsLock bool
 }
@@ -65,23 +63,24 @@ type AttributeComparison struct {
 // CompareAttributes takes a version that the key holds.
 func (k *KeyImport) CompareAttributes(version SourceVersion, source *SourceContents) (c AttributeComparison, _ error) {
 	stored := k.findDescriptor(version)
-	edit, merged, err := k.makeMerge(stored, source)
+	edit, merged, conflict, err := k.makeMerge(stored, source)
 	before, now := stored.Attributes.Lock, k.request.readClock().GetLockTime(stored)
 	if source.LockTime.After(now) {
 		now = source.LockTime
 	}
 	c.LacksChange = !HasEqualTags(merged.Tags, stored.Attributes.Tags) || merged.Lock.Resolve(now) != before.Resolve(now)
 	c.NeedsUpdate = c.LacksChange || int64(merged.Lock.ClockOffset) > int64(before.ClockOffset)+clockOffsetTolerance
-	c.KeepsTags = !HasEqualTags(merged.Tags, source.Attributes.Tags)
+	c.TagConflict = conflict
 	followsLock := edit.Merge == machine.MergeAtReplica || edit.Merge == machine.MergeAtImport && !merged.Source.HasEdited(machine.EditedLock)
 	c.KeepsLock = followsLock && !merged.Lock.HasSameProtection(source.Attributes.Lock, now)
 	return c, err
 }
 
 // UpdateVersion merges the tags and the lock of source into version, which the key holds. machine.MergeMode has the rules.
+// It returns a conflict of the tags after it has merged the lock.
 func (k *KeyImport) UpdateVersion(version SourceVersion, source *SourceContents) error {
 	stored := k.findDescriptor(version)
-	edit, merged, err := k.makeMerge(stored, source)
+	edit, merged, conflict, err := k.makeMerge(stored, source)
 	if err == nil {
 		err = edit.Attributes.Validate()
 	}
@@ -100,5 +99,5 @@ func (k *KeyImport) UpdateVersion(version SourceVersion, source *SourceContents)
 	if err == nil {
 		k.condition.Sequence++
 	}
-	return err
+	return cmp.Or(err, conflict)
 }

@@ -22,6 +22,11 @@ const (
 // its neighbors in history, and below every write of a client here that history does not list before it. Dates decide neither.
 // The error anticipates a refusal of PutVersion, so that no bytes are transferred in vain.
 func (k *KeyImport) PlanVersion(history []SourceVersion, index int) (PendingVersion, error) {
+	return k.PlanVersionWithMetadata(history, index, nil)
+}
+
+// PlanVersionWithMetadata replaces PlanVersion if NeedsSourceTags. source is the metadata of history[index] at the other site.
+func (k *KeyImport) PlanVersionWithMetadata(history []SourceVersion, index int, source *SourceContents) (PendingVersion, error) {
 	pending := PendingVersion{descriptor: history[index].MakeDescriptor(), listed: history[index]}
 	version, h := &pending.descriptor, &k.request
 	version.Attributes.Source.IsReplica = h.configuration.Link != nil
@@ -38,9 +43,14 @@ func (k *KeyImport) PlanVersion(history []SourceVersion, index int) (PendingVers
 		return pending, err
 	}
 	if gap.trashed != nil {
-		pending.condition.TrashedTimestamp, pending.trashed = gap.trashed.Timestamp, gap.trashed
+		pending.condition.TrashedTimestamp = gap.trashed.Timestamp
 	}
-	pending.condition.UndoesExpiry = hasExpired && (h.bucket.Import.IsReplica() || k.isExpiryInvalid(history, index, gap))
+	pending.condition.UndoesExpiry = hasExpired && h.bucket.Import.IsReplica()
+	if link := h.configuration.Link; hasExpired && link != nil && link.IsPrimary {
+		if err := k.planExpiredVersion(&pending, history, index, gap, source); err != nil {
+			return pending, err
+		}
+	}
 	positionErr := k.assignPosition(version, gap, len(history)-index)
 	err = k.value.CheckImport(version, pending.condition.UndoesExpiry)
 	switch {
@@ -158,48 +168,6 @@ func (k *KeyImport) hasExpiredUnreplicatedWrite(older []SourceVersion) bool {
 	return slices.ContainsFunc(k.value.ListExpiredWrites(), func(write machine.ExpiredWrite) bool {
 		return write.IsLocal && k.imported[write.Digest] == nil && k.isUnreplicated(write.Timestamp, write.Digest, older)
 	})
-}
-
-// isExpiryInvalid reports whether history[index], which this primary has expired, is the current version once the deletions of the
-// other site have arrived, and is not due as that.
-func (k *KeyImport) isExpiryInvalid(history []SourceVersion, index int, gap positionGap) bool {
-	isWrite := func(version SourceVersion) bool { return !version.IsExpiry }
-	h := &k.request
-	if h.configuration.Link == nil || slices.ContainsFunc(history[index+1:], isWrite) || gap.hasUnreplicatedWrite ||
-		k.hasExpiredUnreplicatedWrite(history[:index]) {
-		return false
-	}
-	tags := k.selectReturningTags(gap.trashed, nil)
-	return !k.isDueAsCurrent(history[index], tags, len(history) == 1)
-}
-
-// selectReturningTags returns the tags that a merge at this primary would give an expired version. trashed is its copy, or nil.
-func (k *KeyImport) selectReturningTags(trashed *machine.Descriptor, sourceTags []Tag) []Tag {
-	if trashed != nil && trashed.Attributes.Source.HasEdited(machine.EditedTags) && k.value.MayHaveUnconfirmedTags(k.request.configuration.Link, trashed) {
-		return trashed.Attributes.Tags
-	}
-	return sourceTags
-}
-
-func (k *KeyImport) isDueAsCurrent(listed SourceVersion, tags []Tag, isOnlyVersion bool) bool {
-	h, version := &k.request, listed.MakeDescriptor()
-	version.Size, version.Attributes.Tags = listed.Size, tags
-	return h.readClock().CheckVersionAge(h.configuration.StoredLifecycle, version.MakeLifecycleVersion(h.key.Name(), 0, isOnlyVersion)).IsDue
-}
-
-// checkUndoneExpiry completes isExpiryInvalid with sourceTags, which no listing shows. It returns the tags to store.
-func (k *KeyImport) checkUndoneExpiry(pending *PendingVersion, sourceTags []Tag) ([]Tag, error) {
-	if !pending.condition.UndoesExpiry || k.request.bucket.Import.IsReplica() {
-		return sourceTags, nil
-	}
-	tags := k.selectReturningTags(pending.trashed, sourceTags)
-	switch {
-	case k.isDueAsCurrent(pending.listed, tags, false):
-		return nil, machine.NewError(CodeImportDeleted, "a lifecycle rule has removed the version, and it is still due")
-	case pending.trashed == nil && k.value.MayHaveUnconfirmedTags(k.request.configuration.Link, &pending.descriptor):
-		return nil, machine.NewError(CodeImportConflict, "a lifecycle rule has removed the version here, maybe for tags that the other site lacks")
-	}
-	return tags, nil
 }
 
 // assignPosition gives version a Timestamp in gap. remainingCount counts it and the newer versions of the source.

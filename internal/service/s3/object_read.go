@@ -131,6 +131,7 @@ func (h readHandler) setObjectHeaders(output *object.GetOutput, partNumber int) 
 		h.response.setHeader(storageClassHeader, output.StorageClass.String())
 	}
 	h.setLockHeaders(output)
+	h.setConfirmedTagsHeader(output)
 	h.setOpaqueETagHeader(&output.Attributes)
 	h.setCompleteAttributesHeader(&output.Attributes)
 	h.response.setEncryptionHeaders(output.Envelope.Describe())

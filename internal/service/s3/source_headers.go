@@ -14,6 +14,8 @@ const (
 	GovernanceUntilHeader = "x-ringstore-governance-until"
 	// DeletedAtHeader is object.Error.DeletedAt.
 	DeletedAtHeader = "x-ringstore-deleted-at"
+	// ConfirmedTagsHeader is "true" if object.GetOutput.HasConfirmedTags is.
+	ConfirmedTagsHeader = "x-ringstore-confirmed-tags"
 	// OpaqueETagHeader is "true" if the ETag is that of another store, and may be no MD5.
 	OpaqueETagHeader = "x-ringstore-opaque-etag"
 )
@@ -29,5 +31,11 @@ func (h readHandler) setRetentionDetails(output *object.GetOutput) {
 func (h readHandler) setOpaqueETagHeader(version *object.Attributes) {
 	if version.Source != nil && version.Source.ETag != "" {
 		h.response.setHeader(OpaqueETagHeader, "true")
+	}
+}
+
+func (h readHandler) setConfirmedTagsHeader(output *object.GetOutput) {
+	if output.HasConfirmedTags {
+		h.response.setHeader(ConfirmedTagsHeader, "true")
 	}
 }

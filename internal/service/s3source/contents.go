@@ -252,6 +252,7 @@ func (s *Source) parseMetadata(name string, version object.SourceVersion, header
 		contents.IsETagOpaque = contents.IsETagOpaque || mode != string(types.ServerSideEncryptionAes256) || headers.Get("server") == "MinIO"
 		contents.RequiredEncryption = s.selectRequiredEncryption(mode)
 	}
+	contents.HasConfirmedTags = headers.Get(gateway.ConfirmedTagsHeader) == "true"
 	attributes := &contents.Attributes
 	attributes.Headers, attributes.StorageClass = gateway.SelectStoredHeaders(headers), lifecycle.ParseStorageClass(headers.Get("x-amz-storage-class"))
 	isComplete, tagCount := headers.Get(gateway.CompleteAttributesHeader) == "true", headers.Get("x-amz-tagging-count")

@@ -15,7 +15,7 @@ const (
 	MergeAtReplica MergeMode = iota + 1
 	// MergeAtImport takes each of those unless a client has changed it here. A legal hold that is ON is always taken.
 	MergeAtImport
-	// MergeAtPrimary is like MergeAtImport, but releases no legal hold.
+	// MergeAtPrimary keeps the tags, and releases no legal hold.
 	MergeAtPrimary
 	// MergeUneditedAtPrimary also takes the tags, for a version of which the other site has confirmed every edit of them.
 	MergeUneditedAtPrimary
@@ -50,7 +50,7 @@ func (s *Source) recordClientEdit(fields EditedFields) *Source {
 // mergeInto applies e, which has a MergeMode.
 func (e *EditCommand) mergeInto(attributes *Attributes) {
 	isReplica, source := e.Merge == MergeAtReplica, e.Attributes.Lock
-	if isReplica || e.Merge == MergeUneditedAtPrimary || !attributes.Source.HasEdited(EditedTags) {
+	if isReplica || e.Merge == MergeUneditedAtPrimary || e.Merge == MergeAtImport && !attributes.Source.HasEdited(EditedTags) {
 		attributes.Tags = e.Attributes.Tags
 	}
 	lock := &attributes.Lock

@@ -38,6 +38,11 @@ func (mark *ImportMark) hasDeleted(digest uint64) bool {
 	return slices.ContainsFunc(mark.Removed, func(removed removedSource) bool { return removed.Digest == digest && removed.Expiry == 0 })
 }
 
+// HasOnlyLocalExpiry reports whether the version with digest is gone only because a rule of this site has removed it.
+func (v *Value) HasOnlyLocalExpiry(digest uint64) bool {
+	return v.HasRemovedDigest(digest) && !v.ImportMark.hasDeleted(digest)
+}
+
 // HasOnlyMirroredExpiry reports whether the version with digest is gone only because the other site has expired it.
 func (v *Value) HasOnlyMirroredExpiry(digest uint64) bool {
 	return v.HasRemovedDigest(digest) && !slices.ContainsFunc(v.ImportMark.Removed, func(removed removedSource) bool {

@@ -45,7 +45,13 @@ func (mark *ImportMark) acknowledgeEdits(editCount uint64) {
 	}
 }
 
-// MayHaveUnconfirmedTags is true under a link from before rpc.GateSiteHistories, whose earlier edits no mark lists. link may be nil.
+// MayHaveUnconfirmedTags reports whether a client here may have given version, which v holds, tags that the other site lacks.
 func (v *Value) MayHaveUnconfirmedTags(link *catalog.Link, version *Descriptor) bool {
+	return version.Attributes.Source.HasEdited(EditedTags) && v.MayHaveUnconfirmedTagEdit(link, version)
+}
+
+// MayHaveUnconfirmedTagEdit uses only the identity of version. It is true under a link from before rpc.GateSiteHistories, whose
+// earlier edits no mark lists. link may be nil.
+func (v *Value) MayHaveUnconfirmedTagEdit(link *catalog.Link, version *Descriptor) bool {
 	return getMarkID(link) == 0 || v.ImportMark != nil && HasPendingEdit(selectTagEdits(v.ImportMark.PendingEdits), version)
 }

@@ -1,0 +1,86 @@
+package object
+
+import (
+	"cmp"
+	"slices"
+
+	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/domain/object/machine"
+)
+
+// A primary takes the tags of the other site only if the records prove that neither a client nor a rule has acted on its own since
+// the sites diverged. It keeps its own if the other site has no unconfirmed change. Any other difference is one of these conflicts.
+var (
+	errConcurrentTagEdits = machine.NewError(CodeImportConflict, "both sites may have changed the tags of the version: make them equal")
+	errExpiryByOtherTags  = machine.NewError(CodeImportConflict,
+		"the primary has expired the version, and the sites may differ in its tags: delete the expiry's marker, or copy the version")
+)
+
+// mayExpireByTags is also true without rules, because those of an earlier expiry are then unknown.
+func (k *KeyImport) mayExpireByTags() bool {
+	rules := k.request.configuration.StoredLifecycle
+	return rules == nil || slices.ContainsFunc(rules.Rules, func(rule lifecycle.Rule) bool { return len(rule.Filter.Tags) > 0 })
+}
+
+// isHiddenByUnreplicatedExpiry reports whether a rule of this primary has added a marker above stored, which the other site may lack.
+func (k *KeyImport) isHiddenByUnreplicatedExpiry(stored *machine.Descriptor) bool {
+	index := k.searchVersions(stored.Timestamp + 1)
+	if index == len(k.versions) {
+		return false
+	}
+	marker := k.versions[index]
+	return marker.IsExpiryMarker() && marker.Attributes.Source == nil && k.isUnreplicated(marker.Timestamp, marker.ComputeSourceDigest(), nil)
+}
+
+// selectPrimaryMerge applies to a version that this primary holds. With a conflict, the mode keeps its tags and still merges the locks.
+func (k *KeyImport) selectPrimaryMerge(stored *machine.Descriptor, source *SourceContents) (_ machine.MergeMode, conflict error) {
+	isEditedHere := k.value.MayHaveUnconfirmedTags(k.request.configuration.Link, stored)
+	switch {
+	case HasEqualTags(stored.Attributes.Tags, source.Attributes.Tags), isEditedHere && source.HasConfirmedTags:
+		return machine.MergeAtPrimary, nil
+	case isEditedHere:
+		return machine.MergeAtPrimary, errConcurrentTagEdits
+	case k.isHiddenByUnreplicatedExpiry(stored) && k.mayExpireByTags():
+		return machine.MergeAtPrimary, errExpiryByOtherTags
+	}
+	return machine.MergeUneditedAtPrimary, nil
+}
+
+// NeedsSourceTags reports whether this primary has expired version, so that its plan needs the tags at the other site.
+func (k *KeyImport) NeedsSourceTags(version SourceVersion) bool {
+	link := k.request.configuration.Link
+	return link != nil && link.IsPrimary && !version.IsDeleteMarker && k.value.HasOnlyLocalExpiry(new(version.MakeDescriptor()).ComputeSourceDigest())
+}
+
+// planExpiredVersion decides whether history[index], which this primary has expired, returns as pending. It does if it is the current
+// version once the deletions of the other site have arrived, and is not due as that. source is nil for a delete marker.
+func (k *KeyImport) planExpiredVersion(pending *PendingVersion, history []SourceVersion, index int, gap positionGap, source *SourceContents) error {
+	var tags []Tag
+	var areTagsUnknown, isEditedThere bool
+	if source != nil {
+		tags = source.Attributes.Tags
+		// A descriptor without a Source may have any edit.
+		own := cmp.Or(gap.trashed, &machine.Descriptor{})
+		isEditedHere := own.Attributes.Source.HasEdited(machine.EditedTags) &&
+			k.value.MayHaveUnconfirmedTagEdit(k.request.configuration.Link, &pending.descriptor)
+		isEditedThere = !source.HasConfirmedTags && (gap.trashed == nil || !HasEqualTags(own.Attributes.Tags, tags))
+		areTagsUnknown = isEditedHere && (gap.trashed == nil || isEditedThere)
+		if isEditedHere && !areTagsUnknown {
+			tags, pending.editedCopy = own.Attributes.Tags, own
+		}
+	}
+	isWrite := func(version SourceVersion) bool { return !version.IsExpiry }
+	isCurrent := !slices.ContainsFunc(history[index+1:], isWrite) && !gap.hasUnreplicatedWrite && !k.hasExpiredUnreplicatedWrite(history[:index])
+	isReturning := isCurrent && !k.isDueAsCurrent(history[index], tags, len(history) == 1)
+	if isReturning && areTagsUnknown || !isReturning && isEditedThere && k.mayExpireByTags() {
+		return errExpiryByOtherTags
+	}
+	pending.condition.UndoesExpiry = isReturning
+	return nil
+}
+
+func (k *KeyImport) isDueAsCurrent(listed SourceVersion, tags []Tag, isOnlyVersion bool) bool {
+	h, version := &k.request, listed.MakeDescriptor()
+	version.Size, version.Attributes.Tags = listed.Size, tags
+	return h.readClock().CheckVersionAge(h.configuration.StoredLifecycle, version.MakeLifecycleVersion(h.key.Name(), 0, isOnlyVersion)).IsDue
+}
