@@ -32,7 +32,7 @@ var importGroups = []mutationGroup{
 		{"import-keeps-service-encryption", "domain/object", "checkEncryption", "required == encryption.ModeService", "false"},
 		{"import-keeps-cluster-encryption", "domain/object", "checkEncryption", "!k.hasMasterKey", "false"},
 		{"import-keeps-legal-hold", "domain/object/machine", "mergeInto", " && !attributes.Source.HasEdited(EditedLock)", ""},
-		{"primary-adopts-no-release", "domain/object/machine", "mergeInto", "e.Merge == MergeAtImport && ", ""},
+		{"primary-adopts-no-release", "domain/object/machine", "mergeInto", "isReplica || e.Merge == MergeAtImport && ", "isReplica || "},
 		{"merge-shortens-no-retention", "domain/object/machine", "mergeInto", "max(governance, sourceGovernance)", "sourceGovernance+0*governance"},
 		{"second-retention-protects", "domain/object/machine", "checkRemoval", "l.Resolve(now)", "l"},
 		{"extension-keeps-second-retention", "domain/object/machine", "setRetention", "next.Mode != Compliance", "true"},
