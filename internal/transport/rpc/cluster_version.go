@@ -125,6 +125,9 @@ const (
 	// GateUnawaitedWrites lets a PUT or DELETE overtake, without any tolerance, a write whose client awaits no response.
 	GateUnawaitedWrites = Gate(ClusterVersion5)
 
+	// GateOutageBarrier makes the pages of a listing shard wait for the feeds of all partitions after most of its voters have restarted.
+	GateOutageBarrier = Gate(ClusterVersion5)
+
 	// GateTenantPurgeCancellation lets the cancellation for a tenant end the orders of its buckets, although the tenant has none.
 	GateTenantPurgeCancellation = Gate(ClusterVersion5)
 
