@@ -60,7 +60,7 @@ var removalGroups = []mutationGroup{
 		{"version-removal-permit-is-live", "domain/object/machine", "checkPermit", "now >= permit.ExpiresAt", "false"},
 		{"expiry-is-due", "domain/object/machine", "checkDue", "case !check.IsDue:", "case false:"},
 		{"purge-is-due", "domain/object/machine", "executePurge", "!IsPurgeDue(u.bucket, u.input.ClusterTime)", "false"},
-		{"object-lock", "domain/object/machine", "removeVersion", "u.getClock().CheckLock(target.version, bypassGovernance)", "error(nil)"},
+		{"object-lock", "domain/object/machine", "releaseDescriptor", "u.getClock().CheckLock(version, bypassGovernance)", "error(nil)"},
 		{"version-removal-size", "domain/object/machine", "locateExactVersion", "size < target.version.Size", "size < 0"},
 		{"version-removal-due-time", "domain/object/machine", "checkDue", "u.command.Remove.DueAt > check.DueAt.UnixMilli()", "false"},
 		{"stamp-not-before-cluster-time", "domain/object/machine", "issueTimestamp", "u.projectedTime.UnixMicro(), ", ""},

@@ -26,7 +26,7 @@ var replicationGroups = []mutationGroup{
 		{"locked-mirrored-delete-needs-no-permit", "domain/object", "CheckDeletionLock", "k.FindDeletionTarget(id, deletedAt) == nil", "true"},
 		{"locked-mirrored-delete-is-refunded", "domain/importer", "applyDeletion", "budget.releaseVersion(removal.ByteCount)", ""},
 		{"link-write-needs-access-key", "domain/importer", "Authorize", "m.FindAccessKey(a.request.AccessKeyID) == nil", "false"},
-		{"mirrored-delete-uses-trash", "domain/object/machine", "removeVersion", " && !u.command.isMirrored()", ""},
+		{"mirrored-delete-uses-trash", "domain/object/machine", "releaseDescriptor", " && !u.command.isMirrored()", ""},
 		{"primary-marks-its-deletions", "domain/object/machine", "noteRemovedSource", " || u.configuration.Link != nil", ""},
 		{"sites-have-distinct-timestamps", "domain/object/machine", "issueTimestamp", "u.value.LastTimestamp%2 != link.TimestampParity", "false"},
 		{"import-promotes-newer-versions", "domain/object/machine", "promoteNewerVersions", "!u.value.IsPositionPaged(version)", "true"},

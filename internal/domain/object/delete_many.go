@@ -112,7 +112,10 @@ func (h *objectRequest) planPagedDeletion(value *machine.Value, input *DeleteInp
 		return nil
 	}
 	paged, _, err := h.findPagedVersion(value, s)
-	if err != nil || paged == nil || paged.Version == nil {
+	if err == nil {
+		paged, err = h.addPagedDuplicates(value, s, paged)
+	}
+	if err != nil || paged == nil || paged.Version == nil || len(paged.Duplicates) > 0 {
 		return nil
 	}
 	version := *paged.Version

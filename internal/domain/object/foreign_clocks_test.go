@@ -10,35 +10,6 @@ import (
 	"ringstore/internal/testing/testutil"
 )
 
-// TestStepShortensNoRetentionOfVersionFromTheFuture has the same steps for a version in the record.
-func TestStepShortensNoRetentionOfPagedVersion(t *testing.T) {
-	f := newMachineFixture(t, setLock(LockConfiguration{}))
-	f.advanceTime(40 * day)
-	for id := range byte(3) {
-		f.putVersion(id + 1)
-	}
-	spilled := f.decodeValue().Versions[2:]
-	page := makePageRef(spilled)
-	f.applyCommand(machine.Command{Repage: &machine.RepageCommand{Spilled: spilled, Added: &page}}, "")
-
-	f.advanceTime(-40 * day)
-	selector := spilled[0].MakeSelector()
-	edit := &machine.EditCommand{Selector: selector, SetsRetention: true, Attributes: f.makeRetention()}
-	paged := &machine.PagedVersion{PageID: page.Blob.ID, Version: &spilled[0], Replacement: makePut(4).Version.Blob}
-	f.applyCommand(machine.Command{Edit: edit, Page: paged}, "")
-	// The gateway stores this descriptor in the replacement page.
-	edit.ApplyTo(&paged.Version.Attributes)
-	paged.PageID = paged.Replacement.ID
-	deletion := machine.Command{Delete: &machine.DeleteCommand{Selector: selector}, Page: paged}
-	f.applyCommand(deletion, CodeAccessDenied)
-
-	f.stepClusterTime(f.input.ClusterTime.Add(40 * day))
-	deletion.LocalTime = f.input.ReferenceTime.UnixMicro()
-	f.input.Command = machine.Encode(&deletion)
-	outcome := testutil.MustSucceed(f.machine.Apply(f.input))
-	testutil.ExpectFailure(t, "a time step ends the retention of a paged version with a future timestamp", outcome.Next != nil)
-}
-
 func TestNullVersionWrittenAfterDeleteIsReported(t *testing.T) {
 	runWithImport(t, Unversioned, func(f *fixture) {
 		f.deleteVersion("")

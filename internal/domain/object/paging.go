@@ -2,6 +2,7 @@ package object
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -52,6 +53,9 @@ func (h *objectRequest) retryWithPaging(m *mutation, refusal error) (applied mac
 			conflictBackoff.Sleep(h.runtime, attempt-1)
 		}
 		code := GetCode(refusal)
+		if failure, found := errors.AsType[*machine.Error](refusal); found && failure.ClusterTime != 0 && m.command.Edit != nil {
+			m.command.Edit.CoordinatorTime = failure.ClusterTime
+		}
 		if writesPage := code == machine.CodeNeedsSpill || code == machine.CodeNeedsTrashSpill || m.command.Edit != nil; writesPage && !isLocked {
 			isLocked = lock.Acquire(1, h.runtime.Now().Add(pagingLockTimeout))
 			if !isLocked {
@@ -103,9 +107,9 @@ func (h *objectRequest) findPagedVersion(value *machine.Value, s machine.Selecto
 	}
 	ref := &value.Pages[pageIndex]
 	raw, err = h.readRawPage(*ref)
-	paged = &machine.PagedVersion{PageID: ref.Blob.ID, Index: machine.FindVersionIndex(raw, s)}
-	if paged.Index >= 0 && !ref.IsRemoved(paged.Index) {
-		paged.Version = &raw[paged.Index]
+	paged = &machine.PagedVersion{PageID: ref.Blob.ID, Index: -1}
+	if remaining := listRemainingDescriptors(ref, raw, s); len(remaining) > 0 {
+		paged = &remaining[0]
 	}
 	return paged, raw, err
 }
@@ -131,9 +135,14 @@ func (h *objectRequest) attachPagedVersion(m *mutation, value *machine.Value) er
 		s = m.command.Remove.Selector
 	}
 	paged, raw, err := h.findPagedVersion(value, s)
+	if err == nil && m.command.Edit == nil {
+		paged, err = h.addPagedDuplicates(value, s, paged)
+	}
 	m.command.Page, m.data = paged, nil
 	if err == nil && m.command.Edit != nil && paged != nil && paged.Version != nil {
+		paged.Version = m.command.Edit.StartPagedLock(paged.Version)
 		edited := slices.Clone(raw)
+		edited[paged.Index] = *paged.Version
 		m.command.Edit.ApplyTo(&edited[paged.Index].Attributes)
 		m.data, m.blobRef = machine.Encode(&machine.Page{Versions: edited}), &paged.Replacement
 	}

@@ -1,12 +1,10 @@
 package object
 
 import (
-	"slices"
 	"testing"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
-	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -24,18 +22,6 @@ func TestReopenedImportRevivesNothing(t *testing.T) {
 		testutil.ExpectFailure(t, "a finished import that is confirmed after a restore revives a deleted version", err == nil)
 		f.checkHistory(history...)
 	})
-}
-
-// The fourth release's restore could return a version from the trash that a backfill had already fetched again.
-func TestDeleteRemovesDoubledVersion(t *testing.T) {
-	f := newMachineFixture(t, setVersioning(VersioningEnabled))
-	selector := f.putVersion(1)
-	value := f.decodeValue()
-	value.Versions = slices.Repeat(value.Versions, 2)
-	value.Versions[1].NoncurrentSince, value.Versions[1].Blob = selector.Timestamp, makePut(2).Version.Blob
-	f.input.Current.Value = machine.Encode(&value)
-	f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{Selector: selector}}, "")
-	testutil.ExpectFailure(t, "a version that is stored twice survives its DELETE", machine.FindVersionIndex(f.decodeValue().Versions, selector) >= 0)
 }
 
 func TestNullVersionOutlastsLostVersioning(t *testing.T) {

@@ -174,6 +174,7 @@ func (h *objectRequest) readVersionsBelow(value *machine.Value, upperBound int64
 			for added := len(selected) - len(versions[index:]); added < len(selected) && !withAttributes; added++ {
 				selected[added].Attributes = Attributes{StorageClass: selected[added].Attributes.StorageClass, Source: selected[added].Attributes.Source}
 			}
+			selected = omitDuplicates(selected)
 		}
 	}
 	for _, ref := range value.Pages {
@@ -188,5 +189,6 @@ func (h *objectRequest) readVersionsBelow(value *machine.Value, upperBound int64
 	}
 	selectVersions(value.Versions)
 	machine.SortVersions(selected)
+	selected = omitDuplicates(selected)
 	return selected[:min(len(selected), maxCount)], nil
 }

@@ -39,7 +39,7 @@ func (u *update) locateVersion(s Selector) (location, error) {
 	case pageIndex < 0:
 		return location{}, nil
 	case paged == nil || paged.PageID != u.value.Pages[pageIndex].Blob.ID:
-		return location{}, &Error{Code: CodeNeedsPage}
+		return location{}, u.newNeedsPageError()
 	case paged.Version == nil:
 		return location{}, nil
 	case paged.Version.MakeSelector() != s || !u.value.Pages[pageIndex].hasIndex(paged.Index):
@@ -88,20 +88,31 @@ func (u *update) promoteVersions(isNeeded func(size int) bool) error {
 	return nil
 }
 
-// removeVersion is the only function that drops a version, so no path skips the lock check.
+// releaseDescriptor precedes the removal of any descriptor, so no path skips the lock check.
+func (u *update) releaseDescriptor(version *Descriptor, bypassGovernance bool) error {
+	if err := u.getClock().CheckLock(version, bypassGovernance); err != nil {
+		return err
+	}
+	if u.command.Remove == nil && !u.command.isMirrored() {
+		u.retireBlob(version.Blob)
+		u.retireUpload(version.Upload)
+		u.retireAnchors(&version.Attributes)
+		u.retiresUnlisted = u.retiresUnlisted || version.PartCount > 0
+	} else {
+		u.addToTrash(*version)
+	}
+	return nil
+}
+
+// removeVersion is the only function that drops a version.
 func (u *update) removeVersion(target location, bypassGovernance bool) error {
-	if err := u.getClock().CheckLock(target.version, bypassGovernance); err != nil {
+	if err := u.releaseDescriptor(target.version, bypassGovernance); err != nil {
 		return err
 	}
 	u.noteAffectedVersion(target.version)
 	u.noteRemovedSource(target.version)
-	if u.command.Remove == nil && !u.command.isMirrored() {
-		u.retireBlob(target.version.Blob)
-		u.retireUpload(target.version.Upload)
-		u.retireAnchors(&target.version.Attributes)
-		u.retiresUnlisted = u.retiresUnlisted || target.version.PartCount > 0
-	} else {
-		u.addToTrash(*target.version)
+	if err := u.removeDuplicates(target, bypassGovernance); err != nil {
+		return err
 	}
 	if target.isPaged {
 		u.removeFromPage(target.index, u.command.Page)
@@ -292,11 +303,14 @@ func (u *update) editVersion() error {
 	u.noteAffectedVersion(target.version)
 	u.notePendingEdit(target.version)
 	if target.isPaged {
+		if err := u.checkPagedLockStart(target.version); err != nil {
+			return err
+		}
 		u.retireBlob(u.value.Pages[target.index].Blob)
 		u.value.Pages[target.index].Blob = u.command.Page.Replacement
 	} else {
 		edit.ApplyTo(&target.version.Attributes)
-		if edit.SetsRetention || edit.Merge != 0 {
+		if edit.startsLock() {
 			target.version.startLockBy(u.input.ClusterTime)
 		}
 	}

@@ -78,6 +78,8 @@ type PagedVersion struct {
 	Index   int
 	// Replacement is the page after an edit, with the same indexes.
 	Replacement blob.Ref
+	// Duplicates holds the other paged descriptors of the version that a removal selects. It needs rpc.GateDuplicateVersions.
+	Duplicates []PagedVersion
 }
 
 // Promotion offers the newest versions of the newest page, in order, for a return to the record.
@@ -166,6 +168,8 @@ type EditCommand struct {
 	Merge MergeMode
 	// EditedFields is what a client's edit adds to Source.EditedFields.
 	EditedFields EditedFields
+	// CoordinatorTime is the latest Error.ClusterTime that a refusal of the edit has stated, or 0. Only the issuer reads it.
+	CoordinatorTime int64 `msg:"-"`
 }
 
 // RemoveCommand executes a Removal.

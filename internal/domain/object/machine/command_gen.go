@@ -1618,8 +1618,8 @@ func (z *PagedUpload) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PagedVersion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.PageID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "PageID")
@@ -1639,6 +1639,14 @@ func (z *PagedVersion) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Replacement")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Duplicates)))
+	for za0001 := range z.Duplicates {
+		o, err = z.Duplicates[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Duplicates", za0001)
+			return
+		}
 	}
 	return
 }
@@ -1695,6 +1703,31 @@ func (z *PagedVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Duplicates")
+			return
+		}
+		if zb0002 > z5439c54climitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Duplicates) >= int(zb0002) {
+			z.Duplicates = (z.Duplicates)[:zb0002]
+		} else {
+			z.Duplicates = make([]PagedVersion, zb0002)
+		}
+		for za0001 := range z.Duplicates {
+			bts, err = z.Duplicates[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Duplicates", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1715,7 +1748,10 @@ func (z *PagedVersion) Msgsize() (s int) {
 	} else {
 		s += z.Version.Msgsize()
 	}
-	s += msgp.IntSize + z.Replacement.Msgsize()
+	s += msgp.IntSize + z.Replacement.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Duplicates {
+		s += z.Duplicates[za0001].Msgsize()
+	}
 	return
 }
 

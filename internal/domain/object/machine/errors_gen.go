@@ -37,13 +37,14 @@ func (z Code) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Error) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, string(z.Code))
 	o = msgp.AppendString(o, z.Message)
 	o = msgp.AppendString(o, string(z.DeleteMarker))
 	o = msgp.AppendInt64(o, z.ObjectSize)
 	o = msgp.AppendInt64(o, z.DeleteMarkerCreatedAt)
+	o = msgp.AppendInt64(o, z.ClusterTime)
 	return
 }
 
@@ -104,6 +105,14 @@ func (z *Error) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClusterTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -118,6 +127,6 @@ func (z *Error) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Error) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.Code)) + msgp.StringPrefixSize + len(z.Message) + msgp.StringPrefixSize + len(string(z.DeleteMarker)) + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(string(z.Code)) + msgp.StringPrefixSize + len(z.Message) + msgp.StringPrefixSize + len(string(z.DeleteMarker)) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }

@@ -188,5 +188,5 @@ func SumSizes[T any, P interface {
 }
 
 func SortVersions(versions []Descriptor) {
-	slices.SortFunc(versions, func(a, b Descriptor) int { return cmp.Compare(b.Timestamp, a.Timestamp) })
+	slices.SortStableFunc(versions, func(a, b Descriptor) int { return cmp.Compare(b.Timestamp, a.Timestamp) })
 }
