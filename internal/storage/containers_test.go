@@ -96,9 +96,10 @@ func TestFilesystemWithoutHolesKeepsDeviceOnline(t *testing.T) {
 
 func TestSweepFreesRecordsThatCrashLeft(t *testing.T) {
 	device, filesystem := openWithBlobs(t, "a", "b", "c", "d")
+	// This precedes the first ENOSPC, after which the device refuses new blobs.
+	testutil.RequireNoError(t, device.PrepareBlobs(makePutBatch("uncommitted", makeTestBlob("e"))))
 	setIntercept(filesystem, func(call, _ string) error { return map[string]error{"punch": syscall.ENOSPC}[call] })
-	testutil.RequireNoError(t, errors.Join(deleteBlobWithReserve(device, "b"), deleteBlobWithReserve(device, "d"),
-		device.PrepareBlobs(makePutBatch("uncommitted", makeTestBlob("e"))), device.Close()))
+	testutil.RequireNoError(t, errors.Join(deleteBlobWithReserve(device, "b"), deleteBlobWithReserve(device, "d"), device.Close()))
 	waitForRecordCount(t, filesystem, 5)
 	filesystem = filesystem.clone()
 	device = openDevice(t, buildContainerOptions(filesystem))

@@ -82,7 +82,9 @@ func TestFlippedBitsAreDetected(t *testing.T) {
 
 func TestVerifyIndexFindsCorruptTable(t *testing.T) {
 	filesystem := buildClosedDevice(t)
-	device := openDevice(t, buildFaultOptions(filesystem))
+	options := buildFaultOptions(filesystem)
+	options.tuning.minSegmentBytes = 1 << 20 // A new segment would start a flush, which writes a table during the damage.
+	device := openDevice(t, options)
 	testutil.RequireNoError(t, device.VerifyIndex(selectAll))
 	filesystem.runLocked(func() {
 		filesystem.root.visitFiles("", func(name string, file *inode) {

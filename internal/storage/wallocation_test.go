@@ -156,6 +156,12 @@ func TestCommitsAndSealsDoNotWriteToDiskOfSegments(t *testing.T) {
 	options := buildIndexWALOptions(filesystem, func() bool { return true })
 	options.tuning.walBytes, options.tuning.minSegmentBytes, options.tuning.sealDelay = 1<<20, 1<<20, time.Millisecond
 	device := openDevice(t, options)
+	// The start may have requested a write to the segments, which must end first.
+	testutil.RequireNoError(t, putBlob(device, "first", nil))
+	testutil.RequireNoError(t, waitUntil("the start has ended", func() bool {
+		return device.segments.surveySegments().isIdle && len(device.log.writeBehindSignal) == 0
+	}))
+	testutil.RequireNoError(t, device.log.writeBehind())
 	filesystem.runLocked(func() {
 		filesystem.intercept = func(call, name string) error {
 			if (call == "write" || call == "sync") && strings.HasPrefix(name, testDirectory) {

@@ -19,3 +19,13 @@ The first guess, that compaction had removed the first segment, was wrong: both 
 
 `TestUnreadableUnflushedLogFailsOpen` now requires the failure on a log that is certainly unflushed. The old test accepts a successful Open only
 with the last sequence number and no reported loss, and still checks the contents after restarts.
+
+## Found by repeating each test
+
+A model then repeated every test of `internal/` for 8 s under the race detector, on a loaded machine.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestSweepFreesRecordsThatCrashLeft` | Its injected ENOSPC could precede its last blob, which the device then rightly refused | It prepares that blob first |
+| `TestVerifyIndexFindsCorruptTable` | A new segment started a flush, and the test indexed the empty file of that table | It keeps the segment size of the stored device |
+| `TestCommitsAndSealsDoNotWriteToDiskOfSegments` | A write that the start had requested ran after the test had forbidden writes | It waits for that write |
