@@ -92,7 +92,6 @@ var restoreGroups = []mutationGroup{
 		{"duplicate-leaves-record", "domain/object/machine", "removeDuplicates", "duplicate.IsSameVersion(version)", "false"},
 		{"duplicate-leaves-page", "domain/object/machine", "removePagedDuplicates", "u.removeFromPage(pageIndex, &duplicate)", ""},
 		{"duplicate-is-searched-below-promotion", "domain/object/machine", "MayHoldDescriptor", "r.Newest+1", "r.Newest"},
-		{"duplicate-prevents-batch", "domain/object", "planPagedDeletion", " || len(paged.Duplicates) > 0", ""},
 		{"paged-lock-start-is-checked", "domain/object/machine", "editVersion", "u.checkPagedLockStart(target.version)", "error(nil)"},
 		{"paged-lock-start-is-stored", "domain/object", "attachPagedVersion", "edited[paged.Index] = *paged.Version", ""},
 	}},

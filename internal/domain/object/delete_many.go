@@ -115,7 +115,7 @@ func (h *objectRequest) planPagedDeletion(value *machine.Value, input *DeleteInp
 	if err == nil {
 		paged, err = h.addPagedDuplicates(value, s, paged)
 	}
-	if err != nil || paged == nil || paged.Version == nil || len(paged.Duplicates) > 0 {
+	if err != nil || paged == nil || paged.Version == nil {
 		return nil
 	}
 	version := *paged.Version
