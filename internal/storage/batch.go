@@ -140,6 +140,8 @@ type queuedBatch struct {
 	// isSeal asks for a frame even without operations. Such a frame proves to recovery that the
 	// frame before it was durable, so that damage to that one is not mistaken for a torn write.
 	isSeal bool
+	// hasLabels means that dataBytes and size include the labels of the blobs.
+	hasLabels bool
 }
 
 func measureBatch(operations []Operation, done func(error)) queuedBatch {

@@ -71,6 +71,7 @@ func (c *committer) commit(batch *Batch, priority Priority, done func(error)) er
 	if err := validateBatch(&queued); err != nil {
 		return err
 	}
+	c.addLabelBytes(&queued)
 	if batch.UsesReserve {
 		queued.share = reserveShare
 		if batch.RestoresReads {
@@ -88,6 +89,7 @@ func (c *committer) commitInternal(operations []Operation, priority Priority) er
 	result := make(chan error, 1)
 	queued := measureBatch(operations, func(err error) { result <- err })
 	queued.share, queued.isInternal, queued.priority = reserveShare, true, priority
+	c.addLabelBytes(&queued)
 	if err := c.admitBatch(queued); err != nil {
 		return err
 	}
@@ -382,9 +384,15 @@ func (c *committer) writeGroup(group []queuedBatch, buffer *frameBuffer, header 
 			if prepared := operation.getPreparedAddress(); prepared != nil {
 				address = *prepared
 			} else if hasLocation(operation.Kind) {
+				labelBytes := 0
+				if batch.hasLabels {
+					labelBytes = c.writeSegmentLabel(frame, dataOffset, operation)
+				}
+				dataOffset += labelBytes
 				address = c.locateLoggedBlob(dataOffset, len(operation.Blob.Data))
+				address.loggedHeaderBytes = uint32(labelBytes)
 				if operation.Kind == operationRelocateBlob && address.isInSegment() {
-					address.loggedHeaderBytes = uint32(len(operation.Value) - locationBytes)
+					address.loggedHeaderBytes += uint32(len(operation.Value) - locationBytes)
 				}
 				dataOffset += copy(frame[dataOffset:], operation.Blob.Data)
 			}

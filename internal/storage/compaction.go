@@ -210,7 +210,7 @@ func (c *compactor) relocateBlob(key, entry []byte) error {
 		c.relocations = append(c.relocations, Operation{
 			Kind: operationRelocateBlob, Key: bytes.Clone(key), Value: bytes.Clone(value), Blob: PreparedBlob{Data: data},
 		})
-		address.loggedHeaderBytes = uint32(len(value) - locationBytes)
+		address.loggedHeaderBytes = uint32(len(value) - locationBytes + c.getSegmentLabelBytes(&c.relocations[len(c.relocations)-1]))
 		c.relocationBytes += int(getLiveBytes(key, address))
 	default:
 		c.suspects.addKey(key)

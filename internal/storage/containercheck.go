@@ -19,18 +19,44 @@ const holeSequenceName = "hole-sequence"
 // minLostHoleBytes exceeds any hole that a sparse copy can make in an intact blob, in which package blob puts a checksum after each 64 KiB.
 const minLostHoleBytes = 68 << 10
 
-// readHoleSequence returns the highest possible value if the file is missing or damaged.
-func (t *containerTable) readHoleSequence() uint64 {
+// The fields of that file. Each is a number and its checksum.
+const (
+	holeSequenceOffset = 0
+	// maxContainerIDOffset has an ID that is at least that of every removed container. An old index lacks the IDs of later containers,
+	// and would give them to new ones, which the original index would then take for its own.
+	maxContainerIDOffset = 16
+)
+
+// readHoleField returns defaultValue if the file is missing, or the field at offset is damaged.
+func (t *containerTable) readHoleField(offset int64, defaultValue uint64) uint64 {
 	file, err := t.fs.Open(t.paths.getPath(holeSequenceName))
 	if err != nil {
-		return math.MaxUint64
+		return defaultValue
 	}
 	defer file.Close()
 	var encoded [16]byte
-	if _, err := file.ReadAt(encoded[:], 0); err != nil || byteOrder.Uint64(encoded[8:]) != xxh3.HashSeed(encoded[:8], t.salt) {
-		return math.MaxUint64
+	if _, err := file.ReadAt(encoded[:], offset); err != nil || byteOrder.Uint64(encoded[8:]) != xxh3.HashSeed(encoded[:8], t.salt) {
+		return defaultValue
 	}
 	return byteOrder.Uint64(encoded[:])
+}
+
+// readHoleSequence returns the highest possible value if the file is missing or damaged.
+func (t *containerTable) readHoleSequence() uint64 {
+	return t.readHoleField(holeSequenceOffset, math.MaxUint64)
+}
+
+func (t *containerTable) encodeHoleField(value uint64) []byte {
+	encoded := byteOrder.AppendUint64(nil, value)
+	return byteOrder.AppendUint64(encoded, xxh3.HashSeed(encoded, t.salt))
+}
+
+// retireContainerID precedes the removal of a container. It keeps every index of the device from issuing containerID again.
+func (t *containerTable) retireContainerID(containerID uint64) error {
+	if containerID <= t.storedMaxID.Load() || !t.space.hasSeparateIndex() {
+		return nil
+	}
+	return t.advanceHoleSequence()
 }
 
 // advanceHoleSequence durably sets the hole sequence to that of the last visible batch. It overwrites, and so needs no free space.
@@ -39,17 +65,24 @@ func (t *containerTable) advanceHoleSequence() error {
 	defer t.holeSequenceMutex.Unlock()
 	// The entries of a frame become visible before its sequence.
 	t.index.applyMutex.Lock()
-	encoded := byteOrder.AppendUint64(nil, t.index.sequence.Load())
+	sequence := t.index.sequence.Load()
 	t.index.applyMutex.Unlock()
+	t.mutex.Lock()
+	maxID := t.maxID
+	t.mutex.Unlock()
 	file, err := t.fs.OpenReadWrite(t.paths.getPath(holeSequenceName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	// The kernel would read the block before a shorter write, which fails if its sector is bad.
 	block := make([]byte, directio.BlockBytes)
-	copy(block, byteOrder.AppendUint64(encoded, xxh3.HashSeed(encoded, t.salt)))
+	copy(block[holeSequenceOffset:], t.encodeHoleField(sequence))
+	copy(block[maxContainerIDOffset:], t.encodeHoleField(maxID))
 	if _, err = file.WriteAt(block, 0); err == nil {
 		err = wrapSyncError(file.SyncData(), t.paths.getPath(holeSequenceName))
+	}
+	if err == nil {
+		t.storedMaxID.Store(maxID)
 	}
 	return errors.Join(err, file.Close())
 }

@@ -109,6 +109,9 @@ func (t *containerTable) postponeReclamation(task reclamation) {
 func (t *containerTable) reclaimSpace(task reclamation) error {
 	name := makeContainerName(task.containerID)
 	if task.isRemovable {
+		if err := t.retireContainerID(task.containerID); err != nil {
+			return err
+		}
 		if err := t.handles.removeFile(name); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -35,6 +36,8 @@ type containerTable struct {
 	reclaimSignal chan struct{}
 	// holeSequenceMutex orders the writes of the hole sequence. It is taken before index.applyMutex.
 	holeSequenceMutex sync.Mutex
+	// storedMaxID is the durable value at maxContainerIDOffset.
+	storedMaxID atomic.Uint64
 
 	mutex      sync.Mutex
 	containers map[uint64]*container
@@ -62,10 +65,13 @@ func (t *containerTable) load() error {
 	if err != nil {
 		return err
 	}
+	// The value may exist only in a cache, so it does not count as storedMaxID.
+	removedID := t.readHoleField(maxContainerIDOffset, 0)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.maxID = removedID
 	if maxID != nil {
-		t.maxID = byteOrder.Uint64(maxID)
+		t.maxID = max(removedID, byteOrder.Uint64(maxID))
 	}
 	for _, containerID := range containerIDs {
 		t.getContainerLocked(containerID)

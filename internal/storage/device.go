@@ -58,7 +58,7 @@ func newDevice(e *environment) *Device {
 	d.space = &spaceAccount{
 		environment: e, segments: d.segments, fullSignal: make(chan struct{}, 1),
 		reserve:  reserveFile{environment: e, path: e.paths.getPath(reserveName)},
-		headroom: reserveFile{environment: e, path: e.fs.PathJoin(e.options.IndexDirectory, headroomName)},
+		headroom: reserveFile{environment: e, path: e.fs.PathJoin(e.paths.getIndexPath(), headroomName)},
 	}
 	d.handles = &handleCache{environment: e}
 	d.index = &index{environment: e, space: d.space, segments: d.segments}

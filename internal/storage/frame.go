@@ -72,7 +72,7 @@ type location struct {
 	offset, size uint32
 	// runOffset is the start of the blob's run in its container. It is encoded as the upper half of the ID.
 	runOffset uint32
-	// loggedHeaderBytes is the size of the header that the relocation to a segment has logged. It is encoded like runOffset.
+	// loggedHeaderBytes counts the label of a blob in a segment, and the header that its relocation has logged. It is encoded like runOffset.
 	loggedHeaderBytes uint32
 }
 

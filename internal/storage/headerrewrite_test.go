@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -62,33 +63,52 @@ func TestUpgradedDeviceBecomesRecoverable(t *testing.T) {
 	testutil.RequireNoError(t, verifyRecoveredDevice(filesystem, keys))
 }
 
-func TestBadBlockCostsIndexRecoveryOnlyBlobsThatItHoldsOrNames(t *testing.T) {
+func TestBadBlockCostsIndexRecoveryOnlyBlobsThatItHolds(t *testing.T) {
 	original := newFaultFS()
 	options := buildRecoveryOptions(original).Options
 	options.tuning.minSegmentBytes = 1 << 20
 	device := openDevice(t, options)
 	var batch Batch
-	for index := range 200 {
+	for index := range 80 {
 		key := fmt.Sprintf("small%03d", index)
 		batch.PutBlob([]byte(key), []byte("header of "+key), PreparedBlob{Data: makeRecoverableBlob(key)})
 	}
 	testutil.RequireNoError(t, errors.Join(prepareAndCommit(device, batch.Operations...), device.Close()))
-	operationBytes := len(appendOperation(nil, &batch.Operations[0], location{}))
-	blobsPerBlock, minVerifiedCount := directio.BlockBytes/len(batch.Operations[0].Blob.Data)+2, len(batch.Operations)
-	for start := 0; start < len(original.findInode(firstSegmentPath).data); start += directio.BlockBytes {
+	segment := original.findInode(firstSegmentPath).data
+	for start := 0; start < len(segment); start += directio.BlockBytes {
 		filesystem := removeIndex(original)
 		recovery := buildRecoveryOptions(filesystem)
 		recovery.FS = &badBlockFS{faultFS: filesystem, path: firstSegmentPath, start: int64(start)}
-		maxLostCount := directio.BlockBytes/operationBytes + 2
-		if start == 0 {
-			maxLostCount = directio.BlockBytes/len(batch.Operations[0].Blob.Data) + 1
+		var intactKeys []string
+		for _, put := range batch.Operations {
+			if offset := bytes.Index(segment, put.Blob.Data); offset+len(put.Blob.Data) <= start || offset >= start+directio.BlockBytes {
+				intactKeys = append(intactKeys, string(put.Key))
+			}
 		}
 		progress := testutil.MustSucceed(RecoverIndex(t.Context(), recovery))
-		if lostCount := len(batch.Operations) - int(progress.VerifiedCount); lostCount > maxLostCount ||
-			progress.DamagedFrameCount == 0 && int(progress.RejectedCount) != lostCount {
-			t.Errorf("offset=%d progress=%+v, expected a report of at most %d lost blobs", start, progress, maxLostCount)
+		if int(progress.VerifiedCount) != len(intactKeys) || int(progress.VerifiedCount+progress.RejectedCount) != len(batch.Operations) {
+			t.Errorf("offset=%d progress=%+v, expected %d verified blobs and all others rejected", start, progress, len(intactKeys))
 		}
-		minVerifiedCount = min(minVerifiedCount, int(progress.VerifiedCount))
+		testutil.RequireNoError(t, verifyRecoveredDevice(filesystem, intactKeys))
 	}
-	testutil.ExpectFailure(t, "a bad block in the operations of a frame costs intact blobs", len(batch.Operations)-minVerifiedCount > blobsPerBlock)
+}
+
+func TestIndexRecoveryIdentifiesRelocatedBlobByItsLabel(t *testing.T) {
+	original, keys := createRecoverableDevice(t)
+	device := openDevice(t, buildRecoveryOptions(original.clone()).Options)
+	address := findLocation(device, keys[0])
+	testutil.RequireNoError(t, device.Close())
+	filesystem := damageFile(removeIndex(original), device.paths.getFilePath(address.fileName), func(data []byte) []byte {
+		relocation := append([]byte{byte(operationRelocateBlob), byte(len(keys[0]))}, keys[0]...)
+		if !bytes.Contains(data, relocation) {
+			t.Fatalf("location=%+v of key=%s is not that of a relocation", address, keys[0])
+		}
+		return bytes.ReplaceAll(data, relocation, make([]byte, len(relocation)))
+	})
+	testutil.RequireNoError(t, runRecovery(filesystem, nil))
+	device = openDevice(t, buildRecoveryOptions(filesystem).Options)
+	defer device.Close()
+	if data, err := readWholeBlob(device, keys[0]); err != nil || !bytes.Equal(data, makeRecoverableBlob(keys[0])) {
+		t.Errorf("size=%d error=%v, expected the blob of key=%s", len(data), err, keys[0])
+	}
 }

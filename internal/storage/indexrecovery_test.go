@@ -195,10 +195,11 @@ func TestIndexRecoverySearchesPastDamagedFrames(t *testing.T) {
 	for _, key := range []string{"a", "b", "c", "large1", "large2"} {
 		testutil.RequireNoError(t, putRecoverableBlob(device, key))
 	}
-	offset, run := findLocation(device, "a").offset, device.findRun(findLocation(device, "large1"))
+	address, run := findLocation(device, "a"), device.findRun(findLocation(device, "large1"))
 	testutil.RequireNoError(t, device.Close())
 	filesystem = damageFile(removeIndex(filesystem), firstSegmentPath, func(data []byte) []byte {
-		data[offset-1]++
+		// Without its label and the end of the frame's header, only the operation identifies a.
+		clear(data[address.offset-address.loggedHeaderBytes-8 : address.offset])
 		return bytes.Replace(data, []byte("record b"), []byte("record ?"), 1)
 	})
 	testutil.RequireNoError(t, runRecovery(filesystem, nil))

@@ -271,8 +271,29 @@ func (r *logRecovery) reportDamage(appliedState logPosition) error {
 	if flushedID := r.wal.header.flushedID; appliedState.segmentID < flushedID {
 		return fmt.Errorf("%w: the index is at %v but had reached segment=%d, and %w", ErrCorrupt, appliedState, flushedID, r.damage)
 	}
+	if r.hasUnknownSegment() {
+		return fmt.Errorf("%w: the index_directory is at %v and older than the segments, and %w", ErrCorrupt, appliedState, r.damage)
+	}
 	r.options.Logger.Error("device has lost data: the log is cut", "error", r.damage)
 	return r.wal.addLossFlag(lostBatchesFlag)
+}
+
+// hasUnknownSegment reports whether the write-ahead log has returned to an earlier state together with the index, so that its flushedID
+// is outdated too. A crash leaves at most the frame after the recorded ones unrecorded.
+func (r *logRecovery) hasUnknownSegment() bool {
+	recordedEnd := r.wal.header.durableEnd
+	if !r.wal.isWithIndex.Load() || recordedEnd == (logPosition{}) {
+		return false
+	}
+	maxSegmentID := recordedEnd.segmentID
+	for _, record := range r.records {
+		segmentID := record.position.segmentID + 1
+		if header, err := decodeFrameHeader(record.getFrame(), r.salt, record.position); err == nil {
+			segmentID = header.getNextPosition().segmentID
+		}
+		maxSegmentID = max(maxSegmentID, segmentID)
+	}
+	return slices.ContainsFunc(r.segments.listSegmentsAfter(maxSegmentID), func(segmentID uint64) bool { return r.diskBytes[segmentID] > 0 })
 }
 
 // checkWALAge reports a loss if the disk of the write-ahead log has returned to an earlier state than that of the segments, because

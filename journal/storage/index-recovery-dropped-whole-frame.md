@@ -9,9 +9,19 @@
 **Fix.** It searches such a frame for operations that point into it. A copy needs no checksum of the frame, because its header is bound to its key, and its blocks and digest to both.
 Deletes cannot be verified, so the sweep collects their copies. The command reports the number of damaged frames.
 
-**Cost.** None on an intact disk. A block of operations still costs the copies whose headers it held.
+**Second cause.** Later runs lost 26 copies of 2 KB, because the bad block also held the operations at the end of the previous frame. Only those named the blobs.
 
-**Still open.** A later run of the reproduction lost 26 copies of 2 KB, probably because the bad block also held the operations at the end of the previous frame.
-Only those name the blobs, so a fix needs a second copy of them, and a new device format. The first test marks this as an expected failure.
+**Second fix.** In format 5, each blob in a segment follows a label with its key and header, as in a container. The recovery takes the label or the operation.
+A block that holds both also holds the blob, which lies between them. The labels are part of a frame's blob bytes, and locations are explicit,
+so the fourth release reads such frames, and the format version stays. They count as live bytes, or compaction would take them for garbage.
 
-**Tests.** `TestBadBlockCostsIndexRecoveryOnlyBlobsThatItHoldsOrNames`. `TestIndexRecoverySearchesPastDamagedFrames` now expects the blobs of both damaged frames.
+| Option | Verdict |
+|---|---|
+| A second copy of the operations in the next frame | A new format, and the last frame has no successor. |
+| Labels only with an `index_directory` | A device can get its flash later. |
+
+**Cost.** 20 bytes, the key and the header for each copy between 256 bytes and 512 KiB, in the log and in the write-ahead log. A copy that an earlier release wrote
+gets its label only when it is compacted. Rewriting every segment at the upgrade would cost far more than the repair of about 30 copies after a double fault.
+
+**Tests.** `TestBadBlockCostsIndexRecoveryOnlyBlobsThatItHolds` tries each block of a segment. `TestIndexRecoveryIdentifiesRelocatedBlobByItsLabel`, and
+`TestIndexRecoverySearchesPastDamagedFrames` for a blob without a label.

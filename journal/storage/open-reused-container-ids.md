@@ -1,4 +1,4 @@
-# Open: an original index directory trusts containers that its image has reused
+# An original index directory trusted containers that its image had reused
 
 **Found by** a model, by reading. Another model reproduced it on a device with a simulated filesystem.
 
@@ -10,6 +10,13 @@ By reading, the [block checksums](../../docs/blobs.md) include the blob's ID, so
 
 **Did not reproduce** after an orderly stop: the image then replays the segments, and keeps the container.
 
-**Not attempted.** A start that finds a loss could compare each live record's label with its entry.
+**Fix.** With an `index_directory`, `hole-sequence` on the hard disk stores the highest container ID before a container is removed, and `Open` continues above it.
+The original then finds its container missing, and drops the entry. Comparing each label at the start would take one seek for each blob.
 
-**Test.** `TestOriginalIndexNoticesContainerThatItsImageHasReused`, expected to fail.
+**The same mistake in segments.** An image that precedes a compacted segment found a gap in the log, cut the log there, removed all later segments and reused their IDs.
+The guard against that is in the write-ahead log, which returns to the past with the flash. `Open` now refuses to cut a log that has segments beyond what that write-ahead log knows.
+The original index or `recover-index` then keeps every copy.
+
+**Cost.** At most one synced block before the removal of a container. Such an image no longer opens.
+
+**Tests.** `TestOriginalIndexNoticesContainerThatItsImageHasReused` and `TestIndexImageCutsNoSegmentsOfOriginalIndex`.

@@ -7,6 +7,8 @@ var containerGroups = []mutationGroup{
 		{"sync-container-parent-directory", "storage", "createContainerDirectory", "w.paths.syncDirectory(w.options.Directory)", "nil"},
 		{"sync-hole-sequence", "storage", "advanceHoleSequence", "file.SyncData()", "nil"},
 		{"hole-follows-its-sequence", "storage", "reclaimSpace", "t.advanceHoleSequence()", "error(nil)"},
+		{"removed-container-id-is-stored", "storage", "reclaimSpace", "t.retireContainerID(task.containerID)", "error(nil)"},
+		{"old-index-cuts-no-segment", "storage", "reportDamage", "r.hasUnknownSegment()", "false"},
 		{"hole-under-old-index-is-lost", "storage", "isLost", " || c.holes[address]", ""},
 		{"short-container-is-lost", "storage", "checkContainer", "size >= state.requiredBytes && ", ""},
 		{"damaged-container-takes-no-record", "storage", "writeRecords", "w.closeDamagedLane(selected)", "error(nil)"},

@@ -17,6 +17,9 @@ var indexRecoveryGroups = []mutationGroup{
 		{"headerless-relocation-is-counted", "storage", "appendRecovered", "r.progress.UnidentifiedCount++", ""},
 		{"headerless-relocation-is-rewritten", "storage", "runHeaderRewriteStep", "!c.hasFormat5()", "true"},
 		{"damaged-frame-is-salvaged", "storage", "salvageFrames", "operations = r.appendRecovered(operations, logged, rest, start)", ""},
+		{"blob-in-segment-has-label", "storage", "addLabelBytes", "!c.hasFormat5()", "true"},
+		{"labeled-blob-is-salvaged", "storage", "salvageFrames", "operations = r.appendRecovered(operations, put, rest, start)", ""},
+		{"salvaged-blob-is-indexed-once", "storage", "salvageFrames", " && !labeledOffsets[address.offset]", ""},
 		{"relocated-header-is-live", "storage", "getLiveBytes", " + int64(address.loggedHeaderBytes)", ""},
 	}},
 	{[]string{"internal/replication/blob"}, []mutation{
