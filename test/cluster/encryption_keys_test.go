@@ -213,8 +213,14 @@ func TestMissingMasterKeyRefusesRequestsUntilItIsRecovered(t *testing.T) {
 	if err := h.readObjects(); !isKeyError(err) {
 		t.Errorf("GET without the second recovery key: error=%v, expected 503 with the missing key", err)
 	}
-	testutil.ExpectFailure(t, "status omits a missing recovery key that only objects use",
-		!hasFinding(testutil.MustSucceed(h.Admin.GetReport(t.Context())), "master_key_missing"))
+	h.waitUntil("status names the second key", func() bool { return len(testutil.MustSucceed(h.Admin.GetStatus()).MissingFormerKeyIDs) == 1 })
+	missingID := testutil.MustSucceed(h.Admin.GetStatus()).MissingFormerKeyIDs[0]
+	h.runCommand("status --check", 1, "objects may use")
+	h.runCommand("encryption rotate --lost-key 00000000-1 "+recoveryPath, 1, "is not among the missing keys")
+	h.runCommand("encryption rotate --lost-key "+missingID+" "+recoveryPath, 0, "New writes use")
+	if hasFinding(testutil.MustSucceed(h.Admin.GetReport(t.Context())), "master_key_missing") {
+		t.Errorf("status reports master_key_id=%s, which is declared lost", missingID)
+	}
 	h.runCommand("encryption rotate --new-recovery-key "+secondPath, 0, "New writes use")
 	h.requireNoError(h.readObjects())
 	h.runCommand("verify --json", 0, `"degraded_objects": 0`)

@@ -12,6 +12,7 @@ var healthGroups = []mutationGroup{
 		{"commit-needs-evidence", "service/controller/state", "keepsCopies",
 			"(survey.IsOfNextList || hasSamePrimaries)", "(true || hasSamePrimaries)"},
 		{"refutation-outlasts-move", "service/controller/state", "applySurveyResult", "isOfNextList && isRefuted", "false && isRefuted"},
+		{"cold-rebuild-ends-hot-evidence", "service/controller/state", "updateEvidence", "s.persistent.Surveys.refuteSurveys(ring.Hot)", ""},
 		{"abort-ends-evidence", "service/controller/state", "keepsCopies", "slices.Equal(placement.Current, former.Next) && ", ""},
 	}},
 	{[]string{"internal/service/daemon"}, []mutation{
@@ -20,6 +21,9 @@ var healthGroups = []mutationGroup{
 		{"survey-keeps-comparison-time", "service/controller/state", "ApplyReports", "survey.GetComparedAt()", "clusterTime"},
 		{"due-comparison-is-not-reported", "service/daemon", "hasUnreportedComparison", " && !progress.IsComparisonDue", ""},
 		{"dropped-key-leaves-backlog", "domain/repair", "InspectKeys", "len(dropped) > 0", "false"},
+		{"blob-without-trace-is-lost", "domain/repair", "ComputeHealth", "max(o.partialHealth, o.unanchoredHealth)", "o.partialHealth"},
+		{"unconfirmed-partition-is-scanning", "domain/repair", "countScans", "p.UnconfirmedCount == 0 && ", ""},
+		{"missing-copy-is-confirmed", "domain/repair", "IsUnconfirmed", "!slices.Contains(status.SilentDevices, device) || ", ""},
 		{"survey-waits-for-scan", "service/daemon", "makeReport", ` && progress.Cursor == ""`, ""},
 		{"foreign-count-needs-survey", "service/daemon", "digestMissingSurvey", " || hasForeignCounts", " || false && hasForeignCounts"},
 		{"survey-ignores-earlier-page", "service/daemon", "advanceScan", "if entry.isRestarted {", "if false {"},

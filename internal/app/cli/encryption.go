@@ -23,6 +23,8 @@ func newEncryptionCommand() *cobra.Command {
 		})
 	rotate.Flags().BoolVar(&options.IsNewRecoveryKey, "new-recovery-key", false,
 		"change to another recovery key, and create its file if it is missing; keep the earlier ones too")
+	rotate.Flags().StringSliceVar(&options.LostKeyIDs, "lost-key", nil,
+		"stop reporting this missing master key of an earlier recovery key; its objects stay unreadable")
 	return newGroupCommand("encryption", "Enable encryption at rest, and rotate or recover its keys", enable, rotate)
 }
 

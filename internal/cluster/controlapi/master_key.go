@@ -9,6 +9,8 @@ type EncodedMasterKey struct {
 	PEM []byte
 	// AuthorityProof is set by Client, and needed only by controllers without a catalog.
 	AuthorityProof []byte `msg:",omitempty"`
+	// LostKeyIDs has elements of Status.MissingFormerKeyIDs that an installation declares lost. It needs rpc.GateLostMasterKey.
+	LostKeyIDs []string `msg:",omitempty"`
 }
 
 var (
@@ -26,6 +28,6 @@ func (c *Client) FetchMasterKey() (*EncodedMasterKey, error) {
 }
 
 // InstallMasterKey adds a key to that of the controllers, and waits until the nodes have applied its ID.
-func (c *Client) InstallMasterKey(encoded []byte) (*ChangeReply, error) {
-	return checkInForce(callLeader(c, InstallMasterKeyMethod, &EncodedMasterKey{encoded, c.authorityProof}, changeAttemptTimeout))
+func (c *Client) InstallMasterKey(encoded []byte, lostKeyIDs ...string) (*ChangeReply, error) {
+	return checkInForce(callLeader(c, InstallMasterKeyMethod, &EncodedMasterKey{encoded, c.authorityProof, lostKeyIDs}, changeAttemptTimeout))
 }

@@ -10,12 +10,16 @@ import (
 func (z *EncodedMasterKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(2)
-	var zb0001Mask uint8 /* 2 bits */
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
 	_ = zb0001Mask
 	if z.AuthorityProof == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2
+	}
+	if z.LostKeyIDs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -29,6 +33,14 @@ func (z *EncodedMasterKey) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "AuthorityProof"
 			o = append(o, 0xae, 0x41, 0x75, 0x74, 0x68, 0x6f, 0x72, 0x69, 0x74, 0x79, 0x50, 0x72, 0x6f, 0x6f, 0x66)
 			o = msgp.AppendBytes(o, z.AuthorityProof)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "LostKeyIDs"
+			o = append(o, 0xaa, 0x4c, 0x6f, 0x73, 0x74, 0x4b, 0x65, 0x79, 0x49, 0x44, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.LostKeyIDs)))
+			for za0001 := range z.LostKeyIDs {
+				o = msgp.AppendString(o, z.LostKeyIDs[za0001])
+			}
 		}
 	}
 	return
@@ -64,6 +76,25 @@ func (z *EncodedMasterKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AuthorityProof")
 				return
 			}
+		case "LostKeyIDs":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostKeyIDs")
+				return
+			}
+			if cap(z.LostKeyIDs) >= int(zb0002) {
+				z.LostKeyIDs = (z.LostKeyIDs)[:zb0002]
+			} else {
+				z.LostKeyIDs = make([]string, zb0002)
+			}
+			for za0001 := range z.LostKeyIDs {
+				z.LostKeyIDs[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LostKeyIDs", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -78,6 +109,9 @@ func (z *EncodedMasterKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EncodedMasterKey) Msgsize() (s int) {
-	s = 1 + 4 + msgp.BytesPrefixSize + len(z.PEM) + 15 + msgp.BytesPrefixSize + len(z.AuthorityProof)
+	s = 1 + 4 + msgp.BytesPrefixSize + len(z.PEM) + 15 + msgp.BytesPrefixSize + len(z.AuthorityProof) + 11 + msgp.ArrayHeaderSize
+	for za0001 := range z.LostKeyIDs {
+		s += msgp.StringPrefixSize + len(z.LostKeyIDs[za0001])
+	}
 	return
 }

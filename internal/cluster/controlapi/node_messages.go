@@ -63,6 +63,8 @@ type StartReply struct {
 	Revision catalog.Revision
 	// Devices is in the order of the request.
 	Devices []StartedDevice
+	// MasterKeys has the latest catalog.MasterKeyID of each recovery key that the controllers have, for the disks to record.
+	MasterKeys []uint64 `msg:",omitempty"`
 }
 
 // ConfirmRequest reports the positions of devices that have persisted their new incarnations.
@@ -163,6 +165,8 @@ type Heartbeat struct {
 	RestoreEpoch ring.Epoch
 	// PromisedEpoch is the highest ring.Epoch of a replica's promise, if that is above the one of a restored catalog, and otherwise 0.
 	PromisedEpoch uint32 `msg:",omitempty"`
+	// FormerMasterKeys has the latest catalog.MasterKeyID of each earlier recovery key that the disks have recorded.
+	FormerMasterKeys []uint64 `msg:",omitempty"`
 }
 
 // MaxDiscardedPartitionCount bounds DeviceHeartbeat.DiscardedPartitions and DeviceHeartbeat.EmptiedMoves.

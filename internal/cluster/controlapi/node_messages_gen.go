@@ -646,8 +646,8 @@ func (z *DrainReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
@@ -700,6 +700,10 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint32(o, z.PromisedEpoch)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerMasterKeys)))
+	for za0004 := range z.FormerMasterKeys {
+		o = msgp.AppendUint64(o, z.FormerMasterKeys[za0004])
+	}
 	return
 }
 
@@ -887,6 +891,31 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerMasterKeys")
+			return
+		}
+		if zb0007 > zc76a82f1limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.FormerMasterKeys) >= int(zb0007) {
+			z.FormerMasterKeys = (z.FormerMasterKeys)[:zb0007]
+		} else {
+			z.FormerMasterKeys = make([]uint64, zb0007)
+		}
+		for za0004 := range z.FormerMasterKeys {
+			z.FormerMasterKeys[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerMasterKeys", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -913,7 +942,7 @@ func (z *Heartbeat) Msgsize() (s int) {
 	for za0003 := range z.Witnessed {
 		s += z.Witnessed[za0003].Msgsize()
 	}
-	s += z.RestoreEpoch.Msgsize() + msgp.Uint32Size
+	s += z.RestoreEpoch.Msgsize() + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.FormerMasterKeys) * (msgp.Uint64Size))
 	return
 }
 
@@ -2138,32 +2167,53 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StartReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Revision"
-	o = append(o, 0x82, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
-	o, err = z.Revision.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Revision")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.MasterKeys == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "Devices"
-	o = append(o, 0xa7, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
-	for za0001 := range z.Devices {
-		// map header, size 3
-		// string "Incarnation"
-		o = append(o, 0x83, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
-		o, err = z.Devices[za0001].Incarnation.MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Revision"
+		o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+		o, err = z.Revision.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Devices", za0001, "Incarnation")
+			err = msgp.WrapError(err, "Revision")
 			return
 		}
-		// string "HasLostData"
-		o = append(o, 0xab, 0x48, 0x61, 0x73, 0x4c, 0x6f, 0x73, 0x74, 0x44, 0x61, 0x74, 0x61)
-		o = msgp.AppendBool(o, z.Devices[za0001].HasLostData)
-		// string "IsFirst"
-		o = append(o, 0xa7, 0x49, 0x73, 0x46, 0x69, 0x72, 0x73, 0x74)
-		o = msgp.AppendBool(o, z.Devices[za0001].IsFirst)
+		// string "Devices"
+		o = append(o, 0xa7, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
+		for za0001 := range z.Devices {
+			// map header, size 3
+			// string "Incarnation"
+			o = append(o, 0x83, 0xab, 0x49, 0x6e, 0x63, 0x61, 0x72, 0x6e, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+			o, err = z.Devices[za0001].Incarnation.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Devices", za0001, "Incarnation")
+				return
+			}
+			// string "HasLostData"
+			o = append(o, 0xab, 0x48, 0x61, 0x73, 0x4c, 0x6f, 0x73, 0x74, 0x44, 0x61, 0x74, 0x61)
+			o = msgp.AppendBool(o, z.Devices[za0001].HasLostData)
+			// string "IsFirst"
+			o = append(o, 0xa7, 0x49, 0x73, 0x46, 0x69, 0x72, 0x73, 0x74)
+			o = msgp.AppendBool(o, z.Devices[za0001].IsFirst)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "MasterKeys"
+			o = append(o, 0xaa, 0x4d, 0x61, 0x73, 0x74, 0x65, 0x72, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.MasterKeys)))
+			for za0002 := range z.MasterKeys {
+				o = msgp.AppendUint64(o, z.MasterKeys[za0002])
+			}
+		}
 	}
 	return
 }
@@ -2258,6 +2308,29 @@ func (z *StartReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "MasterKeys":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MasterKeys")
+				return
+			}
+			if zb0004 > zc76a82f1limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.MasterKeys) >= int(zb0004) {
+				z.MasterKeys = (z.MasterKeys)[:zb0004]
+			} else {
+				z.MasterKeys = make([]uint64, zb0004)
+			}
+			for za0002 := range z.MasterKeys {
+				z.MasterKeys[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MasterKeys", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2276,6 +2349,7 @@ func (z *StartReply) Msgsize() (s int) {
 	for za0001 := range z.Devices {
 		s += 1 + 12 + z.Devices[za0001].Incarnation.Msgsize() + 12 + msgp.BoolSize + 8 + msgp.BoolSize
 	}
+	s += 11 + msgp.ArrayHeaderSize + (len(z.MasterKeys) * (msgp.Uint64Size))
 	return
 }
 

@@ -23,6 +23,8 @@ type Status struct {
 	MasterKeyID     string   `json:"master_key_id" msg:",omitempty"`
 	MissingKeyID    string   `json:"missing_master_key_id,omitempty" msg:",omitempty"`
 	MasterKeyErrors []string `json:"master_key_errors,omitempty" msg:",omitempty"`
+	// MissingFormerKeyIDs names the keys of earlier recovery keys that the disks have recorded and the controllers lack.
+	MissingFormerKeyIDs []string `json:"missing_former_master_key_ids,omitempty" msg:",omitempty"`
 	// ForkEvidence, unless it is empty, says which node holds a catalog that the controllers have lost.
 	ForkEvidence string `json:"fork_evidence,omitempty"`
 	// IsUnconfirmed means that the controllers may have been rolled back, and wait for MissingWitnessCount of SilentWitnesses.

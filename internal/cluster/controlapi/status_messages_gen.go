@@ -597,8 +597,8 @@ func (z *NodeStatus) Msgsize() (s int) {
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(32)
-	var zb0001Mask uint32 /* 32 bits */
+	zb0001Len := uint32(33)
+	var zb0001Mask uint64 /* 33 bits */
 	_ = zb0001Mask
 	if z.MasterKeyID == "" {
 		zb0001Len--
@@ -612,21 +612,25 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.IsUnconfirmed == false {
+	if z.MissingFormerKeyIDs == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400
+		zb0001Mask |= 0x200
 	}
-	if z.SilentWitnesses == nil {
+	if z.IsUnconfirmed == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.MissingWitnessCount == 0 {
+	if z.SilentWitnesses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
+	if z.MissingWitnessCount == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2000
+	}
 	if z.ControllerSet == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000000
+		zb0001Mask |= 0x80000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -680,23 +684,31 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.MasterKeyErrors[za0002])
 			}
 		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "MissingFormerKeyIDs"
+			o = append(o, 0xb3, 0x4d, 0x69, 0x73, 0x73, 0x69, 0x6e, 0x67, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x4b, 0x65, 0x79, 0x49, 0x44, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.MissingFormerKeyIDs)))
+			for za0003 := range z.MissingFormerKeyIDs {
+				o = msgp.AppendString(o, z.MissingFormerKeyIDs[za0003])
+			}
+		}
 		// string "ForkEvidence"
 		o = append(o, 0xac, 0x46, 0x6f, 0x72, 0x6b, 0x45, 0x76, 0x69, 0x64, 0x65, 0x6e, 0x63, 0x65)
 		o = msgp.AppendString(o, z.ForkEvidence)
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "IsUnconfirmed"
 			o = append(o, 0xad, 0x49, 0x73, 0x55, 0x6e, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.IsUnconfirmed)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "SilentWitnesses"
 			o = append(o, 0xaf, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SilentWitnesses)))
-			for za0003 := range z.SilentWitnesses {
-				o = msgp.AppendString(o, z.SilentWitnesses[za0003])
+			for za0004 := range z.SilentWitnesses {
+				o = msgp.AppendString(o, z.SilentWitnesses[za0004])
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "MissingWitnessCount"
 			o = append(o, 0xb3, 0x4d, 0x69, 0x73, 0x73, 0x69, 0x6e, 0x67, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 			o = msgp.AppendInt(o, z.MissingWitnessCount)
@@ -740,10 +752,10 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "TrippedTenants"
 		o = append(o, 0xae, 0x54, 0x72, 0x69, 0x70, 0x70, 0x65, 0x64, 0x54, 0x65, 0x6e, 0x61, 0x6e, 0x74, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.TrippedTenants)))
-		for za0004 := range z.TrippedTenants {
-			o, err = z.TrippedTenants[za0004].MarshalMsg(o)
+		for za0005 := range z.TrippedTenants {
+			o, err = z.TrippedTenants[za0005].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "TrippedTenants", za0004)
+				err = msgp.WrapError(err, "TrippedTenants", za0005)
 				return
 			}
 		}
@@ -764,24 +776,24 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Nodes"
 		o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-		for za0005 := range z.Nodes {
-			o, err = z.Nodes[za0005].MarshalMsg(o)
+		for za0006 := range z.Nodes {
+			o, err = z.Nodes[za0006].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Nodes", za0005)
+				err = msgp.WrapError(err, "Nodes", za0006)
 				return
 			}
 		}
 		// string "Controllers"
 		o = append(o, 0xab, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Controllers)))
-		for za0006 := range z.Controllers {
-			o, err = z.Controllers[za0006].MarshalMsg(o)
+		for za0007 := range z.Controllers {
+			o, err = z.Controllers[za0007].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Controllers", za0006)
+				err = msgp.WrapError(err, "Controllers", za0007)
 				return
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "ControllerSet"
 			o = append(o, 0xad, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72, 0x53, 0x65, 0x74)
 			if z.ControllerSet == nil {
@@ -797,10 +809,10 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "PendingNodes"
 		o = append(o, 0xac, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67, 0x4e, 0x6f, 0x64, 0x65, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.PendingNodes)))
-		for za0007 := range z.PendingNodes {
-			o, err = z.PendingNodes[za0007].MarshalMsg(o)
+		for za0008 := range z.PendingNodes {
+			o, err = z.PendingNodes[za0008].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "PendingNodes", za0007)
+				err = msgp.WrapError(err, "PendingNodes", za0008)
 				return
 			}
 		}
@@ -918,6 +930,29 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "MissingFormerKeyIDs":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MissingFormerKeyIDs")
+				return
+			}
+			if zb0004 > z3c42946climitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.MissingFormerKeyIDs) >= int(zb0004) {
+				z.MissingFormerKeyIDs = (z.MissingFormerKeyIDs)[:zb0004]
+			} else {
+				z.MissingFormerKeyIDs = make([]string, zb0004)
+			}
+			for za0003 := range z.MissingFormerKeyIDs {
+				z.MissingFormerKeyIDs[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MissingFormerKeyIDs", za0003)
+					return
+				}
+			}
 		case "ForkEvidence":
 			z.ForkEvidence, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -931,25 +966,25 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "SilentWitnesses":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SilentWitnesses")
 				return
 			}
-			if zb0004 > z3c42946climitArrays {
+			if zb0005 > z3c42946climitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SilentWitnesses) >= int(zb0004) {
-				z.SilentWitnesses = (z.SilentWitnesses)[:zb0004]
+			if cap(z.SilentWitnesses) >= int(zb0005) {
+				z.SilentWitnesses = (z.SilentWitnesses)[:zb0005]
 			} else {
-				z.SilentWitnesses = make([]string, zb0004)
+				z.SilentWitnesses = make([]string, zb0005)
 			}
-			for za0003 := range z.SilentWitnesses {
-				z.SilentWitnesses[za0003], bts, err = msgp.ReadStringBytes(bts)
+			for za0004 := range z.SilentWitnesses {
+				z.SilentWitnesses[za0004], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "SilentWitnesses", za0003)
+					err = msgp.WrapError(err, "SilentWitnesses", za0004)
 					return
 				}
 			}
@@ -1032,25 +1067,25 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "TrippedTenants":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "TrippedTenants")
 				return
 			}
-			if zb0005 > z3c42946climitArrays {
+			if zb0006 > z3c42946climitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.TrippedTenants) >= int(zb0005) {
-				z.TrippedTenants = (z.TrippedTenants)[:zb0005]
+			if cap(z.TrippedTenants) >= int(zb0006) {
+				z.TrippedTenants = (z.TrippedTenants)[:zb0006]
 			} else {
-				z.TrippedTenants = make([]catalog.TenantID, zb0005)
+				z.TrippedTenants = make([]catalog.TenantID, zb0006)
 			}
-			for za0004 := range z.TrippedTenants {
-				bts, err = z.TrippedTenants[za0004].UnmarshalMsg(bts)
+			for za0005 := range z.TrippedTenants {
+				bts, err = z.TrippedTenants[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "TrippedTenants", za0004)
+					err = msgp.WrapError(err, "TrippedTenants", za0005)
 					return
 				}
 			}
@@ -1067,48 +1102,48 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Nodes":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Nodes")
-				return
-			}
-			if zb0006 > z3c42946climitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Nodes) >= int(zb0006) {
-				z.Nodes = (z.Nodes)[:zb0006]
-			} else {
-				z.Nodes = make([]NodeStatus, zb0006)
-			}
-			for za0005 := range z.Nodes {
-				bts, err = z.Nodes[za0005].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Nodes", za0005)
-					return
-				}
-			}
-		case "Controllers":
 			var zb0007 uint32
 			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Controllers")
+				err = msgp.WrapError(err, "Nodes")
 				return
 			}
 			if zb0007 > z3c42946climitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Controllers) >= int(zb0007) {
-				z.Controllers = (z.Controllers)[:zb0007]
+			if cap(z.Nodes) >= int(zb0007) {
+				z.Nodes = (z.Nodes)[:zb0007]
 			} else {
-				z.Controllers = make([]ControllerStatus, zb0007)
+				z.Nodes = make([]NodeStatus, zb0007)
 			}
-			for za0006 := range z.Controllers {
-				bts, err = z.Controllers[za0006].UnmarshalMsg(bts)
+			for za0006 := range z.Nodes {
+				bts, err = z.Nodes[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Controllers", za0006)
+					err = msgp.WrapError(err, "Nodes", za0006)
+					return
+				}
+			}
+		case "Controllers":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Controllers")
+				return
+			}
+			if zb0008 > z3c42946climitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Controllers) >= int(zb0008) {
+				z.Controllers = (z.Controllers)[:zb0008]
+			} else {
+				z.Controllers = make([]ControllerStatus, zb0008)
+			}
+			for za0007 := range z.Controllers {
+				bts, err = z.Controllers[za0007].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Controllers", za0007)
 					return
 				}
 			}
@@ -1130,25 +1165,25 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "PendingNodes":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PendingNodes")
 				return
 			}
-			if zb0008 > z3c42946climitArrays {
+			if zb0009 > z3c42946climitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.PendingNodes) >= int(zb0008) {
-				z.PendingNodes = (z.PendingNodes)[:zb0008]
+			if cap(z.PendingNodes) >= int(zb0009) {
+				z.PendingNodes = (z.PendingNodes)[:zb0009]
 			} else {
-				z.PendingNodes = make([]NodeStatus, zb0008)
+				z.PendingNodes = make([]NodeStatus, zb0009)
 			}
-			for za0007 := range z.PendingNodes {
-				bts, err = z.PendingNodes[za0007].UnmarshalMsg(bts)
+			for za0008 := range z.PendingNodes {
+				bts, err = z.PendingNodes[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "PendingNodes", za0007)
+					err = msgp.WrapError(err, "PendingNodes", za0008)
 					return
 				}
 			}
@@ -1174,21 +1209,25 @@ func (z *Status) Msgsize() (s int) {
 	for za0002 := range z.MasterKeyErrors {
 		s += msgp.StringPrefixSize + len(z.MasterKeyErrors[za0002])
 	}
+	s += 20 + msgp.ArrayHeaderSize
+	for za0003 := range z.MissingFormerKeyIDs {
+		s += msgp.StringPrefixSize + len(z.MissingFormerKeyIDs[za0003])
+	}
 	s += 13 + msgp.StringPrefixSize + len(z.ForkEvidence) + 14 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize
-	for za0003 := range z.SilentWitnesses {
-		s += msgp.StringPrefixSize + len(z.SilentWitnesses[za0003])
+	for za0004 := range z.SilentWitnesses {
+		s += msgp.StringPrefixSize + len(z.SilentWitnesses[za0004])
 	}
 	s += 20 + msgp.IntSize + 16 + msgp.BoolSize + 12 + msgp.Int64Size + 14 + msgp.Int64Size + 12 + msgp.IntSize + 14 + msgp.IntSize + 21 + msgp.IntSize + 20 + msgp.IntSize + 13 + msgp.BoolSize + 19 + msgp.IntSize + 18 + msgp.BoolSize + 20 + msgp.Uint64Size + 24 + msgp.BoolSize + 15 + msgp.ArrayHeaderSize
-	for za0004 := range z.TrippedTenants {
-		s += z.TrippedTenants[za0004].Msgsize()
+	for za0005 := range z.TrippedTenants {
+		s += z.TrippedTenants[za0005].Msgsize()
 	}
 	s += 11 + z.Statistics.Msgsize() + 11 + z.Redundancy.Msgsize() + 6 + msgp.ArrayHeaderSize
-	for za0005 := range z.Nodes {
-		s += z.Nodes[za0005].Msgsize()
+	for za0006 := range z.Nodes {
+		s += z.Nodes[za0006].Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0006 := range z.Controllers {
-		s += z.Controllers[za0006].Msgsize()
+	for za0007 := range z.Controllers {
+		s += z.Controllers[za0007].Msgsize()
 	}
 	s += 14
 	if z.ControllerSet == nil {
@@ -1197,8 +1236,8 @@ func (z *Status) Msgsize() (s int) {
 		s += z.ControllerSet.Msgsize()
 	}
 	s += 13 + msgp.ArrayHeaderSize
-	for za0007 := range z.PendingNodes {
-		s += z.PendingNodes[za0007].Msgsize()
+	for za0008 := range z.PendingNodes {
+		s += z.PendingNodes[za0008].Msgsize()
 	}
 	return
 }

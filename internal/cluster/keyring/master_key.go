@@ -31,6 +31,14 @@ func (k MasterKey) ID() catalog.MasterKeyID {
 	return k.prefixes[len(k.prefixes)-1].ID
 }
 
+// ListIDs returns the latest catalog.MasterKeyID of each recovery key that k derives from.
+func (k MasterKey) ListIDs() (ids []uint64) {
+	for _, prefix := range k.prefixes {
+		ids = append(ids, uint64(prefix.ID))
+	}
+	return ids
+}
+
 // CoversKey reports whether k derives the keys of id.
 func (k MasterKey) CoversKey(id catalog.MasterKeyID) bool { return k.findPrefix(id) != nil }
 

@@ -2,8 +2,10 @@ package repair
 
 import (
 	"fmt"
+	"slices"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 )
@@ -57,18 +59,36 @@ type Object struct {
 	IsPartial bool
 	// partialHealth is the worst Health of the earlier parts after their visits.
 	partialHealth Health
+	// anchorKeys has those of the anchored blobs that Blobs omits, if mayLackAnchors holds.
+	anchorKeys []catalog.Key
+	// Inspector.RepairUnanchoredBlobs sets unanchoredHealth, or hasUnreadAnchor if a cold partition does not answer.
+	unanchoredHealth Health
+	hasUnreadAnchor  bool
 }
 
 // ComputeHealth returns the Health of the worst blob.
 func (o *Object) ComputeHealth(m *catalog.Map) Health {
-	health := o.partialHealth
-	if o.Err != nil {
+	health := max(o.partialHealth, o.unanchoredHealth)
+	if o.Err != nil || o.hasUnreadAnchor {
 		health = max(health, Unavailable)
 	}
 	for _, status := range o.Blobs {
 		health = max(health, computeBlobHealth(m, status))
 	}
 	return health
+}
+
+// IsUnconfirmed reports whether o is not fully redundant only because devices that count as up have not answered.
+func (o *Object) IsUnconfirmed(environment catalog.Environment, m *catalog.Map) bool {
+	health := o.ComputeHealth(m)
+	if health < Degraded || health == Lost || o.Err != nil || max(o.partialHealth, o.unanchoredHealth) >= Degraded {
+		return false
+	}
+	return !slices.ContainsFunc(o.Blobs, func(status *blob.Status) bool {
+		return !status.IsFullyRedundant() && slices.ContainsFunc(status.ListPrimariesWithoutCopy(), func(device ring.DeviceID) bool {
+			return !slices.Contains(status.SilentDevices, device) || environment.IsKnownDown(m, device)
+		})
+	})
 }
 
 func computeBlobHealth(m *catalog.Map, status *blob.Status) Health {

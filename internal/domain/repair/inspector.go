@@ -236,11 +236,7 @@ func (i *Inspector) listReferences(entry register.Entry, cache *object.Reference
 	if entry.Key.Kind() == catalog.KindAnchor && mayLackAnchors(i.environment.Maps.Current()) {
 		return i.objects.ListRetainedBlobs(entry.Key, entry.Record, cache)
 	}
-	references, err := i.objects.ListReferences(entry.Key, entry.Record)
-	if !i.followsAnchors {
-		references.Blobs = slices.DeleteFunc(references.Blobs, func(ref blob.Ref) bool { return ref.IsAnchored })
-	}
-	return references, err
+	return i.objects.ListReferences(entry.Key, entry.Record)
 }
 
 // listPrefix returns the objects of the first entries, at least one, and the references for their Blobs.
@@ -250,8 +246,10 @@ func (i *Inspector) listPrefix(entries []register.Entry) (objects []Object, refe
 	for index := 0; index < len(entries) && len(references) < maxBatchBlobCount && (i.throttle == nil || size < maxPacedBatchSize); index++ {
 		entry := entries[index]
 		listed, err := i.listReferences(entry, &cache)
+		anchorKeys := i.removeAnchoredBlobs(entry.Key, &listed)
 		objects = append(objects, Object{
 			Key: entry.Key, Record: entry.Record, Blobs: make([]*blob.Status, len(listed.Blobs)), Err: err, unreadable: listed.Unreadable,
+			anchorKeys: anchorKeys,
 		})
 		references = slices.Grow(references, len(listed.Blobs))
 		for _, ref := range listed.Blobs {
@@ -313,6 +311,7 @@ func (i *Inspector) dropRetiredBlobs(partition ring.PartitionID, objects []Objec
 		if err != nil {
 			continue
 		}
+		i.removeAnchoredBlobs(entry.Key, &listed)
 		inspected, surveyedCount := incomplete[index], len(incomplete[index].Blobs)
 		inspected.Blobs = slices.DeleteFunc(inspected.Blobs, func(status *blob.Status) bool {
 			_, isReferenced := listed.FindBlob(status.Ref.ID)

@@ -67,6 +67,8 @@ type Progress struct {
 	Writer uint64
 	// IsComparisonDue means that no comparison of the records has succeeded since their slot, from rpc.ClusterVersion3.
 	IsComparisonDue bool
+	// UnconfirmedCount is the part of Incomplete.Degraded for which Object.IsUnconfirmed holds. It needs rpc.GateUnconfirmedObjects.
+	UnconfirmedCount int64
 }
 
 type progressList struct {

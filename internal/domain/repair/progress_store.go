@@ -94,8 +94,9 @@ func (p *progressStore) mergeEntry(entry Progress) {
 func (p *Progress) isEmpty() bool { return *p == Progress{Partition: p.Partition, Writer: p.Writer} }
 
 // countScans omits a scan for a survey: the controllers count its partition, unless the survey is periodic.
+// Unconfirmed objects count as a scan, because their health is not known yet.
 func (p *Progress) countScans() int64 {
-	if p.Cursor == "" || p.SurveyDigest != 0 {
+	if p.UnconfirmedCount == 0 && (p.Cursor == "" || p.SurveyDigest != 0) {
 		return 0
 	}
 	return 1
@@ -110,7 +111,7 @@ func (p *progressStore) setEntry(entry Progress) {
 func (p *progressStore) setEntryLocked(entry Progress) {
 	previous := p.entries[entry.Partition]
 	p.statistics.Add(controlapi.Statistics{
-		DegradedObjectCount:    entry.Incomplete.Degraded - previous.Incomplete.Degraded,
+		DegradedObjectCount:    entry.Incomplete.Degraded - entry.UnconfirmedCount - (previous.Incomplete.Degraded - previous.UnconfirmedCount),
 		LostObjectCount:        entry.Incomplete.Lost - previous.Incomplete.Lost,
 		ScanningPartitionCount: entry.countScans() - previous.countScans(),
 	})

@@ -141,6 +141,19 @@ func (s *Status) IsComplete() bool {
 	return true
 }
 
+// ListPrimariesWithoutCopy returns the devices for which IsComplete does not hold.
+func (s *Status) ListPrimariesWithoutCopy() (devices ring.List) {
+	for position, device := range s.Placement.Target()[:s.getPolicy().CopyCount()] {
+		fragment := GetPositionFragment(s.getPolicy(), position)
+		if slices.ContainsFunc(s.Extents, func(extent ExtentStatus) bool {
+			return !slices.ContainsFunc(extent.Locations, func(l Location) bool { return l.Device == device && l.Fragment == fragment && l.IsLive() })
+		}) {
+			devices = append(devices, device)
+		}
+	}
+	return devices
+}
+
 // IsFullyRedundant reports whether all 3 or 12 copies are live on distinct devices of the target list,
 // handoffs included.
 func (s *Status) IsFullyRedundant() bool {

@@ -163,7 +163,9 @@ func (j *stopJudge) inspectNodes(environment catalog.Environment, status *contro
 	nodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node controlapi.NodeStatus) bool { return node.IsDown })
 	partitions, errs := make([][]ring.PartitionID, len(nodes)), make([]error, len(nodes))
 	sched.ForEach(environment.Runtime, len(nodes), nodeQueryConcurrency, func(index int) {
-		if node := nodes[index]; node.Statistics.DegradedObjectCount+node.Statistics.LostObjectCount+node.Repair.MisplacedObjectCount > 0 {
+		// A partition with unconfirmed objects counts only as scanning.
+		node, gauges := nodes[index], nodes[index].Statistics
+		if gauges.DegradedObjectCount+gauges.LostObjectCount+gauges.ScanningPartitionCount+node.Repair.MisplacedObjectCount > 0 {
 			partitions[index], errs[index] = repair.Client{Environment: environment, Node: node.ID}.ListDegradedPartitions()
 		}
 	})

@@ -49,6 +49,8 @@ type RotationOptions struct {
 	RecoveryKeyPath string
 	// IsNewRecoveryKey permits another recovery key than the current one, and creates a missing file.
 	IsNewRecoveryKey bool
+	// LostKeyIDs has missing keys of earlier recovery keys, which the status then no longer reports.
+	LostKeyIDs []string
 }
 
 // fetchEncryptionState returns an empty Map if the controllers await their initialization or restore.
@@ -101,7 +103,7 @@ func (c *Client) RotateMasterKey(ctx context.Context, options RotationOptions) (
 			options.RecoveryKeyPath, recoveryKey.Fingerprint(), m.MasterKey.Fingerprint())
 	}
 	key := recoveryKey.DeriveMasterKey(uint32(generation))
-	_, err = c.InstallMasterKey(key.Encode(c.credentials.ClusterID()))
+	_, err = c.InstallMasterKey(key.Encode(c.credentials.ClusterID()), options.LostKeyIDs...)
 	// The next rotation gets a later generation from the clock alone, as it must on controllers without a catalog.
 	sched.SleepContext(ctx, time.Second)
 	return key.ID(), err
@@ -112,6 +114,10 @@ func (r *Report) assessEncryption() {
 		r.addFinding(HealthCritical, "master_key_missing",
 			fmt.Sprintf("the controllers lack master key %s, so only running gateways can decrypt", r.MissingKeyID),
 			"keep the nodes running, and run `ringstore encryption rotate RECOVERY_KEY_FILE`")
+	} else {
+		r.addNames(HealthCritical, "master_key_missing", "earlier master keys that the controllers lack, and that objects may use",
+			r.MissingFormerKeyIDs, "run `ringstore encryption rotate --new-recovery-key FILE` with each of their recovery keys and then with "+
+				"the newest; if one is lost permanently, rotate with `--lost-key ID`")
 	}
 	r.addNames(HealthAttention, "master_key_not_stored", "controllers that cannot store the master key", r.MasterKeyErrors,
 		"make the directory writable, or delete a corrupt file: the other controllers supply the key")

@@ -30,7 +30,7 @@ func (l *leader) startDevices(caller rpc.Peer, request *controlapi.StartRequest)
 		return nil, err
 	}
 	l.updateMonitor(func(*state.State) { l.monitor.RecordStart(node, time.Now()) })
-	return &controlapi.StartReply{Revision: result.Revision, Devices: result.Started}, nil
+	return &controlapi.StartReply{Revision: result.Revision, Devices: result.Started, MasterKeys: l.masterKey.Key().ListIDs()}, nil
 }
 
 func (l *leader) confirmDevices(caller rpc.Peer, request *controlapi.ConfirmRequest) (*rpc.Empty, error) {

@@ -186,6 +186,9 @@ func (l *leader) installMasterKey(caller rpc.Peer, request *controlapi.EncodedMa
 	if err := l.checkMayInstallKey(caller, request.AuthorityProof); err != nil {
 		return nil, err
 	}
+	if err := l.declareKeysLost(request.LostKeyIDs); err != nil {
+		return nil, err
+	}
 	err := l.mergeMasterKey(request)
 	if err == nil || errors.Is(err, errKeyNotStored) {
 		err = l.publishMasterKey()
@@ -269,6 +272,11 @@ func (l *leader) describeEncryption(status *controlapi.Status, m *catalog.Map) {
 	status.MasterKeyID = m.MasterKey.String()
 	if id := l.masterKey.Key().FindMissingKey(m); id != 0 {
 		status.MissingKeyID = id.String()
+	}
+	for _, id := range l.listMissingFormerKeys() {
+		if !accessState(l, func(s *state.State) bool { return s.IsMasterKeyLost(id) }) {
+			status.MissingFormerKeyIDs = append(status.MissingFormerKeyIDs, id.String())
+		}
 	}
 	if errs := l.keyExchangeErrors.Load(); errs != nil {
 		for _, failure := range *errs {

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/repair"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/transport/rpc"
 )
 
 // inspectionCost is the number of bytes that the throttle charges for the survey of one object.
@@ -74,7 +76,7 @@ func (r *repairRole) makeFilteringRepairer(
 	began := r.backlog.makeAttempt(r.digestAvailability(r.environment.Maps.Current(), placement))
 	return func(objects []repair.Object) {
 		copyCount, err := r.inspector.RepairObjects(objects, usesHandoffs, limiter)
-		if err != nil {
+		if err := cmp.Or(err, r.inspector.RepairUnanchoredBlobs(objects, limiter)); err != nil {
 			r.options.Logger.Info("repair is incomplete and will be repeated", "partition", placement.Partition, "error", err)
 		}
 		repairedCopyCounter.WithLabelValues(r.policy.String()).Add(float64(copyCount))
@@ -94,7 +96,8 @@ func (r *repairRole) makeFilteringRepairer(
 				health = repair.Misplaced
 			}
 			if isRecorded(health) {
-				r.backlog.recordHealth(placement.Partition, inspected.Key, health, began)
+				isUnconfirmed := m.ClusterVersion.Permits(rpc.GateUnconfirmedObjects) && inspected.IsUnconfirmed(r.environment, m)
+				r.backlog.recordHealth(placement.Partition, inspected.Key, health, isUnconfirmed, began)
 			}
 		}
 		limiter.WaitForBudget(len(objects) * inspectionCost)

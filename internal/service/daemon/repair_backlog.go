@@ -58,6 +58,8 @@ type backlogEntry struct {
 	keys   map[catalog.Key]recordedHealth
 	// beforeScan holds the counts from before the current scan, which stay valid until it ends.
 	beforeScan repair.Counts
+	// confirmedBeforeScan is beforeScan.Degraded without the unconfirmed objects.
+	confirmedBeforeScan int64
 	// isCancelable means that only outages or a survey require the current scan: it replaces no count or other scan.
 	isCancelable bool
 	// isRestarted means that the scan has started after the last beginAttempt, whose page is then not part of it.
@@ -70,7 +72,8 @@ type backlogEntry struct {
 }
 
 type recordedHealth struct {
-	health repair.Health
+	health        repair.Health
+	isUnconfirmed bool
 	// recordedAt is a value of backlog.clock.
 	recordedAt uint64
 }
@@ -97,6 +100,7 @@ func (e *backlogEntry) hasAllKeys() bool {
 func (e *backlogEntry) makeProgress() repair.Progress {
 	progress := e.Progress
 	progress.Incomplete = mergeCounts(e.Incomplete, e.beforeScan)
+	progress.UnconfirmedCount = progress.Incomplete.Degraded - max(e.Incomplete.Degraded-e.UnconfirmedCount, e.confirmedBeforeScan)
 	return progress
 }
 
@@ -247,7 +251,7 @@ func (b *backlog) containsKey(partition ring.PartitionID, key catalog.Key) (isKn
 
 // recordHealth notes the result of a repair. It keeps a key that another job has found incomplete since
 // the inspection began, because that job may have read a later record.
-func (b *backlog) recordHealth(partition ring.PartitionID, key catalog.Key, health repair.Health, began attempt) {
+func (b *backlog) recordHealth(partition ring.PartitionID, key catalog.Key, health repair.Health, isUnconfirmed bool, began attempt) {
 	b.editEntry(partition, func(entry *backlogEntry) {
 		if health == repair.Complete && entry.keys[key].recordedAt > began.clock {
 			return
@@ -257,7 +261,7 @@ func (b *backlog) recordHealth(partition ring.PartitionID, key catalog.Key, heal
 		} else if health != repair.Complete && began.availability != entry.availability {
 			entry.availability = 0
 		}
-		b.setHealthLocked(entry, key, health)
+		b.setHealthLocked(entry, key, health, isUnconfirmed)
 	})
 }
 
@@ -268,20 +272,26 @@ func (b *backlog) recordCorruption(partition ring.PartitionID, key catalog.Key, 
 			entry.availability = 0
 		}
 		if _, isKnown := entry.keys[key]; !isKnown && entry.hasAllKeys() {
-			b.setHealthLocked(entry, key, repair.Degraded)
+			b.setHealthLocked(entry, key, repair.Degraded, false)
 			entry.availability, isNew = 0, true
 		}
 	})
 	return isNew
 }
 
-func (b *backlog) setHealthLocked(entry *backlogEntry, key catalog.Key, health repair.Health) {
+func (b *backlog) setHealthLocked(entry *backlogEntry, key catalog.Key, health repair.Health, isUnconfirmed bool) {
 	if previous, isKnown := entry.keys[key]; isKnown {
 		entry.Incomplete.AddObjects(previous.health, -1)
+		if previous.isUnconfirmed {
+			entry.UnconfirmedCount--
+		}
 		delete(entry.keys, key)
 		b.keysSize -= len(key) + keyOverheadSize
 	}
 	entry.Incomplete.AddObjects(health, 1)
+	if isUnconfirmed {
+		entry.UnconfirmedCount++
+	}
 	if health == repair.Complete || b.keysSize >= maxBacklogSize {
 		return
 	}
@@ -289,7 +299,7 @@ func (b *backlog) setHealthLocked(entry *backlogEntry, key catalog.Key, health r
 		entry.keys = map[catalog.Key]recordedHealth{}
 	}
 	b.clock++
-	entry.keys[key] = recordedHealth{health, b.clock}
+	entry.keys[key] = recordedHealth{health, isUnconfirmed, b.clock}
 	b.keysSize += len(key) + keyOverheadSize
 }
 
@@ -344,7 +354,9 @@ func (b *backlog) cancelScan(partition ring.PartitionID) {
 }
 
 func (b *backlog) startScanLocked(entry *backlogEntry) {
-	entry.beforeScan, entry.isCancelable, entry.isRestarted = entry.makeProgress().Incomplete, false, true
+	progress := entry.makeProgress()
+	entry.beforeScan, entry.isCancelable, entry.isRestarted = progress.Incomplete, false, true
+	entry.confirmedBeforeScan, entry.UnconfirmedCount = progress.Incomplete.Degraded-progress.UnconfirmedCount, 0
 	for key := range entry.keys {
 		b.keysSize -= len(key) + keyOverheadSize
 	}
@@ -413,7 +425,7 @@ func (b *backlog) advanceScan(partition ring.PartitionID, next catalog.Key) {
 		}
 		entry.Cursor = next
 		if next == "" {
-			entry.beforeScan = repair.Counts{}
+			entry.beforeScan, entry.confirmedBeforeScan = repair.Counts{}, 0
 		} else {
 			entry.attemptedAt = time.Time{}
 		}

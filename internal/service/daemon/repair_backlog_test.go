@@ -12,12 +12,12 @@ import (
 func TestEarlierInspectionDoesNotClearLaterResult(t *testing.T) {
 	b := newBacklog(repair.Client{Environment: catalog.Environment{Runtime: sched.System{}}}, ring.Hot)
 	key, earlier := catalog.MakeObjectKey(1, "key"), b.makeAttempt(1)
-	b.recordHealth(0, key, repair.Misplaced, b.makeAttempt(1))
-	b.recordHealth(0, key, repair.Complete, earlier)
+	b.recordHealth(0, key, repair.Misplaced, false, b.makeAttempt(1))
+	b.recordHealth(0, key, repair.Complete, false, earlier)
 	if len(b.listUnfinished()) != 1 {
 		t.Error("an earlier inspection cleared the key")
 	}
-	b.recordHealth(0, key, repair.Complete, b.makeAttempt(1))
+	b.recordHealth(0, key, repair.Complete, false, b.makeAttempt(1))
 	if len(b.listUnfinished()) != 0 {
 		t.Error("a later inspection did not clear the key")
 	}
@@ -26,7 +26,7 @@ func TestEarlierInspectionDoesNotClearLaterResult(t *testing.T) {
 func TestScanIsCanceledOnlyIfItReplacedNothing(t *testing.T) {
 	key := catalog.MakeObjectKey(1, "key")
 	requireScan := func(b *backlog) { b.requireScan(0, 1) }
-	recordKey := func(b *backlog) { b.recordHealth(0, key, repair.Degraded, b.makeAttempt(1)) }
+	recordKey := func(b *backlog) { b.recordHealth(0, key, repair.Degraded, false, b.makeAttempt(1)) }
 	loadCursor := func(b *backlog) { b.editEntry(0, func(entry *backlogEntry) { entry.Cursor = key }) }
 	testCases := []struct {
 		name             string

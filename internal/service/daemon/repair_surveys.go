@@ -137,6 +137,8 @@ func (j *surveysJob) makeReport(m *catalog.Map, placement ring.Placement) contro
 	}}
 	hasCounts := survey.Incomplete != (controlapi.IncompleteCounts{})
 	switch digest := j.digestMissingSurvey(m, placement, survey); {
+	case progress.UnconfirmedCount > 0 && counts.Lost <= survey.Incomplete.Lost:
+		// The counts are not final until a retry has confirmed these objects.
 	case digest != 0 && digest == progress.SurveyDigest && progress.Cursor == "":
 		report.Kind = controlapi.SurveyFinished
 	case isCompared:

@@ -269,7 +269,7 @@ func TestBacklogScansForKeysThatDidNotFit(t *testing.T) {
 	b := newBacklog(repair.Client{Environment: c.gateway.Environment}, ring.Hot)
 	const keyCount = maxBacklogSize / catalog.MaxNameLength
 	for index := range keyCount {
-		b.recordHealth(c.partition, catalog.MakeObjectKey(1, fmt.Sprintf("%01024d", index)), repair.Degraded, b.makeAttempt(1))
+		b.recordHealth(c.partition, catalog.MakeObjectKey(1, fmt.Sprintf("%01024d", index)), repair.Degraded, false, b.makeAttempt(1))
 	}
 	if cursor, _ := b.beginAttempt(c.partition, 1); cursor != repair.FirstCursor || b.keysSize != 0 {
 		t.Errorf("cursor=%q keys_size=%d, expected a new scan", cursor, b.keysSize)

@@ -61,6 +61,7 @@ type DiskSet struct {
 	// unanswered holds the entry that owned had before a start without a reply. The controllers may have issued a later
 	// incarnation to that request, which therefore does not show another process.
 	unanswered ring.DeviceTable[controlapi.DevicePosition]
+	formerKeys masterKeyHistory
 }
 
 func newDiskSet(environment catalog.Environment, firstDevice ring.DeviceID) *DiskSet {
@@ -181,6 +182,7 @@ func (s *DiskSet) obtainIncarnations(controller *controlapi.Client, opened []reg
 	if err != nil {
 		return nil, fmt.Errorf("start devices: %w", err)
 	}
+	s.formerKeys.addKeys(reply.MasterKeys...)
 	for index, started := range reply.Devices {
 		disk := &disks[index]
 		disk.Incarnation, disk.IsNew, disk.HasLostData = started.Incarnation, started.IsFirst, started.HasLostData
@@ -365,7 +367,7 @@ func (s *DiskSet) makeHeartbeat() controlapi.Heartbeat {
 	disks := s.ListDisks()
 	s.witness.announcePositions(disks)
 	s.witness.storePositions(disks)
-	heartbeat := controlapi.Heartbeat{Witnessed: s.witness.listPositions()}
+	heartbeat := controlapi.Heartbeat{Witnessed: s.witness.listPositions(), FormerMasterKeys: s.formerKeys.listFormerKeys()}
 	for _, disk := range disks {
 		status := storage.MeasureStatus(disk.Store)
 		heartbeat.Devices = append(heartbeat.Devices, controlapi.DeviceHeartbeat{

@@ -34,6 +34,7 @@ func (s *DiskSet) addMasterKeyID(batch *storage.Batch, store storage.Store) *sto
 	if current := s.environment.Maps.Current().MasterKey; current > stored {
 		batch.Set(masterKeyIDKey, binary.BigEndian.AppendUint64(nil, uint64(current)))
 	}
+	s.formerKeys.addToBatch(batch, store, uint64(stored), uint64(s.environment.Maps.Current().MasterKey))
 	return batch
 }
 

@@ -161,6 +161,15 @@ const (
 	// GateHeadroomFile lets a device allocate the headroom of its index in a file, whose space an earlier release cannot use.
 	GateHeadroomFile = Gate(ClusterVersion5)
 
+	// GateUnconfirmedObjects counts the partition of an object whose holder is slow as scanning, in place of that object as degraded.
+	GateUnconfirmedObjects = Gate(ClusterVersion5)
+
+	// GateAnchorSurvey makes the rebuild of a cold partition end the evidence on the hot ones, whose records may have lost their anchors.
+	GateAnchorSurvey = Gate(ClusterVersion5)
+
+	// GateLostMasterKey lets a rotation declare that the master key of an earlier recovery key is lost.
+	GateLostMasterKey = Gate(ClusterVersion5)
+
 	// GateSpaceQuery lets an inventory report the space of its device, which a transition checks before it copies.
 	GateSpaceQuery = Gate(ClusterVersion5)
 

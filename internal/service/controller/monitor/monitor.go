@@ -147,6 +147,17 @@ func findDevice(heartbeat *controlapi.Heartbeat, id ring.DeviceID) controlapi.De
 	return controlapi.DeviceHeartbeat{Device: id, IsOffline: true}
 }
 
+// ListFormerMasterKeys merges the Heartbeat.FormerMasterKeys of all nodes.
+func (m *Monitor) ListFormerMasterKeys() []uint64 {
+	var ids []uint64
+	for _, node := range slices.Sorted(maps.Keys(m.nodes)) {
+		if heartbeat := m.nodes[node].heartbeat; heartbeat != nil {
+			ids = append(ids, heartbeat.FormerMasterKeys...)
+		}
+	}
+	return catalog.SelectLatestMasterKeys(ids...)
+}
+
 // Describe returns the status of s with the contents of the latest heartbeats.
 func (m *Monitor) Describe(s *state.State, now time.Time) *controlapi.Status {
 	status := s.Describe()

@@ -96,6 +96,8 @@ type Rotation struct {
 	Targets    []*catalog.Target `msg:",omitempty"`
 	// Imports holds buckets of which only the credential of the import counts.
 	Imports []*catalog.Bucket `msg:",omitempty"`
+	// LostKeys has keys that an administrator has declared lost. It needs rpc.GateLostMasterKey.
+	LostKeys []catalog.MasterKeyID `msg:",omitempty"`
 }
 
 // Start issues incarnations.

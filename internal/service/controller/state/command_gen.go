@@ -1662,8 +1662,8 @@ func (z *Report) Msgsize() (s int) {
 func (z *Rotation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Targets == nil {
 		zb0001Len--
@@ -1672,6 +1672,10 @@ func (z *Rotation) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Imports == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.LostKeys == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1728,6 +1732,18 @@ func (z *Rotation) MarshalMsg(b []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Imports", za0003)
 						return
 					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "LostKeys"
+			o = append(o, 0xa8, 0x4c, 0x6f, 0x73, 0x74, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.LostKeys)))
+			for za0004 := range z.LostKeys {
+				o, err = z.LostKeys[za0004].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "LostKeys", za0004)
+					return
 				}
 			}
 		}
@@ -1849,6 +1865,25 @@ func (z *Rotation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "LostKeys":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostKeys")
+				return
+			}
+			if cap(z.LostKeys) >= int(zb0005) {
+				z.LostKeys = (z.LostKeys)[:zb0005]
+			} else {
+				z.LostKeys = make([]catalog.MasterKeyID, zb0005)
+			}
+			for za0004 := range z.LostKeys {
+				bts, err = z.LostKeys[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LostKeys", za0004)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1886,6 +1921,10 @@ func (z *Rotation) Msgsize() (s int) {
 		} else {
 			s += z.Imports[za0003].Msgsize()
 		}
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0004 := range z.LostKeys {
+		s += z.LostKeys[za0004].Msgsize()
 	}
 	return
 }

@@ -49,6 +49,9 @@ func (t *transaction) rotateMasterKey(rotation *Rotation) error {
 			t.restrictTenant(new(*tenant))
 		}
 	}
+	if t.current.ClusterVersion.Permits(rpc.GateLostMasterKey) && len(rotation.LostKeys) > 0 {
+		t.persistent.LostMasterKeys = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.persistent.LostMasterKeys, rotation.LostKeys))))
+	}
 	t.adoptSealedTargets(rotation.Targets)
 	t.adoptSealedImports(rotation.Imports)
 	for _, sealed := range rotation.AccessKeys {
@@ -58,6 +61,13 @@ func (t *transaction) rotateMasterKey(rotation *Rotation) error {
 		}
 	}
 	return nil
+}
+
+// IsMasterKeyLost reports whether an administrator has declared id, or a later key of the same recovery key, lost.
+func (s *State) IsMasterKeyLost(id catalog.MasterKeyID) bool {
+	return slices.ContainsFunc(s.persistent.LostMasterKeys, func(lost catalog.MasterKeyID) bool {
+		return lost.Fingerprint() == id.Fingerprint() && lost >= id
+	})
 }
 
 // SealRestore applies key to a result of PrepareRestore. So a backup from before encryption was enabled permits no

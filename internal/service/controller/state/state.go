@@ -92,6 +92,8 @@ type persistentState struct {
 
 	// RevokedKeys holds the IDs of the access keys that have been revoked.
 	RevokedKeys map[string]bool
+	// LostMasterKeys holds the Rotation.LostKeys, which the status no longer reports as missing.
+	LostMasterKeys []catalog.MasterKeyID
 	// ForkEvidence is empty until a node has shown a catalog that this state never had.
 	ForkEvidence string
 	Witnesses    Witnesses

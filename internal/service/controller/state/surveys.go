@@ -164,4 +164,18 @@ func (s *State) updateEvidence(previous *catalog.Map, delta *catalog.Delta) {
 	if delta.Epoch != 0 {
 		s.persistent.Surveys.carryOver(previous, s.current)
 	}
+	if s.current.ClusterVersion.Permits(rpc.GateAnchorSurvey) && slices.ContainsFunc(delta.RebuildOrders, isOpenColdRebuild) {
+		s.persistent.Surveys.refuteSurveys(ring.Hot)
+	}
+}
+
+// isOpenColdRebuild reports whether order may lose an anchor. If the blob has no fragment either, only a survey of the hot ring finds it.
+func isOpenColdRebuild(order *catalog.RebuildOrder) bool {
+	return order.Partition.Policy() == ring.Cold && !order.IsFinished
+}
+
+func (t *SurveyTable) refuteSurveys(policy ring.Policy) {
+	for index := range t[policy] {
+		applySurveyRequest(&t[policy][index], controlapi.SurveyRefuted)
+	}
 }

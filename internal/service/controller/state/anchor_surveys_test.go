@@ -1,0 +1,36 @@
+package state
+
+import (
+	"testing"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
+func TestColdRebuildEndsEvidenceOnHotPartitions(t *testing.T) {
+	for _, testCase := range []struct {
+		clusterVersion rpc.ClusterVersion
+		policy         ring.Policy
+		isFinished     bool
+		staysCurrent   bool
+	}{
+		{rpc.ClusterVersion5, ring.Cold, false, false},
+		{rpc.ClusterVersion5, ring.Cold, true, true},
+		{rpc.ClusterVersion5, ring.Hot, false, true},
+		{rpc.ClusterVersion4, ring.Cold, false, true},
+	} {
+		f := &surveyFixture{m: catalogtest.NewMap(catalogtest.Options{NodeCount: 12, PartitionCount: 2})}
+		f.m.ClusterVersion = testCase.clusterVersion
+		f.sendReport(0, f.makeReport(controlapi.SurveyFinished))
+		s := New()
+		s.current, s.persistent.Surveys = f.m, f.table
+		order := &catalog.RebuildOrder{Partition: ring.MakePartitionID(testCase.policy, 1), IsFinished: testCase.isFinished}
+		s.updateEvidence(f.m, &catalog.Delta{RebuildOrders: []*catalog.RebuildOrder{order}})
+		if survey := s.persistent.Surveys.getSurvey(surveyedPartition); survey.IsCurrent(f.m, f.getPlacement()) != testCase.staysCurrent {
+			t.Errorf("case=%+v survey=%+v", testCase, survey)
+		}
+	}
+}
