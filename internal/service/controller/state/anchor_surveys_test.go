@@ -17,10 +17,10 @@ func TestColdRebuildEndsEvidenceOnHotPartitions(t *testing.T) {
 		isFinished     bool
 		staysCurrent   bool
 	}{
-		{rpc.ClusterVersion5, ring.Cold, false, false},
-		{rpc.ClusterVersion5, ring.Cold, true, true},
-		{rpc.ClusterVersion5, ring.Hot, false, true},
-		{rpc.ClusterVersion4, ring.Cold, false, true},
+		{clusterVersion: rpc.ClusterVersion5, policy: ring.Cold, isFinished: false, staysCurrent: false},
+		{clusterVersion: rpc.ClusterVersion5, policy: ring.Cold, isFinished: true, staysCurrent: true},
+		{clusterVersion: rpc.ClusterVersion5, policy: ring.Hot, isFinished: false, staysCurrent: true},
+		{clusterVersion: rpc.ClusterVersion4, policy: ring.Cold, isFinished: false, staysCurrent: true},
 	} {
 		f := &surveyFixture{m: catalogtest.NewMap(catalogtest.Options{NodeCount: 12, PartitionCount: 2})}
 		f.m.ClusterVersion = testCase.clusterVersion
