@@ -3,7 +3,7 @@ package mutation_test
 var importGroups = []mutationGroup{
 	{[]string{"internal/domain/object"}, []mutation{
 		{"import-skips-removed-version", "domain/object/machine", "CheckImport", "!guard.RemembersDeletions", "guard.RemembersDeletions"},
-		{"import-reports-folded-removals", "domain/object/machine", "CheckImport", "modifiedAt <= mark.RemovedThrough", "false"},
+		{"import-reports-folded-removals", "domain/object/machine", "CheckImport", "modifiedAt <= removedThrough", "false"},
 		{"import-skips-deleted-null-version", "domain/object/machine", "CheckImport", "mark.NullDeletedAt != 0", "false"},
 		{"import-keeps-client-null-version", "domain/object/machine", "CheckImport", "Source == nil || ", "Source != nil && "},
 		{"import-keeps-newer-null-version", "domain/object/machine", "CheckImport", "replaced.Attributes.Source.ModifiedAt > modifiedAt", "false"},
@@ -37,6 +37,7 @@ var importGroups = []mutationGroup{
 		{"second-retention-protects", "domain/object/machine", "checkRemoval", "l.Resolve(now)", "l"},
 		{"extension-keeps-second-retention", "domain/object/machine", "setRetention", "next.Mode != Compliance", "true"},
 		{"late-source-shortens-no-lock", "domain/object/machine", "MeasureClockOffset", "sourceTime.IsZero()", "true"},
+		{"import-promotes-newer-versions", "domain/object/machine", "promoteNewerVersions", "!u.value.IsPositionPaged(version)", "true"},
 		{"streamed-import-promotes", "domain/object", "anticipatePromotion", "put.Import == nil", "true"},
 	}},
 	{[]string{"test/simulation"}, []mutation{

@@ -29,12 +29,11 @@ var replicationGroups = []mutationGroup{
 		{"mirrored-delete-uses-trash", "domain/object/machine", "releaseDescriptor", " && !u.command.isMirrored()", ""},
 		{"primary-marks-its-deletions", "domain/object/machine", "noteRemovedSource", " || u.configuration.Link != nil", ""},
 		{"sites-have-distinct-timestamps", "domain/object/machine", "issueTimestamp", "u.value.LastTimestamp%2 != link.TimestampParity", "false"},
-		{"import-promotes-newer-versions", "domain/object/machine", "promoteNewerVersions", "!u.value.IsPositionPaged(version)", "true"},
 		{"comparing-primary-takes-no-changes", "cluster/catalog", "AcceptsWrites", "i.IsReplica()", "i.Link != nil"},
 		{"changes-need-their-link", "domain/importer", "decodeChanges", " || link.ID != changes.Link", ""},
-		{"edit-event-fences-older-reads", "domain/importer", "applyKeyChanges", "err = t.key.UpdateVersion(version, source)",
+		{"edit-event-fences-older-reads", "domain/importer", "applyKeyChanges", "return t.key.UpdateVersion(version, source)",
 			"if source.Attributes.Lock == t.key.FindVersion(version).Lock && len(source.Attributes.Tags) == 0 {\nreturn nil\n}\n" +
-				"err = t.key.UpdateVersion(version, source)"},
+				"return t.key.UpdateVersion(version, source)"},
 		{"feed-barrier-waits-for-events", "replication/register", "handleFlushFeed", "c.waitUntilFed()", "nil"},
 		{"feed-barrier-confirms-ballot", "replication/register", "handleFlushFeed", "c.confirmBallot()", "error(nil)"},
 		{"gap-starts-backfill", "service/controller/state", "startBackfill", "bucket == nil", "true"},
@@ -48,7 +47,7 @@ var replicationGroups = []mutationGroup{
 		{"link-write-needs-active-tenant", "domain/importer", "Authorize", "m.FindTenant(bucket.Tenant).IsSuspended", "false"},
 	}},
 	{[]string{"internal/domain/object/machine"}, []mutation{
-		{"only-client-deletion-is-proven", "domain/object/machine", "ExplainAbsence", " && removed.Cause == removedByClient", ""},
+		{"only-client-deletion-is-proven", "domain/object/machine", "ExplainAbsence", "removed.Cause == removedByClient,", "removed.Cause != removedByRestore,"},
 		{"void-mark-proves-no-deletion", "domain/object/machine", "ExplainAbsence", "v.DropVoidMark(link)", ""},
 	}},
 	{[]string{"internal/service/controller/state"}, []mutation{

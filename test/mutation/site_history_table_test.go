@@ -17,8 +17,11 @@ var siteHistoryGroups = []mutationGroup{
 		{"marker-of-other-tags-is-a-conflict", "domain/object", "selectPrimaryMerge", "k.isHiddenByUnreplicatedExpiry(stored)", "false"},
 		{"tag-conflict-stays-queued", "domain/object", "UpdateVersion", "cmp.Or(err, conflict)", "cmp.Or(err, map[bool]error{false: conflict}[true])"},
 		{"lock-edit-is-no-tag-edit", "domain/object/machine", "notePendingEdit", "!edit.ReplacesTags", "false"},
-		{"later-message-waits-for-version", "domain/importer", "sendKeys", "isWaiting[message[0].Name]", "false"},
-		{"later-message-counts-as-overtaking", "domain/importer", "applyKeyChanges", "changes.LaterChangeCount > 0 || ", ""},
+		{"failing-key-is-sampled", "domain/importer", "shouldCopy", "failureCount < sampleSize", "failureCount >= 0"},
+		{"base-protocol-deletion-waits-for-no-later-one", "domain/importer", "checkDeletion", " || d.isInQueueOrder", ""},
+		{"trash-proves-earlier-expiry", "domain/object", "interpretMark", "value.ClassifyExpiries(trash)", "_ = trash"},
+		{"unknown-removal-is-a-conflict", "domain/object/machine", "MayHaveExpiredBefore", "entry != nil && ", "false && "},
+		{"backfill-repeats-expiry-as-expiry", "domain/importer", "fetchDeletions", ", IsExpiry: deleted.IsExpiry", ""},
 		{"expired-write-blocks-adoption", "domain/object", "hasExpiredUnreplicatedWrite", "write.IsLocal && ", "false && "},
 		{"marker-outlasts-deleted-version", "domain/object", "CheckDeletionOrder", "count > 1", "false"},
 		{"mark-is-void-under-another-link", "domain/object/machine", "DropVoidMark", "mark.MarkID != link.MarkID", "false"},
@@ -31,6 +34,14 @@ var siteHistoryGroups = []mutationGroup{
 	}},
 	{[]string{"internal/domain/object"}, []mutation{
 		{"mirrored-delete-checks-permit", "domain/object/machine", "mirrorDeletion", "u.checkPermit(*mirror.Permit)", "error(nil)"},
+		{"own-folded-deletion-is-a-conflict", "domain/object/machine", "addRemoved", "!oldest.IsMirrored", "false"},
+		{"unread-marker-respects-folded-deletions", "domain/object/machine", "CheckImport", " && !version.IsDeleteMarker", ""},
+		{"insertion-needs-read-pages", "domain/object/machine", "promoteNewerVersions", "version.Timestamp >= u.command.Put.Import.UnreadFrom", "false"},
+		{"delete-outweighs-unknown-removal", "domain/object/machine", "noteAbsentDeletion", " && earlier.Cause == removedByClient", ""},
+	}},
+	{[]string{"internal/domain/object/machine"}, []mutation{
+		{"deleted-earlier-expiry-stays-unknown", "domain/object/machine", "ClassifyExpiries", " && !mayBeDeleted", ""},
+		{"only-primary-proves-expiry", "domain/object/machine", "ExplainAbsence", " && link.IsPrimary", ""},
 	}},
 }
 

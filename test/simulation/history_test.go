@@ -178,6 +178,7 @@ type observedMachine struct {
 func (m *observedMachine) Apply(input register.Input) (register.Outcome, error) {
 	outcome, err := m.Machine.Apply(m.history.sites.shiftClock(input))
 	if isImported(input.Map, input.Key.Bucket()) {
+		m.history.sites.adaptOutcome(outcome)
 		return outcome, err
 	}
 	if input.Key.Kind() != catalog.KindAnchor {

@@ -146,7 +146,7 @@ func TestFailbackAdoptsTagsAfterLockEditAtThePrimary(t *testing.T) {
 	}
 }
 
-func TestLaterMessageOfLongHistoryWaitsForFailedVersion(t *testing.T) {
+func TestLaterMessageOfLongHistoryOvertakesFailedVersion(t *testing.T) {
 	const versionsPerMessage = 2048
 	s := newSiteScenario(t)
 	s.sites.isCut = true
@@ -159,14 +159,13 @@ func TestLaterMessageOfLongHistoryWaitsForFailedVersion(t *testing.T) {
 	s.runUntil(time.Hour, func() error {
 		var err error
 		s.runTask(func() {
-			_, err = s.objects.Head(object.GetInput{Target: s.makeTarget(1, siteKey), VersionID: ids[versionsPerMessage-2]})
+			_, err = s.objects.Head(object.GetInput{Target: s.makeTarget(1, siteKey), VersionID: last})
 		})
 		return err
 	})
-	s.requireStatus(1, last, "absent")
 	s.sites.readErrors = nil
 	s.waitForSite(1)
-	s.requireStatus(1, last, "REPLICA")
+	s.requireStatus(1, failing, "REPLICA")
 }
 
 func (s siteScenario) setLargeTags(id object.VersionID) {
@@ -210,7 +209,7 @@ func TestVersionsWithLargeTagsLeaveSpaceForFailedVersion(t *testing.T) {
 	}
 	s.sites.readErrors, s.sites.isCut = map[object.VersionID]error{failing: importer.ErrUnreadable}, false
 	s.world.RunFor(time.Minute)
-	s.requireStatus(1, last, "absent")
+	s.requireStatus(1, last, "REPLICA")
 	s.sites.readErrors = nil
 	s.waitForSite(1)
 	s.requireStatus(1, failing, "REPLICA")

@@ -15,11 +15,13 @@ func TestBackfillRepeatsLostExpiry(t *testing.T) {
 	s.site.s.dropRequests("stream.append")
 	s.expireAt(0, 0, 1, current)
 	s.changeMode(1, modeReplica)
-	counts := s.site.waitForCounts(1)
-	testutil.ExpectFailure(t, "a backfill leaves a version at the replica whose expiry was lost", containsVersion(s.listVersions(1, siteKey), expired))
-	if counts.Extra != 1 {
-		t.Errorf("counts=%+v, expected extra_count=1", counts)
-	}
+	s.site.requireExtraCount(0)
+	s.waitForVersions(1, current)
+	// The restore would skip a client's delete.
+	s.restoreTrash(1)
+	s.changeMode(1, modeReplica)
+	s.site.requireExtraCount(1)
+	s.waitForVersions(1, expired, current)
 }
 
 // Both buckets are in one simulated cluster, so that of site 1 serves as the unrelated one.

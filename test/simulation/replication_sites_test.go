@@ -43,6 +43,8 @@ type sitePair struct {
 	readErrors map[object.VersionID]error
 	// hasBaseProtocol makes each site answer like a release whose replies state no importer.Protocol.
 	hasBaseProtocol bool
+	// omitsRemovalCauses makes each update write its import mark like the fourth release.
+	omitsRemovalCauses bool
 }
 
 type siteMessage struct {
@@ -135,7 +137,7 @@ func (s siteClient) OpenVersion(name string, version object.SourceVersion) (*obj
 		_, err = output.Body.WriteTo(&data)
 	}
 	if failure, found := errors.AsType[*object.Error](err); found && failure.DeletedAt != 0 {
-		return nil, nil, s.crossNetwork(&importer.DeletedError{Time: failure.DeletedAt})
+		return nil, nil, s.crossNetwork(&importer.DeletedError{Time: failure.DeletedAt, IsExpiry: failure.IsExpired})
 	} else if object.GetCode(err) == object.CodeNoSuchVersion {
 		return nil, nil, s.crossNetwork(importer.ErrVanished)
 	} else if err != nil {

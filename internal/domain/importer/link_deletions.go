@@ -60,12 +60,14 @@ type keyDeletions struct {
 	pending []Deletion
 	// expiredWrite is KeyChanges.ExpiredWrite.
 	expiredWrite uint64
+	// isInQueueOrder means that the Sender sends no later change until these are applied, so none may wait for a later one.
+	isInQueueOrder bool
 }
 
 // newKeyDeletions orders the deletions by ID. Those of this store then remove a version before the delete marker that hides it.
 func newKeyDeletions(t *keyTransfer, changes *KeyChanges) *keyDeletions {
 	pending := slices.SortedStableFunc(slices.Values(changes.Deleted), func(a, b Deletion) int { return cmp.Compare(a.ID, b.ID) })
-	return &keyDeletions{t, pending, changes.ExpiredWrite}
+	return &keyDeletions{keyTransfer: t, pending: pending, expiredWrite: changes.ExpiredWrite}
 }
 
 // classifyDeletion returns the zero value if deletion removes nothing. d.key must not be nil.
@@ -86,7 +88,10 @@ func (d *keyDeletions) classifyDeletion(deletion Deletion) controlapi.BucketRemo
 // checkDeletion returns the refusal of a deletion that must wait. It is repeated until then, and must not count against a breaker
 // each time.
 func (d *keyDeletions) checkDeletion(deletion Deletion) error {
-	return cmp.Or(d.key.CheckDeletionLock(deletion.ID, deletion.Time), d.key.CheckDeletionOrder(object.SiteDeletion(deletion), d.history))
+	if err := d.key.CheckDeletionLock(deletion.ID, deletion.Time); err != nil || d.isInQueueOrder {
+		return err
+	}
+	return d.key.CheckDeletionOrder(object.SiteDeletion(deletion), d.history)
 }
 
 // applyDeletion changes nothing unless budget covers deletion.

@@ -49,13 +49,13 @@ func (e *extraVersions) fetchDeletions() *keyDeletions {
 		// After any other result the version remains a finding.
 		_, err := e.source.ReadMetadata(e.name, object.SourceVersion{ID: id})
 		if deleted, found := errors.AsType[*DeletedError](err); found {
-			changes.Deleted = append(changes.Deleted, Deletion{ID: id, Time: deleted.Time})
+			changes.Deleted = append(changes.Deleted, Deletion{ID: id, Time: deleted.Time, IsExpiry: deleted.IsExpiry})
 		}
 	}
 	return newKeyDeletions(e.keyTransfer, &changes)
 }
 
-// repeatLostDeletions applies the deletes of clients whose events a gap has discarded. Each that fails is a finding, and leaves keys.
+// repeatLostDeletions applies the deletes and expiries whose events a gap has discarded. Each that fails is a finding, and leaves keys.
 func (w *worker) repeatLostDeletions(keys []*extraVersions) {
 	remaining := make([]*keyDeletions, len(keys))
 	sched.ForEach(w.environment.Runtime, len(keys), maxKeyConcurrency, func(index int) {
@@ -109,5 +109,5 @@ func (t *keyTransfer) classifyDeletedVersion(version object.SourceVersion, cause
 	case !slices.ContainsFunc(history, func(listed object.SourceVersion) bool { return listed.ID == version.ID }):
 		return ErrVanished
 	}
-	return fmt.Errorf("%w: %s", errMissing, cause.Error())
+	return fmt.Errorf("%w: %s: delete it at the primary too, or restore the trash here", errMissing, cause.Error())
 }

@@ -24,8 +24,8 @@ const (
 	maxChangesNodeCount = 3
 	// changesAttemptCount bounds the attempts at one change. The Sender repeats a key that fails without delaying the others.
 	changesAttemptCount = 2
-	// maxOvertakingChangeCount is far below the newer versions that a record holds, and the deletions that a mark lists.
-	maxOvertakingChangeCount = 64
+	// sampleSize bounds the time that a key with many failing versions takes from the others. keyTransfer.shouldCopy describes it.
+	sampleSize = 16
 	// A node transfers versions of up to maxTransferByteCount at a time. A larger one than maxBufferedByteCount is streamed, and counts as that.
 	maxTransferByteCount = 512 << 20
 	maxBufferedByteCount = 16 << 20
@@ -97,11 +97,12 @@ func (s *Server) handleApplyChanges(_ rpc.Peer, request *changesRequest) (*batch
 		remaining := make([]*keyDeletions, len(keys))
 		err := sched.TryEach(s.environment.Runtime, len(keys), maxChangedKeyConcurrency, func(index int) error {
 			t := &keyTransfer{worker: w, name: keys[index].Name, history: keys[index].Versions, attemptCount: changesAttemptCount}
-			// The versions precede the deletions, because a key with many deletions refuses every older version.
-			isFinished := t.applyKeyChanges(index, &keys[index])
+			// The versions precede the deletions, because a key with many deletions refuses every older delete marker.
+			lacksMarker := t.applyKeyChanges(index, &keys[index])
 			remaining[index] = newKeyDeletions(t, &keys[index])
-			if !isFinished && len(keys[index].Deleted) > maxOvertakingChangeCount {
-				remaining[index].deferDeletions(errEarlierVersionWaits)
+			remaining[index].isInQueueOrder = request.Changes.Protocol == BaseProtocol
+			if lacksMarker {
+				remaining[index].deferDeletions(errEarlierMarkerWaits)
 			}
 			remaining[index].applyDeletions(&deletionBudget{})
 			return w.checkActive()
@@ -119,29 +120,20 @@ func (c *KeyChanges) isEdited(version object.SourceVersion) bool {
 }
 
 // applyKeyChanges applies the versions and edits of changes, which has keyIndex in its message. It reports each failure, because no
-// error shows whether its cause will end. It copies no version above an absent one that so many changes follow that it could lose its position.
-func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) (isFinished bool) {
-	isWaiting, firstAbsentIndex := false, len(changes.Versions)
+// error shows whether its cause will end. lacksMarker means that a delete marker has failed for a transient cause.
+func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) (lacksMarker bool) {
+	failureCount, followsCopy := 0, false
 	for index, version := range changes.Versions {
-		if isWaiting && !changes.isEdited(version) {
-			continue
-		}
-		mayBeAbsent := true
+		shouldCopy, isCopied := followsCopy || t.shouldCopy(index, failureCount), false
 		err := t.retryStep(func() error {
-			mayBeAbsent = t.key.FindVersion(version) == nil
-			// An edit can enlarge a descriptor, so it needs space like a copy.
-			isFull := !t.key.CanInsertBelow(changes.Versions[firstAbsentIndex:])
-			isWaiting = isWaiting || isFull
-			if isFull || mayBeAbsent && isWaiting {
-				return nil
-			}
-			if mayBeAbsent {
+			switch isAbsent := t.key.FindVersion(version) == nil; {
+			case isAbsent && shouldCopy:
+				isCopied = true
 				byteCount := min(max(version.Size, 1), maxBufferedByteCount)
 				t.transferBytes.Acquire(byteCount, time.Time{})
 				defer t.transferBytes.Release(byteCount)
 				return t.copyVersion(index, false)
-			}
-			if !changes.isEdited(version) {
+			case isAbsent || !changes.isEdited(version):
 				return nil
 			}
 			// Equal values are written too, which fences a worker that has read others in between.
@@ -149,30 +141,21 @@ func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) (isFini
 			if err != nil {
 				return err
 			}
-			err = t.key.UpdateVersion(version, source)
-			if firstAbsentIndex < index {
-				// CanInsertBelow needs the new size of the descriptor.
-				t.key = nil
-			}
-			return err
+			return t.key.UpdateVersion(version, source)
 		})
+		followsCopy = isCopied && err == nil
 		// The deletion of such a version is a later change, which follows in one of the two queues.
 		isDeleted := errors.Is(err, ErrVanished) || object.GetCode(err) == object.CodeImportDeleted && !t.bucket.Import.IsReplica()
 		if err == nil || isDeleted {
 			continue
 		}
 		t.reportFailedVersion(keyIndex, version.ID, err)
-		t.attemptCount = 1
-		hasPosition := !slices.Contains([]object.Code{object.CodeImportConflict, object.CodeImportDeleted}, object.GetCode(err))
-		if mayBeAbsent && hasPosition {
-			firstAbsentIndex = min(firstAbsentIndex, index)
-			overtakingCount := max(len(changes.Versions)-index-1, len(changes.Deleted))
-			isWaiting = isWaiting || changes.LaterChangeCount > 0 || overtakingCount > maxOvertakingChangeCount
+		t.attemptCount, failureCount = 1, failureCount+1
+		lacksMarker = lacksMarker || version.IsDeleteMarker && isTransient(err)
+		if t.key == nil && t.openKey() != nil {
+			// No other version of the key can succeed now, and the later ones may include a delete marker.
+			return true
 		}
-	}
-	if isWaiting {
-		t.reportWaitingKey(keyIndex)
-		return false
 	}
 	t.attemptCount = changesAttemptCount
 	// A later message or run aborts the uploads if the key cannot be read now.
@@ -180,10 +163,18 @@ func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) (isFini
 		t.key.AbortStaleUploads()
 		return nil
 	})
-	return true
+	return lacksMarker
 }
 
-var errEarlierVersionWaits = errors.New("an earlier version of the key has not arrived")
+// shouldCopy is true until sampleSize versions of the key have failed. It then selects the delete markers, as many of the newest
+// versions, and about as many at random, so that each version has its turn in some repetition of the message.
+func (t *keyTransfer) shouldCopy(index, failureCount int) bool {
+	count := len(t.history)
+	return failureCount < sampleSize || t.history[index].IsDeleteMarker || index >= count-sampleSize ||
+		t.environment.Runtime.Uint64()%uint64(count) < sampleSize
+}
+
+var errEarlierMarkerWaits = errors.New("an earlier change of the key has not arrived")
 
 // reportFailedVersion makes only the first failure of a key a finding.
 func (t *keyTransfer) reportFailedVersion(keyIndex int, id object.VersionID, cause error) {
@@ -193,12 +184,6 @@ func (t *keyTransfer) reportFailedVersion(keyIndex int, id object.VersionID, cau
 		t.incompleteKeys = append(t.incompleteKeys, keyIndex)
 		t.report.addReport(makeFindingReport(classifyFailure(cause), t.name, id, cause))
 	}
-}
-
-func (t *keyTransfer) reportWaitingKey(keyIndex int) {
-	t.stateMutex.Lock()
-	defer t.stateMutex.Unlock()
-	t.waitingKeys = append(t.waitingKeys, keyIndex)
 }
 
 func (t *keyTransfer) reportFailedDeletion(id object.VersionID, cause error) {

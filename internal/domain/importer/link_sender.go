@@ -173,18 +173,7 @@ func (s *Sender) sendKeys(m *catalog.Map, keys []KeyChanges) (deliveryOutcome, e
 	if err := s.negotiateProtocol(m); err != nil {
 		return outcome, err
 	}
-	isWaiting := map[string]bool{}
 	for _, message := range divideKeys(keys) {
-		// Only the first key of a message can continue an earlier one.
-		if len(message) > 0 && isWaiting[message[0].Name] {
-			for _, deletion := range message[0].Deleted {
-				outcome.isUndeleted[change{message[0].Name, string(deletion.ID)}] = true
-			}
-			message = message[1:]
-			if len(message) == 0 {
-				continue
-			}
-		}
 		reply, err := s.sendMessage(m, Changes{Keys: message})
 		if err != nil {
 			return outcome, err
@@ -192,7 +181,6 @@ func (s *Sender) sendKeys(m *catalog.Map, keys []KeyChanges) (deliveryOutcome, e
 		outcome.causes = append(outcome.causes, reply.listCauses()...)
 		for index, key := range message {
 			outcome.isIncomplete[key.Name] = outcome.isIncomplete[key.Name] || slices.Contains(reply.IncompleteKeys, index)
-			isWaiting[key.Name] = slices.Contains(reply.WaitingKeys, index)
 		}
 		for _, deletion := range reply.FailedDeletions {
 			outcome.isUndeleted[deletion] = true
@@ -209,7 +197,6 @@ func divideKeys(keys []KeyChanges) (messages [][]KeyChanges) {
 		for len(key.Versions) > freeCount {
 			head := key
 			head.Versions, head.Deleted, key.Versions = key.Versions[:freeCount], nil, key.Versions[freeCount:]
-			head.LaterChangeCount = len(key.Versions) + len(key.Deleted)
 			messages, message, freeCount = append(messages, append(message, head)), nil, maxMessageVersionCount
 		}
 		message, freeCount = append(message, key), freeCount-len(key.Versions)

@@ -44,8 +44,6 @@ type batchReply struct {
 	Protocol Protocol
 	// FailedDeletions holds the elements of KeyChanges.Deleted that are not applied.
 	FailedDeletions []change
-	// WaitingKeys holds the IncompleteKeys whose later changes must not overtake an absent version.
-	WaitingKeys []int
 }
 
 // change names a version of a key.
@@ -75,8 +73,6 @@ type KeyChanges struct {
 	ExpiredWrite uint64
 	// PendingEdits is object.History.PendingEdits, and adds to Edited.
 	PendingEdits []machine.PendingEdit
-	// LaterChangeCount counts the versions and deletions of the key in later messages.
-	LaterChangeCount int
 }
 
 // Deletion is the removal of one version by a client or a lifecycle rule.

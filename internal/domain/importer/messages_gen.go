@@ -409,8 +409,8 @@ func (z *Finding) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *KeyChanges) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendBytes(o, z.Sequencer)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
@@ -442,7 +442,6 @@ func (z *KeyChanges) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendInt(o, z.LaterChangeCount)
 	return
 }
 
@@ -637,14 +636,6 @@ func (z *KeyChanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.LaterChangeCount, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "LaterChangeCount")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -675,7 +666,6 @@ func (z *KeyChanges) Msgsize() (s int) {
 	for za0004 := range z.PendingEdits {
 		s += z.PendingEdits[za0004].Msgsize()
 	}
-	s += msgp.IntSize
 	return
 }
 
@@ -1150,8 +1140,8 @@ func (z *batch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *batchReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Report.Counts.MarshalMsg(o)
@@ -1179,10 +1169,6 @@ func (z *batchReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendString(o, z.FailedDeletions[za0003].Name)
 		o = msgp.AppendString(o, z.FailedDeletions[za0003].VersionID)
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.WaitingKeys)))
-	for za0004 := range z.WaitingKeys {
-		o = msgp.AppendInt(o, z.WaitingKeys[za0004])
 	}
 	return
 }
@@ -1343,31 +1329,6 @@ func (z *batchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "WaitingKeys")
-			return
-		}
-		if zb0008 > z2c18a699limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.WaitingKeys) >= int(zb0008) {
-			z.WaitingKeys = (z.WaitingKeys)[:zb0008]
-		} else {
-			z.WaitingKeys = make([]int, zb0008)
-		}
-		for za0004 := range z.WaitingKeys {
-			z.WaitingKeys[za0004], bts, err = msgp.ReadIntBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "WaitingKeys", za0004)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1390,7 +1351,6 @@ func (z *batchReply) Msgsize() (s int) {
 	for za0003 := range z.FailedDeletions {
 		s += 1 + msgp.StringPrefixSize + len(z.FailedDeletions[za0003].Name) + msgp.StringPrefixSize + len(z.FailedDeletions[za0003].VersionID)
 	}
-	s += msgp.ArrayHeaderSize + (len(z.WaitingKeys) * (msgp.IntSize))
 	return
 }
 

@@ -22,13 +22,14 @@ var (
 	ErrSourceRefused = errors.New("the source lacks the bucket or denies access to it")
 )
 
-// DeletedError is an ErrVanished with the evidence that a client of the other site has deleted the version.
+// DeletedError is an ErrVanished with the evidence that the other site has removed the version on purpose.
 type DeletedError struct {
-	// Time is Deletion.Time.
-	Time int64
+	// Time and IsExpiry are those of the Deletion.
+	Time     int64
+	IsExpiry bool
 }
 
-func (*DeletedError) Error() string { return "a client of the other site has deleted the version" }
+func (*DeletedError) Error() string { return "the other site has deleted or expired the version" }
 
 func (*DeletedError) Unwrap() error { return ErrVanished }
 

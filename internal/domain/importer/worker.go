@@ -38,9 +38,8 @@ type worker struct {
 	stateMutex sync.Mutex
 	polledAt   time.Time
 	report     Report
-	// incompleteKeys, waitingKeys and failedDeletions are those of the batchReply.
+	// incompleteKeys and failedDeletions are those of the batchReply.
 	incompleteKeys  []int
-	waitingKeys     []int
 	failedDeletions []change
 	extraKeys       []*extraVersions
 }
@@ -68,7 +67,6 @@ func (s *Server) pollWorker(request *batchRequest, execute func(*worker) error) 
 	w.polledAt = s.environment.Runtime.Now()
 	return &batchReply{
 		Report: w.report, IsDone: isDone, IncompleteKeys: slices.Clone(w.incompleteKeys), FailedDeletions: slices.Clone(w.failedDeletions),
-		WaitingKeys: slices.Clone(w.waitingKeys),
 	}, nil
 }
 

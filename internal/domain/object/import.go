@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/transport/rpc"
 )
 
 // The refusals of a KeyImport.
@@ -101,7 +102,9 @@ func (s *Service) OpenImport(target Target, run catalog.Revision, selectEncrypti
 	if k.value, err = h.readValue(); err != nil {
 		return nil, err
 	}
-	k.value.DropVoidMark(h.configuration.Link)
+	if err := h.interpretMark(&k.value); err != nil {
+		return nil, err
+	}
 	if mark := k.value.ImportMark; mark != nil {
 		k.condition.Sequence = mark.Sequence
 	}
@@ -111,6 +114,17 @@ func (s *Service) OpenImport(target Target, run catalog.Revision, selectEncrypti
 		k.addDescriptor(&versions[index])
 	}
 	return k, err
+}
+
+// interpretMark drops a void mark of value, and adds the causes that an earlier release has recorded only in the trash.
+func (h *objectRequest) interpretMark(value *machine.Value) error {
+	value.DropVoidMark(h.configuration.Link)
+	if h.configuration.Link == nil || !value.HasUnknownRemovals() {
+		return nil
+	}
+	trash, err := h.readAllVersions(value.Trash, value.TrashPages)
+	value.ClassifyExpiries(trash)
+	return err
 }
 
 // searchVersions returns the index in k.versions of the first version from timestamp on.
@@ -167,17 +181,6 @@ func (k *KeyImport) FindVersion(version SourceVersion) *Info {
 	return nil
 }
 
-// CanInsertBelow reports whether a record has space for an older version beside those of newer that the key holds, and one more.
-func (k *KeyImport) CanInsertBelow(newer []SourceVersion) bool {
-	byteCount := 0
-	for _, version := range newer {
-		if stored := k.findDescriptor(version); stored != nil {
-			byteCount += stored.Msgsize()
-		}
-	}
-	return byteCount < machine.MaxRecordVersionsSize/2
-}
-
 // ListOtherVersions returns the imported versions of the key that are not among listed, in order of ID.
 func (k *KeyImport) ListOtherVersions(listed []SourceVersion) (ids []VersionID) {
 	isListed := map[VersionID]bool{}
@@ -208,6 +211,11 @@ type PendingVersion struct {
 func (k *KeyImport) PutVersion(pending PendingVersion, contents *SourceContents) (err error) {
 	pending.condition.Run, pending.condition.Sequence = k.condition.Run, k.condition.Sequence
 	h, put := &k.request, &machine.PutCommand{Version: pending.descriptor, Import: &pending.condition}
+	if put.Version.IsNull && len(k.value.Pages) > 0 {
+		if err := h.splitPageAt(put.Version.Timestamp); err != nil {
+			return err
+		}
+	}
 	if contents != nil {
 		source := put.Version.Attributes.Source
 		put.Version.Attributes = contents.Attributes
@@ -243,7 +251,7 @@ func (k *KeyImport) PutVersion(pending PendingVersion, contents *SourceContents)
 // anticipatePromotion prepares m for its only attempt, if it imports a version whose position may lie in a page.
 func (h *objectRequest) anticipatePromotion(m *mutation) error {
 	put := m.command.Put
-	if put == nil || put.Import == nil {
+	if put == nil || put.Import == nil || h.maps.Current().ClusterVersion.Permits(rpc.GateSiteHistories) {
 		return nil
 	}
 	value, err := h.readValue()

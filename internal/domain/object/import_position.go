@@ -37,16 +37,17 @@ func (k *KeyImport) PlanVersionWithMetadata(history []SourceVersion, index int, 
 	if pending.listed.IsExpiry && h.configuration.Link != nil && h.configuration.Link.IsPrimary {
 		return pending, k.checkDeclinedMarker(version)
 	}
-	hasExpired := k.value.HasRemovedDigest(version.ComputeSourceDigest())
-	gap, err := k.findGap(history, index, version, hasExpired)
+	digest := version.ComputeSourceDigest()
+	gap, err := k.findGap(history, index, version, k.value.HasRemovedDigest(digest))
 	if err != nil {
 		return pending, err
 	}
 	if gap.trashed != nil {
 		pending.condition.TrashedTimestamp = gap.trashed.Timestamp
 	}
+	hasExpired, isPrimary := k.value.HasOnlyLocalExpiry(digest), h.configuration.Link != nil && h.configuration.Link.IsPrimary
 	pending.condition.UndoesExpiry = hasExpired && h.bucket.Import.IsReplica()
-	if link := h.configuration.Link; hasExpired && link != nil && link.IsPrimary {
+	if hasExpired && isPrimary {
 		if err := k.planExpiredVersion(&pending, history, index, gap, source); err != nil {
 			return pending, err
 		}
@@ -54,8 +55,12 @@ func (k *KeyImport) PlanVersionWithMetadata(history []SourceVersion, index int, 
 	positionErr := k.assignPosition(version, gap, len(history)-index)
 	err = k.value.CheckImport(version, pending.condition.UndoesExpiry)
 	switch {
-	case err != nil && !h.bucket.Import.IsReplica() && k.value.HasOnlyMirroredExpiry(version.ComputeSourceDigest()):
+	case err != nil && !h.bucket.Import.IsReplica() && k.value.HasOnlyMirroredExpiry(digest):
 		return pending, machine.NewError(CodeImportConflict, "the other site has restored the version from its trash: restore it here too")
+	case err != nil && isPrimary && k.value.MayHaveExpiredBefore(digest, h.readClock().GetTrashCutoff(h.bucket.ID)) &&
+		k.isCurrentAfterReturn(history, index, gap) && !k.isDueAsCurrent(pending.listed, nil, len(history) == 1):
+		return pending, machine.NewError(CodeImportConflict,
+			"an earlier release has deleted or expired the version here, and it is current at the other site: copy it if you need it")
 	case err != nil:
 		return pending, err
 	case gap.presentUpper == math.MaxInt64 && k.hasExpiredUnreplicatedWrite(history[:index]):

@@ -52,8 +52,8 @@ func (k *KeyImport) NeedsSourceTags(version SourceVersion) bool {
 	return link != nil && link.IsPrimary && !version.IsDeleteMarker && k.value.HasOnlyLocalExpiry(new(version.MakeDescriptor()).ComputeSourceDigest())
 }
 
-// planExpiredVersion decides whether history[index], which this primary has expired, returns as pending. It does if it is the current
-// version once the deletions of the other site have arrived, and is not due as that. source is nil for a delete marker.
+// planExpiredVersion decides whether history[index], which this primary has expired, returns as pending. It does if it is then the
+// current version, and is not due as that. source is nil for a delete marker.
 func (k *KeyImport) planExpiredVersion(pending *PendingVersion, history []SourceVersion, index int, gap positionGap, source *SourceContents) error {
 	var tags []Tag
 	var areTagsUnknown, isEditedThere bool
@@ -69,14 +69,18 @@ func (k *KeyImport) planExpiredVersion(pending *PendingVersion, history []Source
 			tags, pending.editedCopy = own.Attributes.Tags, own
 		}
 	}
-	isWrite := func(version SourceVersion) bool { return !version.IsExpiry }
-	isCurrent := !slices.ContainsFunc(history[index+1:], isWrite) && !gap.hasUnreplicatedWrite && !k.hasExpiredUnreplicatedWrite(history[:index])
-	isReturning := isCurrent && !k.isDueAsCurrent(history[index], tags, len(history) == 1)
+	isReturning := k.isCurrentAfterReturn(history, index, gap) && !k.isDueAsCurrent(history[index], tags, len(history) == 1)
 	if isReturning && areTagsUnknown || !isReturning && isEditedThere && k.mayExpireByTags() {
 		return errExpiryByOtherTags
 	}
 	pending.condition.UndoesExpiry = isReturning
 	return nil
+}
+
+// isCurrentAfterReturn applies to history[index] once the deletions of the other site have arrived.
+func (k *KeyImport) isCurrentAfterReturn(history []SourceVersion, index int, gap positionGap) bool {
+	isWrite := func(version SourceVersion) bool { return !version.IsExpiry }
+	return !slices.ContainsFunc(history[index+1:], isWrite) && !gap.hasUnreplicatedWrite && !k.hasExpiredUnreplicatedWrite(history[:index])
 }
 
 func (k *KeyImport) isDueAsCurrent(listed SourceVersion, tags []Tag, isOnlyVersion bool) bool {

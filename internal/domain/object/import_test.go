@@ -204,7 +204,8 @@ func TestImportedVersionStaysBelowLaterClientWrite(t *testing.T) {
 			t.Fatalf("versions=%+v, expected the late one between those of the client and the earlier imported ones", versions)
 		}
 		f.putVersions(256, 0)
-		f.importHistory(CodeImportConflict, append(history, makeSourceVersion("too-late", sourceDate+2))...)
+		f.importHistory("", append(history, makeSourceVersion("later", sourceDate+2))...)
+		checkEqual(t, "version_id", f.listVersions()[256+machine.SpillVersionCount+1].VersionID, "later")
 	})
 }
 

@@ -182,8 +182,16 @@ func (h *objectRequest) spillVersions(value *machine.Value, mayMerge bool) error
 	if err := h.mergeVersionPages(value); err != nil && len(value.Pages) >= machine.MaxPageCount {
 		return err
 	}
-	// A page never spans the null version, so the versions on its two sides move separately.
 	spilled := value.Versions[machine.KeptVersionCount:]
+	if value.HasInsertedVersion() {
+		err := h.spillInsertedVersions(value)
+		spilled = slices.DeleteFunc(slices.Clone(spilled), func(version machine.Descriptor) bool { return value.IsPositionPaged(&version) })
+		// An unreadable page blocks only the versions that belong in it.
+		if err == nil || len(spilled) < 2 {
+			return err
+		}
+	}
+	// A page never spans the null version, so the versions on its two sides move separately.
 	if index := machine.FindVersionIndex(spilled, machine.Selector{IsNull: true}); index == len(spilled)-1 {
 		spilled = spilled[:index]
 	} else {

@@ -28,12 +28,14 @@ func (s *Service) ReadHistory(key catalog.Key) (history History, _ error) {
 		return history, err
 	}
 	value, err := h.readValue()
+	if err == nil {
+		err = h.interpretMark(&value)
+	}
 	if err != nil {
 		return history, err
 	}
 	versions, err := h.readAllVersions(value.Versions, value.Pages)
 	machine.SortVersions(versions)
-	value.DropVoidMark(h.configuration.Link)
 	var writtenAt int64
 	if index := slices.IndexFunc(versions, func(version machine.Descriptor) bool { return !version.IsExpiryMarker() }); index >= 0 {
 		writtenAt = versions[index].Timestamp

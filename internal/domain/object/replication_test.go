@@ -9,7 +9,7 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-func TestVersionBelowFoldedDeletionsIsAConflict(t *testing.T) {
+func TestOnlyReadAtOtherSiteOutweighsItsFoldedDeletions(t *testing.T) {
 	runWithImport(t, VersioningEnabled, func(f *fixture) {
 		f.setImport(catalog.Import{Run: importRun, Link: &catalog.Link{}})
 		k := f.openImport()
@@ -17,9 +17,44 @@ func TestVersionBelowFoldedDeletionsIsAConflict(t *testing.T) {
 			sequence := int64(k.condition.Sequence)
 			checkCode(t, k.MirrorDeletion(SiteDeletion{ID: machine.FormatVersionID((sourceDate+1+sequence)*1000, 1), Time: sourceDate + 1000}, nil), "")
 		}
-		f.importHistory(CodeImportConflict, makeSourceVersion("unreplicated", sourceDate))
+		f.importHistory(CodeImportConflict, SourceVersion{ID: "marker", ModifiedAt: sourceDate, IsDeleteMarker: true})
+		f.importHistory("", makeSourceVersion("unreplicated", sourceDate))
 		f.importHistory(CodeImportDeleted, makeSourceVersion(machine.FormatVersionID((sourceDate+2)*1000, 1), sourceDate+2))
 	})
+}
+
+func TestVersionBelowFoldedDeletionsOfClientsIsAConflict(t *testing.T) {
+	runWithImport(t, VersioningEnabled, func(f *fixture) {
+		f.setImport(catalog.Import{Run: importRun, Link: &catalog.Link{IsPrimary: true}})
+		for index := range int64(machine.MaxRemovedSourceCount + 1) {
+			f.deleteVersion(machine.FormatVersionID((sourceDate+1+index)*1000, 1))
+		}
+		f.importHistory(CodeImportConflict, makeSourceVersion(machine.FormatVersionID((sourceDate+1)*1000, 1), sourceDate+1))
+	})
+}
+
+// eraseRemovalCauses leaves the mark of the key as the fourth release writes it.
+func (f *machineFixture) eraseRemovalCauses() {
+	value := f.decodeValue()
+	for index := range value.ImportMark.Removed {
+		value.ImportMark.Removed[index].Cause, value.ImportMark.Removed[index].Expiry = 0, 0
+	}
+	f.input.Current = *value.EncodeState()
+}
+
+func TestDeleteOutweighsRemovalOfUnknownCause(t *testing.T) {
+	f := newMachineFixture(t, setVersioning(VersioningEnabled), func(bucket *catalog.Bucket) {
+		bucket.Import = &catalog.Import{Run: importRun, Link: &catalog.Link{IsPrimary: true}}
+	})
+	selected := f.putVersion(1)
+	deletion := machine.Command{Delete: &machine.DeleteCommand{Selector: selected}}
+	f.applyCommand(deletion, "")
+	f.eraseRemovalCauses()
+	version := SourceVersion{ID: machine.FormatVersionID(selected.Timestamp, selected.Nonce), ModifiedAt: selected.Timestamp / 1000}.MakeDescriptor()
+	checkCode(t, new(f.decodeValue()).CheckImport(&version, false), CodeImportDeleted)
+	checkCode(t, new(f.decodeValue()).CheckImport(&version, true), "")
+	f.applyCommand(deletion, "")
+	checkCode(t, new(f.decodeValue()).CheckImport(&version, true), CodeImportDeleted)
 }
 
 func TestMirroredDeletionNeedsLivePermit(t *testing.T) {

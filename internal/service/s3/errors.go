@@ -105,7 +105,9 @@ func (r *response) sendError(err error) error {
 		r.setTimeHeader("Last-Modified", time.Unix(failure.DeleteMarkerCreatedAt, 0))
 		r.setHeader("Allow", "DELETE")
 	}
-	if failure.DeletedAt != 0 {
+	if failure.IsExpired {
+		r.setIntegerHeader(ExpiredAtHeader, failure.DeletedAt)
+	} else if failure.DeletedAt != 0 {
 		r.setIntegerHeader(DeletedAtHeader, failure.DeletedAt)
 	}
 	if failure.Code == object.CodeInvalidRange {

@@ -14,6 +14,8 @@ const (
 	GovernanceUntilHeader = "x-ringstore-governance-until"
 	// DeletedAtHeader is object.Error.DeletedAt.
 	DeletedAtHeader = "x-ringstore-deleted-at"
+	// ExpiredAtHeader replaces it with object.Error.IsExpired.
+	ExpiredAtHeader = "x-ringstore-expired-at"
 	// ConfirmedTagsHeader is "true" if object.GetOutput.HasConfirmedTags is.
 	ConfirmedTagsHeader = "x-ringstore-confirmed-tags"
 	// OpaqueETagHeader is "true" if the ETag is that of another store, and may be no MD5.

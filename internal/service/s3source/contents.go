@@ -59,6 +59,9 @@ func (s *Source) classifyError(err error) error {
 		if deletedAt, parseErr := strconv.ParseInt(findErrorHeader(err, gateway.DeletedAtHeader), 10, 64); parseErr == nil {
 			return &importer.DeletedError{Time: deletedAt}
 		}
+		if expiredAt, parseErr := strconv.ParseInt(findErrorHeader(err, gateway.ExpiredAtHeader), 10, 64); parseErr == nil {
+			return &importer.DeletedError{Time: expiredAt, IsExpiry: true}
+		}
 		return fmt.Errorf("%w: %w", importer.ErrVanished, err)
 	case status == http.StatusBadRequest && code == "InvalidRequest", code == "InvalidObjectState":
 		return fmt.Errorf("%w: %w", importer.ErrUnreadable, err)

@@ -32,17 +32,18 @@ func TestHeadersOfRingstoreSourceAreRead(t *testing.T) {
 	}
 }
 
-func TestOnlyItsHeaderProvesDeletionByClient(t *testing.T) {
-	for _, deletedAt := range []string{"", "5000"} {
+func TestOnlyItsHeadersProveDeletionOrExpiry(t *testing.T) {
+	for _, name := range []string{"x-other", gateway.DeletedAtHeader, gateway.ExpiredAtHeader} {
 		source := startSource(t, func(writer http.ResponseWriter, _ *http.Request) {
-			writer.Header().Set(gateway.DeletedAtHeader, deletedAt)
+			writer.Header().Set(name, "5000")
 			writer.WriteHeader(http.StatusNotFound)
 			fmt.Fprint(writer, "<Error><Code>NoSuchVersion</Code></Error>")
 		})
 		_, err := source.ReadMetadata("key", object.SourceVersion{ID: "id"})
 		deleted, found := errors.AsType[*importer.DeletedError](err)
-		if !errors.Is(err, importer.ErrVanished) || found != (deletedAt != "") || found && deleted.Time != 5000 {
-			t.Errorf("error=%v for deleted_at=%q", err, deletedAt)
+		expected := importer.DeletedError{Time: 5000, IsExpiry: name == gateway.ExpiredAtHeader}
+		if !errors.Is(err, importer.ErrVanished) || found != (name != "x-other") || found && *deleted != expected {
+			t.Errorf("error=%v for header=%s", err, name)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"cmp"
+	"slices"
 
 	"ringstore/internal/domain/event"
 )
@@ -68,7 +69,9 @@ func (u *update) noteAbsentDeletion(request *DeleteCommand) {
 	if isDated || version.IsNull {
 		u.absentVersions = append(u.absentVersions, event.Version{ID: string(version.FormatID())})
 	}
-	if isDated && (!mark.hasDeleted(removed.Digest) || u.value.HasOnlyMirroredExpiry(removed.Digest)) {
+	if isDated && !slices.ContainsFunc(mark.Removed, func(earlier removedSource) bool {
+		return earlier.Digest == removed.Digest && earlier.Cause == removedByClient
+	}) {
 		mark.addRemoved(removed)
 	}
 }

@@ -396,7 +396,7 @@ func (u *update) movePagedVersions() error {
 		return conflict
 	}
 	slices.SortFunc(value.Pages, func(a, b PageRef) int { return cmp.Compare(b.Newest, a.Newest) })
-	if !value.isPagingValid() {
+	if !value.isPagingValid() || value.HasInsertedVersion() && !u.input.Map.ClusterVersion.Permits(rpc.GateSiteHistories) {
 		return conflict
 	}
 	return nil

@@ -85,8 +85,10 @@ type Error struct {
 	DeleteMarkerCreatedAt int64
 	// ClusterTime, in Unix milliseconds, is the coordinator's. It is set with the CodeNeedsPage of an edit, from rpc.GatePagedLockStart.
 	ClusterTime int64
-	// DeletedAt, in Unix milliseconds, is set with CodeNoSuchVersion if a read has found a client's DELETE in the mark of a link.
+	// DeletedAt, in Unix milliseconds, is set with CodeNoSuchVersion if a read has found the version's removal in the mark of a link.
 	DeletedAt int64 `msg:"-"`
+	// IsExpired means that a lifecycle rule has caused that removal, and that no client has deleted the version.
+	IsExpired bool `msg:"-"`
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }

@@ -17,8 +17,9 @@ import (
 // Invariants:
 //   - Versions and Pages are ordered by descending timestamp, and timestamps are distinct.
 //   - At most one version is null. It is never in a page, nor between the ends of one.
-//   - If there are pages, Versions holds a version that is not null, and all such versions are newer
-//     than every page. So the current version is Versions[0], and a PUT never needs a page.
+//   - If there are pages, Versions holds a version that is not null and is newer than every page. So the current
+//     version is Versions[0], and a PUT never needs a page.
+//   - From rpc.GateSiteHistories, an import can insert a version below or between the ends of a page. A spill moves it there.
 type Value struct {
 	// LastTimestamp is the highest timestamp that the key has issued.
 	LastTimestamp int64

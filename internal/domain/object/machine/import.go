@@ -76,6 +76,8 @@ type ImportMark struct {
 	// rpc.GateSiteProtocol1.
 	EditCount    uint64
 	PendingEdits []PendingEdit
+	// OwnRemovedThrough, unless it is 0, is RemovedThrough without the removals that the other site of a link has sent.
+	OwnRemovedThrough int64
 }
 
 // PendingEdit is the latest change of the tags, or that of the lock, of one version.
@@ -103,6 +105,8 @@ type removedSource struct {
 	Timestamp int64
 	// Cause is 0 for an entry of an earlier release, and for any removal that it does not name.
 	Cause removalCause
+	// IsNull means that the version had the null ID, and IsMirrored that the other site has removed it. Earlier releases set neither.
+	IsNull, IsMirrored bool
 }
 
 // removalCause states why a version that no rule of this site has expired is gone. The values are part of the disk format.
@@ -111,6 +115,8 @@ type removalCause uint8
 const (
 	removedByClient removalCause = iota + 1
 	removedByOtherSiteExpiry
+	// removedByRestore applies to the delete marker of an expiry that a restore of the trash has undone.
+	removedByRestore
 )
 
 // expiryKind states who had written an expired version. The values are part of the disk format.
@@ -168,15 +174,21 @@ func (v *Value) HasOnlyObsoleteMark(bucket *catalog.Bucket) bool {
 // CheckImport returns the refusal of version, which v does not hold. undoesExpiry is ImportCondition.UndoesExpiry.
 func (v *Value) CheckImport(version *Descriptor, undoesExpiry bool) error {
 	mark, modifiedAt, digest := cmp.Or(v.ImportMark, &ImportMark{}), version.Attributes.Source.ModifiedAt, version.ComputeSourceDigest()
+	removedThrough := mark.RemovedThrough
+	if version.Attributes.Source.IsReplica && !version.IsDeleteMarker {
+		// The issuer reads the version at the other site after it has read the key, so no removal from there has preceded the key's Sequence.
+		removedThrough = cmp.Or(mark.OwnRemovedThrough, removedThrough)
+	}
 	switch isRemoved := mark.hasRemoved(digest); {
 	case !guard.RemembersDeletions:
-	case mark.hasDeleted(digest):
+	// The issuer has found the cause of an unknown removal in the trash.
+	case mark.hasDeleted(digest) && (!undoesExpiry || mark.findUnknownRemoval(digest) == nil):
 		return NewError(CodeImportDeleted, "a client has deleted the version")
 	case isRemoved && !undoesExpiry:
 		return NewError(CodeImportDeleted, "a lifecycle rule has removed the version")
 	case version.IsNull && mark.NullDeletedAt != 0:
 		return mark.refuseNullVersion(version.Attributes.Source)
-	case !isRemoved && modifiedAt <= mark.RemovedThrough:
+	case !isRemoved && modifiedAt <= removedThrough:
 		return NewError(CodeImportConflict, "the key has had over %d deletions, which may include the version", MaxRemovedSourceCount)
 	}
 	if index := FindVersionIndex(v.Versions, Selector{IsNull: true}); version.IsNull && index >= 0 {
@@ -187,26 +199,33 @@ func (v *Value) CheckImport(version *Descriptor, undoesExpiry bool) error {
 			return NewError(CodeImportConflict, "the delete marker would replace the imported null version, and an import deletes nothing")
 		}
 	}
-	if v.IsPositionPaged(version) && v.CountNewerVersions(version.Timestamp) >= maxRecordVersionCount {
-		return NewDeepPositionError()
-	}
 	return nil
 }
 
-// NewDeepPositionError refuses a version whose newer versions do not fit in the record together.
+// NewDeepPositionError refuses a version whose newer versions do not fit in the record together, before rpc.GateSiteHistories.
 func NewDeepPositionError() error {
-	return NewError(CodeImportConflict, "the key already has too many newer versions")
+	return NewError(CodeImportConflict, "the key has so many newer versions that it needs cluster_version=%d", rpc.GateSiteHistories)
 }
 
-// IsPositionPaged reports whether the import of version needs a Promotion.
+// IsPositionPaged reports whether version is not null, and lies below the newest end of a page.
 func (v *Value) IsPositionPaged(version *Descriptor) bool {
 	return !version.IsNull && len(v.Pages) > 0 && version.Timestamp <= v.Pages[0].Newest
 }
 
-// promoteNewerVersions brings the position of version above all pages.
+// promoteNewerVersions brings the position of version above all pages, unless the record may hold it below them.
 func (u *update) promoteNewerVersions(version *Descriptor) error {
 	if !u.value.IsPositionPaged(version) {
 		return nil
+	}
+	if u.input.Map.ClusterVersion.Permits(rpc.GateSiteHistories) {
+		// No check here sees the versions in the pages, so the issuer must have read all that lie below.
+		if version.Timestamp >= u.command.Put.Import.UnreadFrom {
+			return NewError(CodeImportStale, "the position of the version has moved to a page since it was chosen")
+		}
+		return nil
+	}
+	if u.value.CountNewerVersions(version.Timestamp) >= maxRecordVersionCount {
+		return NewDeepPositionError()
 	}
 	switch err := u.promoteVersions(func(int) bool { return u.value.IsPositionPaged(version) }); {
 	case err != nil:
@@ -292,7 +311,7 @@ func (u *update) importVersion() error {
 	})
 	if index > 0 {
 		// A version that is dated after its successor may have been current at its source until now.
-		version.NoncurrentSince = max(value.Versions[index-1].Timestamp, min(version.GetSourceTimestamp(), u.projectedTime.UnixMicro()))
+		version.NoncurrentSince = max(value.findSuccessorBound(index, version.Timestamp), min(version.GetSourceTimestamp(), u.projectedTime.UnixMicro()))
 	} else if current := value.FindCurrent(); current != nil {
 		current.NoncurrentSince = version.Timestamp
 	}
@@ -312,6 +331,17 @@ func (u *update) importVersion() error {
 		u.result.VersionID = version.FormatID()
 	}
 	return nil
+}
+
+// findSuccessorBound returns at least the Timestamp of the version after timestamp, which lies below v.Versions[index-1].
+func (v *Value) findSuccessorBound(index int, timestamp int64) int64 {
+	bound := v.Versions[index-1].Timestamp
+	for _, ref := range v.Pages {
+		if ref.Newest > timestamp {
+			bound = min(bound, ref.Newest)
+		}
+	}
+	return bound
 }
 
 // checkImportedEdit applies to an Edit of version, which the source has changed.
@@ -339,7 +369,9 @@ func (u *update) noteRemovedSource(version *Descriptor) {
 }
 
 func describeRemoved(version *Descriptor, deletedAt int64) removedSource {
-	return removedSource{Digest: version.ComputeSourceDigest(), ModifiedAt: version.ModifiedAt().UnixMilli(), DeletedAt: deletedAt}
+	return removedSource{
+		Digest: version.ComputeSourceDigest(), ModifiedAt: version.ModifiedAt().UnixMilli(), DeletedAt: deletedAt, IsNull: version.IsNull,
+	}
 }
 
 // HasRemovedSource reports whether the mark of v lists the version id, which is not NullVersion.
@@ -355,7 +387,12 @@ func (mark *ImportMark) addRemoved(removed removedSource) {
 	mark.Removed = append(mark.Removed, removed)
 	if len(mark.Removed) > MaxRemovedSourceCount {
 		slices.SortFunc(mark.Removed, func(a, b removedSource) int { return cmp.Compare(a.ModifiedAt, b.ModifiedAt) })
-		mark.RemovedThrough, mark.Removed = max(mark.RemovedThrough, mark.Removed[0].ModifiedAt), mark.Removed[1:]
+		oldest := mark.Removed[0]
+		mark.OwnRemovedThrough = cmp.Or(mark.OwnRemovedThrough, mark.RemovedThrough, 1)
+		if !oldest.IsMirrored {
+			mark.OwnRemovedThrough = max(mark.OwnRemovedThrough, oldest.ModifiedAt)
+		}
+		mark.RemovedThrough, mark.Removed = max(mark.RemovedThrough, oldest.ModifiedAt), mark.Removed[1:]
 	}
 }
 

@@ -170,8 +170,8 @@ func (z *ImportCondition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportMark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Removed)))
 	for za0001 := range z.Removed {
@@ -204,6 +204,7 @@ func (z *ImportMark) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.PendingEdits[za0002].Number)
 		o = msgp.AppendBool(o, z.PendingEdits[za0002].IsLockOnly)
 	}
+	o = msgp.AppendInt64(o, z.OwnRemovedThrough)
 	return
 }
 
@@ -398,6 +399,14 @@ func (z *ImportMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OwnRemovedThrough, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OwnRemovedThrough")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -416,7 +425,7 @@ func (z *ImportMark) Msgsize() (s int) {
 	for za0001 := range z.Removed {
 		s += z.Removed[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + z.MarkID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PendingEdits) * (26 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize))
+	s += msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + z.MarkID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PendingEdits) * (26 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize)) + msgp.Int64Size
 	return
 }
 
@@ -764,14 +773,16 @@ func (z removalCause) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *removedSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Digest)
 	o = msgp.AppendInt64(o, z.ModifiedAt)
 	o = msgp.AppendInt64(o, z.DeletedAt)
 	o = msgp.AppendUint8(o, uint8(z.Expiry))
 	o = msgp.AppendInt64(o, z.Timestamp)
 	o = msgp.AppendUint8(o, uint8(z.Cause))
+	o = msgp.AppendBool(o, z.IsNull)
+	o = msgp.AppendBool(o, z.IsMirrored)
 	return
 }
 
@@ -840,6 +851,22 @@ func (z *removedSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsNull, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsNull")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsMirrored, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsMirrored")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -854,6 +881,6 @@ func (z *removedSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *removedSource) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + msgp.Uint8Size
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }

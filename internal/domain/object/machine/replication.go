@@ -65,7 +65,7 @@ func (u *update) mirrorDeletion() error {
 	}
 	mark := u.value.ImportMark
 	entry := mirror.Removed
-	entry.Cause = removedByClient
+	entry.Cause, entry.IsMirrored = removedByClient, true
 	if mirror.IsExpiry {
 		entry.Cause = removedByOtherSiteExpiry
 	}
@@ -116,6 +116,7 @@ func (u *update) noteRestore(request *RestoreCommand) {
 	mark := u.openImportMark()
 	mark.Sequence++
 	for _, marker := range request.UndoneMarkers {
+		marker.Cause, marker.DeletedAt = removedByRestore, u.input.ReferenceTime.UnixMilli()
 		mark.addRemoved(marker)
 	}
 }
@@ -162,15 +163,23 @@ func (v *Value) ExplainAbsence(link *catalog.Link, id VersionID, s Selector) err
 	err := CheckReadable(nil, s)
 	v.DropVoidMark(link)
 	failure, _ := errors.AsType[*Error](err)
-	if link == nil || v.ImportMark == nil || id == "" || id == NullVersion {
+	if link == nil || v.ImportMark == nil || id == "" {
 		return err
 	}
 	digest := new(SourceVersion{ID: id}.MakeDescriptor()).ComputeSourceDigest()
+	var expiredAt int64
 	for _, removed := range v.ImportMark.Removed {
-		// An expiry is valid only in the history in which it was due.
-		if removed.Digest == digest && removed.Cause == removedByClient {
+		switch {
+		case removed.Digest != digest && (id != NullVersion || !removed.IsNull):
+		case removed.Cause == removedByClient, removed.Cause == removedByRestore:
 			failure.DeletedAt = max(failure.DeletedAt, removed.DeletedAt)
+		// An expiry is valid only in the history in which it was due, which a replica follows.
+		case removed.Expiry != 0 && link.IsPrimary:
+			expiredAt = max(expiredAt, removed.DeletedAt)
 		}
+	}
+	if failure.DeletedAt == 0 && expiredAt != 0 {
+		failure.DeletedAt, failure.IsExpired = expiredAt, true
 	}
 	return failure
 }

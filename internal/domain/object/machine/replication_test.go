@@ -16,7 +16,8 @@ func TestAbsenceProvesOnlyDeletionByClientUnderCurrentLink(t *testing.T) {
 		expectedDeletedAt int64
 	}{
 		"deletion by a client":     {removedByClient, &catalog.Link{MarkID: markID}, deletedAt},
-		"local expiry":             {0, &catalog.Link{MarkID: markID}, 0},
+		"unknown cause":            {0, &catalog.Link{MarkID: markID}, 0},
+		"restore of the trash":     {removedByRestore, &catalog.Link{MarkID: markID}, deletedAt},
 		"expiry at the other site": {removedByOtherSiteExpiry, &catalog.Link{MarkID: markID}, 0},
 		"later link":               {removedByClient, &catalog.Link{MarkID: markID + 1}, 0},
 		"no link":                  {removedByClient, nil, 0},
@@ -26,6 +27,20 @@ func TestAbsenceProvesOnlyDeletionByClientUnderCurrentLink(t *testing.T) {
 		failure, found := errors.AsType[*Error](value.ExplainAbsence(testCase.link, id, AbsentSelector))
 		if !found || failure.DeletedAt != testCase.expectedDeletedAt {
 			t.Errorf("%s: error=%#v, expected deleted_at=%d", name, failure, testCase.expectedDeletedAt)
+		}
+	}
+}
+
+func TestAbsenceProvesExpiryOnlyAtPrimary(t *testing.T) {
+	for _, id := range []VersionID{"expired", NullVersion} {
+		removed := describeRemoved(new(SourceVersion{ID: id, ModifiedAt: 1, ETag: "etag"}.MakeDescriptor()), 1000)
+		removed.Expiry = expiredLocalWrite
+		for _, isPrimary := range []bool{false, true} {
+			value := Value{ImportMark: &ImportMark{Removed: []removedSource{removed}}}
+			failure, _ := errors.AsType[*Error](value.ExplainAbsence(&catalog.Link{IsPrimary: isPrimary}, id, AbsentSelector))
+			if failure.IsExpired != isPrimary || (failure.DeletedAt == removed.DeletedAt) != isPrimary {
+				t.Errorf("version_id=%s is_primary=%t: error=%#v", id, isPrimary, failure)
+			}
 		}
 	}
 }

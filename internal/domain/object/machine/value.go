@@ -130,10 +130,8 @@ func (v *Value) HasNullVersionBetween(oldest, newest int64) bool {
 // isPagingValid checks the invariants of objectValue that concern pages.
 func (v *Value) isPagingValid() bool {
 	var upperBound int64
-	for index := range v.Versions {
-		if !v.Versions[index].IsNull {
-			upperBound = v.Versions[index].Timestamp
-		}
+	if index := slices.IndexFunc(v.Versions, func(version Descriptor) bool { return !version.IsNull }); index >= 0 {
+		upperBound = v.Versions[index].Timestamp
 	}
 	for _, ref := range v.Pages {
 		if ref.Newest >= upperBound || v.HasNullVersionBetween(ref.Oldest, ref.Newest) {
@@ -142,6 +140,11 @@ func (v *Value) isPagingValid() bool {
 		upperBound = ref.Oldest
 	}
 	return true
+}
+
+// HasInsertedVersion reports whether the record holds a version that is not null, and that lies below the newest end of a page.
+func (v *Value) HasInsertedVersion() bool {
+	return slices.ContainsFunc(v.Versions, func(version Descriptor) bool { return v.IsPositionPaged(&version) })
 }
 
 // CanSpill allows for a null version, which never moves.
