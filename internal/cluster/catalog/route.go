@@ -102,6 +102,10 @@ func (m *Map) CheckKey(route Route, key Key, access Access) error {
 	if access == (Access{}) {
 		return nil
 	}
+	// A restore with late clocks can stay below the revisions that followed an earlier one. Those precede its restricting changes.
+	if access.Revision > m.Revision+ChainLength && m.GetRestoreEpoch() != 0 {
+		return m.refuseStale("request_revision=%d is far above revision=%d, and may be one that a restore has discarded", access.Revision, m.Revision)
+	}
 	required := bucket.Revision
 	if access.Tenant == AnyTenant {
 		required = max(required, m.LatestTenantRevision())

@@ -53,6 +53,7 @@ type Follower struct {
 	isRefused atomic.Bool
 	// isUnconfirmed is the PollReply.IsUnconfirmed of the latest poll.
 	isUnconfirmed atomic.Bool
+	discard       discardDetector
 	// searchedAt is the time of the latest request to a node for the controllers.
 	searchedAt atomic.Pointer[time.Time]
 	// storedClusterTime is the value of the state directory at the start.
@@ -102,7 +103,7 @@ func NewFollower(config FollowerConfig) (*Follower, error) {
 		f.storedClusterTime = loadClusterTime(config.StateDirectory, m.Fingerprint())
 	}
 	f.published.Store(&publication{m, make(chan struct{})})
-	f.runtime = sched.System{}
+	f.runtime, f.discard.confirmed = sched.System{}, make(chan struct{})
 	now := f.runtime.BootNow()
 	f.clock.Store(&clockSample{clusterTime: time.UnixMilli(0), referenceTime: time.Now(), advancedAt: now, receivedAt: now})
 	f.bucketAges.recordLastBucket(m.FindLastBucketID(), now)

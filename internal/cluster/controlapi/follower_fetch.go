@@ -113,6 +113,7 @@ func (f *Follower) followLeader() {
 		}
 		f.isConnected.Store(err == nil)
 		f.isRefused.Store(err != nil && (f.isRefused.Load() || rpc.GetCode(err) == rpc.CodeForbidden))
+		f.discard.recordPoll(err, f.runtime.Now())
 		switch {
 		case err == nil && failureCount > 0:
 			f.config.Logger.Info("following the controllers again", "revision", f.Current().Revision)

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"sync"
 	"time"
 
@@ -84,8 +85,13 @@ func (l *leader) answerAfterConfirmation(poll heldPoll) {
 func (l *leader) answerUnknownRevision(caller rpc.Peer, held state.HeldCatalog, poll heldPoll) {
 	err := l.confirmations.Run()
 	if current := l.machine.getMap(); err == nil && !current.Contains(held.Revision, held.Hash) {
-		err = rpc.Errorf(rpc.CodeConflict, "%v holds a catalog revision=%d that is not in the history of controller_revision=%d",
-			caller, held.Revision, current.Revision)
+		refusal := &rpc.Error{Code: rpc.CodeConflict, Message: fmt.Sprintf(
+			"%v holds a catalog revision=%d that is not in the history of controller_revision=%d", caller, held.Revision, current.Revision)}
+		// Otherwise the caller's catalog may be the later one.
+		if l.checkTrusted() == nil && !l.isUnconfirmed() {
+			refusal.Revision = uint64(current.Revision)
+		}
+		err = refusal
 		if caller.Role == rpc.RoleNode {
 			_, err = l.commitCommand(state.Command{Node: ring.NodeID(caller.ID), Fork: &held})
 			if err == nil {

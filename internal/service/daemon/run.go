@@ -14,11 +14,12 @@ import (
 
 // Run runs the roles of settings until ctx ends.
 func Run(ctx context.Context, settings config.Daemon) error {
-	connection, err := member.Connect(ctx, settings.Cluster, rpc.RoleDaemon, "")
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
+	return member.RunStateless(ctx, settings.Cluster, rpc.RoleDaemon, func(ctx context.Context, connection *member.Connection) error {
+		return runConnected(ctx, connection, settings)
+	})
+}
+
+func runConnected(ctx context.Context, connection *member.Connection, settings config.Daemon) error {
 	d := Start(connection.Environment, Options{
 		Node: ring.NodeID(connection.Credentials.Peer().ID), Roles: settings.Roles,
 		BytesPerSecond: settings.BytesPerSecond, Controller: connection.Client,

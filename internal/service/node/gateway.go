@@ -62,11 +62,12 @@ func (c *clients) collectCacheMetrics(samples telemetry.Samples) {
 
 // RunGateway serves S3 without any device until ctx ends.
 func RunGateway(ctx context.Context, settings config.Gateway) error {
-	connection, err := member.Connect(ctx, settings.Cluster, rpc.RoleGateway, "")
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
+	return member.RunStateless(ctx, settings.Cluster, rpc.RoleGateway, func(ctx context.Context, connection *member.Connection) error {
+		return runConnectedGateway(ctx, connection, settings)
+	})
+}
+
+func runConnectedGateway(ctx context.Context, connection *member.Connection, settings config.Gateway) error {
 	defer telemetry.RegisterSource(connection.CollectMetrics)()
 	c, err := newClients(connection, settings.S3)
 	if err != nil {
@@ -124,6 +125,9 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 	case err := <-served:
 		return err
 	case <-ctx.Done():
+	}
+	if errors.Is(context.Cause(ctx), member.ErrCatalogDiscarded) {
+		return server.Close()
 	}
 	// Readiness has ended with ctx. Requests keep arriving until load balancers notice that.
 	server.DisableKeepAlives()

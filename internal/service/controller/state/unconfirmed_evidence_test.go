@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/service/controller/state/statetest"
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 func TestReturnOfAReplacedDiskIsRecognizedAfterUnconfirmedRestore(t *testing.T) {
@@ -19,8 +21,9 @@ func TestReturnOfAReplacedDiskIsRecognizedAfterUnconfirmedRestore(t *testing.T) 
 }
 
 // The gateway that holds the revision of the first restore does not poll during the second.
-func TestRestoreWithLateClockPassesTheRevisionOfASilentGateway(t *testing.T) {
+func TestRequestOfSilentGatewayIsRefusedAfterRestoreWithLateClock(t *testing.T) {
 	d := statetest.NewDriver(t, 5, 4)
+	key := catalog.MakeObjectKey(d.CreateBucket(d.CreateTenant("studio"), "footage"), "master")
 	backup := d.Snapshot().Encode()
 	restoreUnconfirmed(d, backup, 2*time.Hour)
 	heldRevision := d.Map().Revision
@@ -29,5 +32,11 @@ func TestRestoreWithLateClockPassesTheRevisionOfASilentGateway(t *testing.T) {
 		t.Errorf("revision=%d with a correct clock, expected one above %d", d.Map().Revision, heldRevision)
 	}
 	restoreUnconfirmed(d, backup, time.Hour)
-	testutil.ExpectFailure(t, "a restore with a late clock stays below the revision of a silent gateway", d.Map().Revision < heldRevision)
+	m := d.Map()
+	route := catalog.Route{Partition: testutil.MustSucceed(m.Locate(key)).Partition}
+	for revision, expected := range map[catalog.Revision]rpc.Code{heldRevision: rpc.CodeStaleMap, m.Revision + 1: 0} {
+		if err := m.CheckKey(route, key, catalog.Access{Tenant: m.FindBucket(key.Bucket()).Tenant, Revision: revision}); rpc.GetCode(err) != expected {
+			t.Errorf("request_revision=%d at revision=%d has error=%v, expected code=%v", revision, m.Revision, err, expected)
+		}
+	}
 }
