@@ -132,7 +132,8 @@ func (s *Server) abandonWrite(caller rpc.Peer, request *abandonRequest, retire f
 func (c *coordinator) recordAbandoned(key catalog.Key, request *abandonRequest) (isAbandoned bool, err error) {
 	environment := c.server.environment
 	err = c.withKeysLocked([]catalog.Key{key}, environment.Runtime.Now().Add(callTimeout), func() error {
-		views, err := c.loadForUpdate(key)
+		// This proposal would replace the record that the refusal of a conditional write has protected.
+		views, err := c.loadForUpdate(key, true)
 		if err != nil {
 			return err
 		}

@@ -56,6 +56,8 @@ type Outcome struct {
 	IsRedundantDelete bool
 	// KeepsHistory means that the effect of the command can reappear after a later overwrite, so it is refused if it is overtaken.
 	KeepsHistory bool
+	// IsConditional means that the client has made the command depend on Current, so a second primary must confirm that.
+	IsConditional bool
 }
 
 // Feed receives the changes of the partitions that a node coordinates. No method but WaitUntilFed blocks.

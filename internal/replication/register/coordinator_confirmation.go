@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/register/rules"
@@ -13,7 +14,8 @@ import (
 
 // A coordinator evaluates a command with its own ballot, catalog and record, and a quorum must confirm all three. The Accept of a
 // client's write normally does that. A separate round does it if there is no proposal, for an internal update, and
-// if rules.NeedsConfirmation holds.
+// if rules.NeedsConfirmation holds. Only another primary can show that the coordinator's disk has lost a checkpointed record, so
+// a conditional write waits for one.
 
 // needsConfirmation reports whether confirmOnQuorum must follow the evaluation of d.
 func (c *coordinator) needsConfirmation(d *draft) bool {
@@ -36,14 +38,17 @@ func (c *coordinator) isIdle() bool {
 
 // confirmOnQuorum fails if a higher ballot had chosen a record, or a restricting change that voids one of accesses had returned,
 // before the call. If the quorum shows that local is outdated, it proposes the later record again, and returns its view.
-func (c *coordinator) confirmOnQuorum(key catalog.Key, local view, accesses []catalog.Access) (restored *view, err error) {
+// needsSecondPrimary makes it fail without a voter that can show that.
+func (c *coordinator) confirmOnQuorum(
+	key catalog.Key, local view, accesses []catalog.Access, needsSecondPrimary bool,
+) (restored *view, err error) {
 	if len(accesses) == 0 {
 		accesses = []catalog.Access{{}}
 	}
 	request := readRequest{Keys: []catalog.Key{key}, WithHistory: rules.MayBeOutdated(local.toHeldVersion())}
 	var replies quorum.Votes[*readReply]
 	for _, request.Access = range accesses {
-		replies, err = c.fetchWithAccess(request)
+		replies, err = c.fetchWithAccess(request, needsSecondPrimary && request.WithHistory)
 		if err != nil {
 			return nil, err
 		}
@@ -63,8 +68,11 @@ func (c *coordinator) confirmOnQuorum(key catalog.Key, local view, accesses []ca
 
 // fetchWithAccess sends request, which has one key, to a quorum. It fails if a restricting change that returned before the
 // call voids request.Access.
-func (c *coordinator) fetchWithAccess(request readRequest) (quorum.Votes[*readReply], error) {
+func (c *coordinator) fetchWithAccess(request readRequest, needsSecondPrimary bool) (quorum.Votes[*readReply], error) {
 	r := newBallotRound(c, fetchMethod, nil)
+	if needsSecondPrimary {
+		r.IsSufficient = c.hasSecondPrimary
+	}
 	r.Check = func(m *catalog.Map) error {
 		return checkAccess(m, m.MakeRoute(c.placement, c.ballot.Device), request.Keys[0], request.Access)
 	}
@@ -74,13 +82,23 @@ func (c *coordinator) fetchWithAccess(request readRequest) (quorum.Votes[*readRe
 	})
 }
 
+// hasSecondPrimary reports whether replies has a primary besides the coordinator, or all of those are declared lost.
+func (c *coordinator) hasSecondPrimary(replies quorum.Votes[*readReply]) bool {
+	m := c.server.environment.Maps.Current()
+	others := slices.DeleteFunc(slices.Clone(c.placement.Primaries()), func(device ring.DeviceID) bool {
+		entry := m.FindDevice(device)
+		return device == c.ballot.Device || entry == nil || entry.IsDeclaredLost
+	})
+	return len(others) == 0 || slices.ContainsFunc(others, replies.Contains)
+}
+
 // loadForUpdate is loadChosen for one key whose record a node is about to replace, in a proposal that has no Checkpoint.
-func (c *coordinator) loadForUpdate(key catalog.Key) ([]view, error) {
+func (c *coordinator) loadForUpdate(key catalog.Key, needsSecondPrimary bool) ([]view, error) {
 	views, err := c.loadChosen([]change{{Key: key}})
 	if err != nil || !rules.MayBeOutdated(views[0].toHeldVersion()) && !c.isIdle() {
 		return views, err
 	}
-	restored, err := c.confirmOnQuorum(key, views[0], nil)
+	restored, err := c.confirmOnQuorum(key, views[0], nil, needsSecondPrimary)
 	if restored != nil {
 		views[0] = *restored
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
 	"ringstore/internal/testing/sim"
@@ -143,19 +144,63 @@ func (s *simulation) writeAfterRecordLoss() {
 	s.Network.Intercept = nil
 }
 
-// No voter that answers has any trace of the record, as for a key that has never existed.
-func TestCreationAfterSilentRecordLossWithoutOtherPrimaries(t *testing.T) {
+// runWithoutOtherPrimaries calls write while no voter that answers has any trace of firstKey, and then returns the value of that key.
+func runWithoutOtherPrimaries(t *testing.T, write func(c *scriptedCluster)) (value uint64) {
 	c := newScriptedCluster(t, swapMachine{})
 	c.loseCheckpointedRecord()
 	c.omitNodes(2, 3)
-	// This write is refused or has no effect once the issue is fixed.
-	_ = c.runOperation(operation{isWrite: true, isConditional: true, value: 3})
+	write(c)
 	c.restartNodes(2, 3)
 	c.requireActive()
-	var value uint64
-	c.requireNoError(c.runTask(c.gateway, func() (err error) {
-		value, err = executeOperation(c.gateway, firstKey, operation{})
-		return err
-	}))
-	testutil.ExpectFailure(t, "a create-only write replaces a record that the only running primary has silently lost", value == 3)
+	return c.readValue(firstKey)
+}
+
+func TestCreationAfterSilentRecordLossWithoutOtherPrimaries(t *testing.T) {
+	value := runWithoutOtherPrimaries(t, func(c *scriptedCluster) {
+		c.requireCode(c.runOperation(operation{isWrite: true, isConditional: true, value: 3}), rpc.CodeOverloaded)
+	})
+	if value != 2 {
+		t.Errorf("value=%d, expected 2", value)
+	}
+}
+
+func TestGarbageCollectionReplacesNoSilentlyLostRecord(t *testing.T) {
+	value := runWithoutOtherPrimaries(t, func(c *scriptedCluster) {
+		write, node := c.beginWrite(firstKey), &c.Node(4).Client
+		c.Node(1).Server.RegisterAbandonment(c.Node(1).Mux, func(ring.PartitionID, blob.Name, blob.Class) {})
+		c.gateway.Process.Go(func() { c.gateway.Records.Abandon(write) })
+		c.World.RunFor(10 * time.Second)
+		if c.countRequests("register.abandon_write") == 0 {
+			t.Error("the gateway has not abandoned its write")
+		}
+		if c.runTask(node, func() error { _, err := node.Records.RaiseFence(firstKey, write.Origin); return err }) == nil {
+			t.Error("the fence was raised without a second primary")
+		}
+	})
+	if value != 2 {
+		t.Errorf("value=%d, expected 2", value)
+	}
+}
+
+func TestCreationNeedsOneOtherPrimaryOrTheirDeclaredLoss(t *testing.T) {
+	for _, isDeclared := range []bool{false, true} {
+		c := newScriptedCluster(t, swapMachine{})
+		c.writeValue(secondKey, 1)
+		c.requireNoError(c.takeCheckpoint())
+		if isDeclared {
+			c.omitNodes(2, 3)
+			c.DeclareLost(2)
+			c.DeclareLost(3)
+		} else {
+			c.omitNodes(2, 4)
+		}
+		c.requireNoError(c.runOperation(operation{isWrite: true, isConditional: true, value: 3}))
+		c.requireValue(firstKey, 3)
+	}
+}
+
+func TestReadAfterSilentRecordLossWithoutOtherPrimaries(t *testing.T) {
+	runWithoutOtherPrimaries(t, func(c *scriptedCluster) {
+		testutil.ExpectFailure(t, "a key counts as absent if the only running primary has silently lost its record", c.readValue(firstKey) == 0)
+	})
 }

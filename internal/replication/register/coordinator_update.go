@@ -140,6 +140,8 @@ type draft struct {
 	mayLackWrites bool
 	// ignoresArrivals means that the draft is discarded unless an overwrite follows its overtaken updates.
 	ignoresArrivals bool
+	// isConditional means that a command with Outcome.IsConditional has changed record.
+	isConditional bool
 
 	retired         []blob.ID
 	retiresUnlisted bool
@@ -173,9 +175,10 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 		return
 	}
 	var restored *view
-	since, isConfirmed := s.environment.Runtime.Now(), c.needsConfirmation(d)
+	needsSecondPrimary := d.isConditional && rules.MayBeOutdated(current.toHeldVersion())
+	since, isConfirmed := s.environment.Runtime.Now(), needsSecondPrimary || c.needsConfirmation(d)
 	if isConfirmed {
-		restored, err = c.confirmOnQuorum(key, current, d.accesses)
+		restored, err = c.confirmOnQuorum(key, current, d.accesses, needsSecondPrimary)
 	}
 	switch {
 	case err != nil:
@@ -332,6 +335,7 @@ func (c *coordinator) applyCommand(d *draft, input Input, update *queuedUpdate) 
 	}
 	d.record.State, d.record.WrittenAt, d.isRequired = *outcome.Next, max(input.ReferenceTime.UnixMilli(), input.ClusterTime.UnixMilli()), true
 	d.deadline = min(cmp.Or(d.deadline, update.Deadline), update.Deadline)
+	d.isConditional = d.isConditional || outcome.IsConditional
 	if update.Inline != nil {
 		d.inlineUpdates = append(d.inlineUpdates, update)
 	}
@@ -365,7 +369,7 @@ func (s *Server) handleRaiseFence(caller rpc.Peer, request *fenceRequest) (*fenc
 	}
 	reply := &fenceReply{}
 	return reply, c.withKeysLocked([]catalog.Key{request.Key}, s.environment.Runtime.Now().Add(callTimeout), func() error {
-		views, err := c.loadForUpdate(request.Key)
+		views, err := c.loadForUpdate(request.Key, true)
 		if err != nil {
 			return err
 		}
@@ -394,7 +398,7 @@ func (c *coordinator) loadWithIntent(key catalog.Key, updates []*queuedUpdate) (
 		}
 		return views[0], nil
 	}
-	views, err := c.loadForUpdate(key)
+	views, err := c.loadForUpdate(key, false)
 	if err != nil {
 		return view{}, err
 	}

@@ -236,7 +236,8 @@ func (c *coordinator) confirmRevision(key catalog.Key, revision catalog.Revision
 	if maps.Current().FindBucket(key.Bucket()) == nil || maps.HoldsCatalogLease() {
 		return nil
 	}
-	_, err := c.fetchWithAccess(readRequest{Keys: []catalog.Key{key}, Access: catalog.Access{Tenant: catalog.AnyTenant, Revision: revision}})
+	request := readRequest{Keys: []catalog.Key{key}, Access: catalog.Access{Tenant: catalog.AnyTenant, Revision: revision}}
+	_, err := c.fetchWithAccess(request, false)
 	return err
 }
 

@@ -43,7 +43,7 @@ func decodeValue(encoded []byte) uint64 {
 type swapMachine struct{}
 
 func (swapMachine) Apply(input register.Input) (register.Outcome, error) {
-	result := register.Outcome{Result: input.Current.Value}
+	result := register.Outcome{Result: input.Current.Value, IsConditional: len(input.Command) > 8}
 	if value, expected := input.Command[:8], input.Command[8:]; len(expected) == 0 ||
 		decodeValue(expected) == decodeValue(input.Current.Value) {
 		result.Next = &register.State{Value: value, IsTombstone: decodeValue(value) == 0}

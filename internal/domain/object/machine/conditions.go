@@ -86,6 +86,11 @@ func (c *WriteConditions) Check(current *Descriptor) error {
 
 func (c *DeleteConditions) isEmpty() bool { return *c == DeleteConditions{} }
 
+// hasConditions reports whether c is a PUT, copy, completion or DELETE with a conditional header.
+func (c *Command) hasConditions() bool {
+	return c.Put != nil && c.Put.Conditions != WriteConditions{} || c.Delete != nil && !c.Delete.Conditions.isEmpty()
+}
+
 func (c *DeleteConditions) Check(target *Descriptor) error {
 	if err := c.Access.check(target); err != nil {
 		return err
