@@ -9,7 +9,5 @@
 - **Rejected.** Resigning after a fixed 2 s keeps the bound on the wait of writes, but leaves no coordinator for the remaining shards when all nodes stop.
 - **Cost.** If the commits take over 1 s, writes to the node's shards wait longer than the earlier bound of 2 s, and get 503 after 6 s. A stop without a quorum takes
   up to 9 s, so a local cluster now waits 12 s before SIGKILL.
-- **Remains.** If the other voters of a shard exit before its node has committed it, the shard counts as failed.
-  That needs nodes without a gateway, with a short `shutdown_delay`, or stops that are seconds apart. A fix must make the first pages after a start wait for the Feeders.
-  `TestShardThatStopsAfterItsVotersListsItsLastWrite` is expected to fail.
+- **Later.** If the other voters of a shard exit first, it cannot commit. [The first pages then wait](first-pages-after-outage.md).
 - **Tests.** `TestDrainCommitsEverySession`, `TestStopFlushesSessionsThatDrainCouldNotCommit`, `TestStoppingFeederAcknowledgesNoUnlistedWrite`.

@@ -74,6 +74,8 @@ func (a modelAccess) FindLocalCoordinator(_ rpc.Peer, route catalog.Route) (regi
 
 func (modelAccess) ListFormerPrimaries(ring.DeviceID, ring.PartitionID) ring.List { return nil }
 
+func (modelCoordinator) WaitForFeeds(time.Time) error { return nil }
+
 func (a modelAccess) ReadBatch(partition ring.PartitionID, keys []catalog.Key, _ register.ReadOptions) (entries []register.Entry, _ error) {
 	defer a.waitForQuorum()
 	if a.cluster.readErr != nil {

@@ -211,6 +211,9 @@ func (s *Server) handleScan(peer rpc.Peer, request *scanRequest) (*scanReply, er
 		return nil, rpc.Errorf(rpc.CodeInvalid, "view=%d or limit=%d is out of range", request.View, request.Limit)
 	}
 	target, err := s.openShard(peer, request.Address, request.Access)
+	if err == nil {
+		err = target.coordinator.WaitForFeeds(s.makeDeadline(attemptTimeout / 2))
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,8 @@ package listing
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -123,30 +125,71 @@ func TestWriteThatOnlyHandoffsHoldIsListedWhileItsPrimariesAreDown(t *testing.T)
 	})
 }
 
-func TestShardThatStopsAfterItsVotersListsItsLastWrite(t *testing.T) {
-	c := newObjectCluster(t, 1)
+// newClusterWithUncommittedStop stops the node of a shard with an uncommitted write after all other nodes. The Feeders stay silent.
+func newClusterWithUncommittedStop(t *testing.T, seed uint64) (c *objectCluster, last ring.NodeID) {
+	c = newObjectCluster(t, seed)
 	c.putUncommitted()
-	last := c.Node(ring.NodeID(c.getRootPlacement().Current[0]))
-	for _, node := range c.Nodes {
-		if node != last {
-			c.Kill(node.ID)
+	node := c.Node(ring.NodeID(c.getRootPlacement().Current[0]))
+	for _, other := range c.Nodes {
+		if other != node {
+			c.Kill(other.ID)
 		}
 	}
-	last.Process.Run(time.Minute, func() {
-		c.servers[last].Drain()
-		last.Server.Resign()
-		c.servers[last].FinishDrain()
+	node.Process.Run(time.Minute, func() {
+		c.servers[node].Drain()
+		node.Server.Resign()
+		c.servers[node].FinishDrain()
 	})
-	for _, node := range c.Nodes {
-		c.Restart(node.ID)
-	}
-	// The Feeders stay silent, so this page precedes their updates.
-	c.World.RunFor(time.Minute)
-	runTask(t, c.daemon.Process, func() error {
+	c.Kill(node.ID)
+	return c, node.ID
+}
+
+func TestShardThatStopsAfterItsVotersListsItsLastWrite(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		c, last := newClusterWithUncommittedStop(t, seed)
+		for _, node := range c.Nodes {
+			if node.ID != last || seed%2 == 0 {
+				c.Restart(node.ID)
+			}
+		}
+		c.SetDown(last, seed%2 != 0)
+		c.World.RunFor(30 * time.Second)
+		runTask(t, c.daemon.Process, func() error {
+			if sizes, err := listSizes(c.client, MaxPageSize); err == nil {
+				t.Errorf("sizes=%v, expected an error while the Feeders are silent", sizes)
+			}
+			return nil
+		})
+		c.World.Schedule(time.Second, func() { c.Network.Intercept = nil })
+		c.requireListedNames("committed", "uncommitted")
+	})
+}
+
+func (c *objectCluster) requireListedNames(expected ...string) {
+	runTask(c.t, c.daemon.Process, func() error {
 		sizes, err := listSizes(c.client, MaxPageSize)
-		if err == nil {
-			testutil.ExpectFailure(t, "the first pages after a start do not wait for the Feeders", sizes["uncommitted"] == 0)
+		if names := slices.Sorted(maps.Keys(sizes)); err == nil && !slices.Equal(names, expected) {
+			return fmt.Errorf("names=%q, expected %q", names, expected)
 		}
 		return err
 	})
+}
+
+func TestFeedThatStaysBlockedDelaysPagesOnlyUntilConvergenceIsDue(t *testing.T) {
+	c, _ := newClusterWithUncommittedStop(t, 1)
+	for _, node := range c.Nodes {
+		c.Restart(node.ID)
+	}
+	c.World.RunFor(55 * time.Second)
+	c.requireListedNames("committed")
+}
+
+func TestRollingRestartDelaysNoPage(t *testing.T) {
+	c := newObjectCluster(t, 1)
+	c.putUncommitted()
+	for _, device := range c.getRootPlacement().Voters()[1:] {
+		c.Restart(ring.NodeID(device))
+		c.World.RunFor(5 * time.Second)
+	}
+	c.requireListedNames("committed", "uncommitted")
 }

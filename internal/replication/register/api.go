@@ -208,6 +208,9 @@ type Coordinator interface {
 	// Confirm waits until the local replica holds every record of the listing index chosen so far, and confirms the
 	// ballot with a quorum. An Iterate that follows misses no update of that index that completed before Confirm.
 	Confirm(deadline time.Time) error
+	// WaitForFeeds precedes a page of the listing index. If restarts have recently cost the partition its quorum, it waits
+	// until the index has all earlier writes, and fails with rpc.CodeOverloaded at deadline.
+	WaitForFeeds(deadline time.Time) error
 	// Iterate visits local records in [lower, upper), which may include proposals in progress. visit
 	// returns whether to continue and, optionally, a key to skip to. It must not block, and
 	// state is valid only during the call.

@@ -40,6 +40,8 @@ type coordinator struct {
 	obsoleteRanges rules.ObsoleteRanges
 	// promisedRevision is the highest Revision of the promises.
 	promisedRevision catalog.Revision
+	// outageEndedAt is the BootNow of a recent recovery without an active quorum, or zero.
+	outageEndedAt time.Time
 
 	// isClosed means that the ballot starts no further proposal. isEnded implies it.
 	isClosed, isEnded atomic.Bool

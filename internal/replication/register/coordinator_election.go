@@ -292,6 +292,10 @@ func (s *Server) prepareBallot(
 	for _, promise := range promises {
 		c.obsoleteRanges = rules.MergeObsoleteRanges(version.Version{}, c.obsoleteRanges, promise.Reply.ObsoleteRanges)
 		c.promisedRevision = max(c.promisedRevision, promise.Reply.Revision)
+		c.outageEndedAt = mergeOutageAge(c.outageEndedAt, promise.Reply.OutageAge, s.environment.Runtime.BootNow())
+	}
+	if participants != nil {
+		c.outageEndedAt = s.environment.Runtime.BootNow()
 	}
 	s.recordStatuses(d, promises)
 	s.counters.ballots.Add(1)

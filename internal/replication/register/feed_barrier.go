@@ -16,8 +16,8 @@ const (
 	flushFeedTimeout = 3 * callTimeout
 )
 
-// flushFeedMethod needs rpc.GateReplication.
-var flushFeedMethod = rpc.NewMethod[header, rpc.Empty](rpc.RegisterMethods+42, "register.flush_feed", rpc.RoleAdmin)
+// flushFeedMethod needs rpc.GateReplication, and from a node rpc.GateOutageBarrier.
+var flushFeedMethod = rpc.NewMethod[header, rpc.Empty](rpc.RegisterMethods+42, "register.flush_feed", rpc.RoleAdmin|rpc.RoleNode)
 
 // FeedBarrier proves that every record of one ring that was chosen before its first Flush is in the listing index, and that the events
 // of those records are in their queues. It is not safe for concurrent use.
@@ -37,9 +37,13 @@ func (b *FeedBarrier) CountFlushedPartitions() int { return len(b.isFlushed) }
 
 // Flush returns nil once the coordinator of each partition has confirmed its feed. A call after an error skips the confirmed partitions.
 func (b *FeedBarrier) Flush() error {
+	return b.flushPartitions(func(partition ring.PartitionID) bool { return partition.Policy() == b.policy })
+}
+
+func (b *FeedBarrier) flushPartitions(isSelected func(ring.PartitionID) bool) error {
 	var pending []ring.Placement
 	for placement := range b.client.environment.Maps.Current().AllPlacements() {
-		if placement.Partition.Policy() == b.policy && !b.isFlushed[placement.Partition] {
+		if isSelected(placement.Partition) && !b.isFlushed[placement.Partition] {
 			pending = append(pending, placement)
 		}
 	}

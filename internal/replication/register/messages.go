@@ -131,6 +131,8 @@ type statusReply struct {
 	Revision catalog.Revision
 	// IsSlow means that the device should coordinate only if no other primary can. It needs rpc.GateSlowCoordinator.
 	IsSlow bool
+	// OutageAge is the encodeOutageAge of replica.outageEndedAt.
+	OutageAge int64
 }
 
 // settlementRequest stores ObsoleteRanges and SkippedKeys or, once a quorum has done that, states that the partition is
@@ -156,6 +158,8 @@ type prepareRequest struct {
 	ObsoleteRanges []record.VersionRange
 	// SkippedKeys is set in an activation.
 	SkippedKeys []record.SkippedKey
+	// OutageAge is set in an activation, and is the encodeOutageAge of coordinator.outageEndedAt.
+	OutageAge int64
 }
 
 type proposal struct {

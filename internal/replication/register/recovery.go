@@ -203,7 +203,7 @@ func (s *Server) recoverVoters(d destination) error {
 		h.Incarnation = findIncarnation(announced, h.Route.Device)
 		request := &prepareRequest{
 			Header: h, Incarnations: c.incarnations, RecoveredThrough: surveyed.highest, Progress: d.learnProgress(statuses),
-			ObsoleteRanges: c.obsoleteRanges,
+			ObsoleteRanges: c.obsoleteRanges, OutageAge: encodeOutageAge(c.outageEndedAt, s.environment.Runtime.BootNow()),
 		}
 		if target := targets.Find(h.Route.Device); c.mayHaveLostData(*target) {
 			request.SkippedKeys = makeSkippedKeys(skippedKeys, !target.Reply.IsIntact)

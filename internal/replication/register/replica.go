@@ -97,6 +97,8 @@ type replica struct {
 	awaitedVersion version.Version
 	// scanRevision is the highest catalog revision with which a daemon has scanned the replica.
 	scanRevision catalog.Revision
+	// outageEndedAt is the coordinator.outageEndedAt of the activation, or zero.
+	outageEndedAt time.Time
 }
 
 type visibleState struct {
@@ -482,6 +484,7 @@ func (r *replica) activate(request *prepareRequest, placement ring.Placement) er
 		state.ObsoleteRanges = rules.MergeObsoleteRanges(state.Markers.Floor, state.ObsoleteRanges, request.ObsoleteRanges)
 		r.addSkippedKeysLocked(batch, request.SkippedKeys)
 		r.progress.addProgress(request.Progress)
+		r.outageEndedAt = mergeOutageAge(r.outageEndedAt, request.OutageAge, r.device.runtime.BootNow())
 		return nil
 	})
 	if err != nil {
@@ -520,7 +523,7 @@ func (r *replica) getStatus(m *catalog.Map) (*statusReply, error) {
 		IsRecovering: isRecovering, IsFull: status.IsFull, IsSlow: r.device.slowness.isSlow(),
 		IsIntact: r.isIntactLocked(m), ObsoleteRanges: r.state.ObsoleteRanges, ActiveIncarnation: activeIncarnation,
 		Progress: r.progress.clone(), RepairedThrough: r.state.RepairedThrough, IsCoordinating: c != nil && c.IsCurrent(),
-		LostKeys: r.listLostKeysLocked(), Accepted: slices.Clone(r.accepted),
+		LostKeys: r.listLostKeysLocked(), Accepted: slices.Clone(r.accepted), OutageAge: encodeOutageAge(r.outageEndedAt, r.device.runtime.BootNow()),
 		IsCurrent: isRecovering && m.ClusterVersion.Permits(rpc.GateTrustedQuorum) &&
 			r.device.Continuity.IsCurrentSince(activeIncarnation),
 	}, nil

@@ -46,6 +46,7 @@ type Server struct {
 	localPlacements         [ring.PolicyCount]ring.PlacementCache
 	// silenceReport is that of the last BarrierRequest, or nil.
 	silenceReport atomic.Pointer[silenceReport]
+	outageBarrier outageBarrier
 }
 
 type counters struct{ ballots, reproposals, checkpoints, installs, recoveries, clientRequests atomic.Uint64 }
@@ -84,6 +85,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	listChangesMethod.Handle(mux, s.handleListChanges)
 	checkpointMethod.Handle(mux, s.handleCheckpoint)
 	flushFeedMethod.Handle(mux, s.handleFlushFeed)
+	nodeFeedMethod.Handle(mux, s.handlePollNodeFeeds)
 	moveMethod.Handle(mux, s.handleMove)
 	rewriteMethod.Handle(mux, s.handleRewrite)
 	workMethod.Handle(mux, s.handleListWork)

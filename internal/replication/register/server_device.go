@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
@@ -61,6 +62,9 @@ type device struct {
 	isRemoved atomic.Bool
 	// tracksFormerPrimaries means that the device was opened before rpc.GateDurableShardMove.
 	tracksFormerPrimaries bool
+	// The listing index has the changes that the device held at flushedAt, a BootNow. outageBarrier.mutex guards both fields.
+	flushedAt  time.Time
+	isFlushing bool
 
 	mutex    sync.RWMutex
 	replicas map[ring.PartitionID]*replica
