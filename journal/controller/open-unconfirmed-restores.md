@@ -1,11 +1,9 @@
-# Open: five faults after a restore without the nodes' catalogs
+# Open: faults after a restore without the nodes' catalogs
 
 **Found by** the model that fixed the related cases. Another model wrote the tests, and attempted no fix. Each test is expected to fail.
 
 | Symptom | Cause and earlier attempts | Test |
 |---|---|---|
-| A gateway that was cut off during a restore with a late clock holds a higher revision, and so ignores revocations | [Only the clock and the polls raise the revision](restore-lowered-revision.md) | `TestRestoreWithLateClockPassesTheRevisionOfASilentGateway`, which shows the revisions only |
-| Versioning was enabled after the backup, and a PUT replaces the only, null version of a key | [Only a version ID shows that a key is versioned](../objects/lost-bucket-configuration.md) | `TestNullVersionOutlastsLostVersioning` |
 | A dropped bucket's lost copy is not repaired, and a move completes without its copies | [Repair treats its objects as absent](dropped-buckets.md) until `bucket recover` | `TestCopiesOfDroppedBucketAreRepairedAndMoved` |
 | The returned original disks of a lost quorum need a rebuild | [A disk cannot be told from its image](original-disks-after-restore.md) | `TestReturnOfAReplacedDiskIsRecognizedAfterUnconfirmedRestore` |
 | A move to dead nodes needs a rebuild | [No abort is safe](restored-moves.md) with the evidence that is stored today | `TestMoveIsAbortedAfterARestoreUnlessItsCommitMayBeLost/no_node` |

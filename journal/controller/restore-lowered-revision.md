@@ -9,6 +9,6 @@ revision than the controllers. After `key revoke` had returned, that key still r
 
 **Failed attempt.** A gap that grew with the backup's age gave a newer backup the lower revision.
 
-**Cost.** Revisions have twelve digits after a restore. A gateway that is cut off during a restore with a late clock can still hold a higher one, until it restarts.
+**Cost.** Revisions have twelve digits after a restore. A gateway that is cut off during a restore with a late clock can still hold a higher one, and [then replaces it](discarded-catalog-of-gateway.md).
 
 **Tests.** `TestRestorePassesTheRevisionsOfEarlierRestores` and `TestRestorePassesTheRevisionOfARunningGateway`.

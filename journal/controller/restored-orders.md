@@ -13,8 +13,8 @@ until `controller confirm` or a new command for that order. It activates the hig
 **Rejected.** Aborting the import: it needs a new bucket even if the backup is a minute old. Fencing a restored primary: its clients could not write.
 Reading the cluster version from the disks: older disks do not store it, and the first node to start would decide.
 
-**Cost.** One more step in the runbook. A forced restore in the middle of a rolling upgrade needs the remaining processes upgraded. An operator who confirms
-an import that had been finished still revives deleted objects: the records keep no marks after `finish`, and the command says so.
+**Cost.** One more step in the runbook. A forced restore in the middle of a rolling upgrade needs the remaining processes upgraded. The records keep no marks after `finish`,
+so [the disks must show](finished-import-after-restore.md) that an import had ended.
 
 **Tests.** `TestRestoreSuspendsOrdersUnlessTheNodesConfirmIt`, `TestRestoredImportWaitsForConfirmation`, `TestConfirmationUndoesNoLaterDecisionOnALink`,
 `TestRestoredPurgeNeedsANewOrder`, `TestUnconfirmedBucketExpiresNothingAndKeepsItsTrash` and `TestRestoreWithoutNodeCatalogsActivatesTheHighestVersion`.

@@ -10,7 +10,7 @@ Import marks stay until the bucket is confirmed, so that the repetition of a los
 No format changes, and these states arise only after a restore, so there is no gate.
 
 **Cost.** A request with a malformed version ID reads the key's pages, and a long copy reads its destination once more.
-A key with only a null version proves nothing, and follows the restored configuration.
+A key with only a null version proves nothing, so [the disks store the versioning too](../controller/lost-versioning-of-null-version.md).
 
 **Tests.** `TestVersionIDsOverrideLostVersioning`, `TestCopyReservesVersionIDDespiteLostVersioning`, `TestLockedVersionOverridesLostObjectLock` and
 `TestImportedVersionIDsOutlastLostImport`.

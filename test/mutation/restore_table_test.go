@@ -95,4 +95,23 @@ var restoreGroups = []mutationGroup{
 		{"paged-lock-start-is-checked", "domain/object/machine", "editVersion", "u.checkPagedLockStart(target.version)", "error(nil)"},
 		{"paged-lock-start-is-stored", "domain/object", "attachPagedVersion", "edited[paged.Index] = *paged.Version", ""},
 	}},
+	{[]string{"internal/service/controller/state"}, []mutation{
+		{"discarded-revision-is-refused", "cluster/catalog", "CheckKey", "access.Revision > m.Revision+ChainLength", "false"},
+		{"evidence-names-its-link", "cluster/catalog", "IsMissingFrom", " && held.MarkID == e.MarkID", ""},
+		{"evidence-keeps-later-versioning", "cluster/catalog", "IsMissingFrom",
+			"bucket.Configurations[VersioningDocument] == nil", "true"},
+	}},
+	{[]string{"internal/cluster/controlapi"}, []mutation{
+		{"discard-needs-lasting-refusal", "cluster/controlapi", "recordPoll",
+			"now.Sub(d.refusedSince) >= discardConfirmationDelay", "true"},
+	}},
+	{[]string{"internal/service/controller"}, []mutation{
+		{"unconfirmed-leader-discards-no-catalog", "service/controller", "answerUnknownRevision", " && !l.isUnconfirmed()", ""},
+		{"discarded-catalog-is-replaced", "cluster/member", "RunStateless", "cancel(ErrCatalogDiscarded)", ""},
+	}},
+	{[]string{"test/simulation"}, []mutation{
+		{"evidence-of-versioning-is-stored", "service/node", "listEvidence",
+			"listed = append(listed, catalog.BucketEvidence{Bucket: bucket.ID})", ""},
+		{"evidence-of-ended-import-is-stored", "service/node", "listEvidence", "listed = append(listed, bucket.DescribeImport())", ""},
+	}},
 }

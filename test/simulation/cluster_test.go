@@ -41,6 +41,8 @@ type clusterOptions struct {
 	zones []string
 	// hasColdClasses gives the versions of hot buckets cold storage classes.
 	hasColdClasses bool
+	// recordsEvidence runs the node.EvidenceRecorder, which only a restore without the nodes' catalogs needs.
+	recordsEvidence bool
 	// hasOperator means that a drained disk stays until an operator discards it.
 	hasOperator bool
 	// clusterVersion defaults to rpc.SupportedClusterVersion.

@@ -262,6 +262,14 @@ func (h *host) runNode(f *follower, attached []*disk) {
 	disks.Register(mux)
 	f.endpoint.Serve(mux)
 	h.services.Records.Start()
+	if h.options.recordsEvidence {
+		f.Go(func() {
+			for recorder := (node.EvidenceRecorder{Disks: disks, Controller: f.controller}); ; f.Sleep(100 * time.Millisecond) {
+				// The next pass repeats one that fails.
+				_ = recorder.RecordEvidence()
+			}
+		})
+	}
 	var clock controlapi.LeaderClock
 	for ; ; f.Sleep(controlapi.HeartbeatInterval) {
 		h.restartIfDeclaredLost(f)

@@ -25,6 +25,9 @@ import (
 // unobservedBucket has a model of its own, like an imported bucket.
 const unobservedBucket = "unobserved"
 
+// singleVersionKey has only a null version when versioning is enabled.
+const singleVersionKey = "single"
+
 // After a restore of any earlier backup without the nodes' catalogs, no version disappears or returns without a new command,
 // and each DELETE takes effect.
 func TestSimulationWithOldBackups(t *testing.T) {
@@ -38,7 +41,7 @@ type backupModel struct {
 	imports *importModel
 	links   *siteModel
 	bucket  catalog.BucketID
-	// names holds the keys of bucket.
+	// names holds the keys of bucket, singleVersionKey first.
 	names []string
 }
 
@@ -66,7 +69,7 @@ func (m *backupModel) putKey(name string) {
 
 func (m *backupModel) putRandomKeys() {
 	for range 4 {
-		m.putKey(sim.DrawElement(m.world, m.names...))
+		m.putKey(sim.DrawElement(m.world, m.names[1:]...))
 	}
 }
 
@@ -85,7 +88,7 @@ func (m *backupModel) planHistories() [][]func() {
 		{func() { m.storeDocument(object.LifecycleDocument, machine.Encode(rules)) }, func() { m.storeDocument(object.LifecycleDocument, nil) }},
 		{func() { m.applyChange(controlapi.AdminChange{OrderPurge: purge}) }, func() { m.applyChange(controlapi.AdminChange{CancelPurge: purge}) }},
 	}
-	plain := []func(){m.putRandomKeys}
+	plain := []func(){func() { m.putKey(singleVersionKey) }, m.putRandomKeys}
 	for _, index := range m.world.Random.Perm(len(plainSteps)) {
 		plain = append(append(plain, plainSteps[index]...), m.putRandomKeys)
 	}
@@ -162,7 +165,7 @@ func (m *backupModel) drawBackup(backups []*state.State, name string) *state.Sta
 	})...)
 }
 
-// checkWrites requires that a DELETE hides each key, and that it and a PUT spare the history of a key with several versions.
+// checkWrites requires that a DELETE hides each key, and that it and a PUT spare its history.
 func (m *backupModel) checkWrites() {
 	for _, name := range m.names {
 		before, target := m.listKey(m.bucket, name), m.makeTarget(m.bucket, name)
@@ -176,7 +179,7 @@ func (m *backupModel) checkWrites() {
 			return nil
 		})
 		m.putKey(name)
-		if after := m.listKey(m.bucket, name); len(before) > 1 && !slices.Equal(after[min(2, len(after)):], before) {
+		if after := m.listKey(m.bucket, name); !slices.Equal(after[min(2, len(after)):], before) {
 			m.reportViolation("key=%s has versions=%v after a DELETE and a PUT, expected two above %v", name, after, before)
 		}
 	}
@@ -187,11 +190,11 @@ func runOldBackupSimulation(seed uint64) (map[string]int, error) {
 	defer world.Close()
 	c := newCluster(world, clusterOptions{
 		policy: sim.DrawElement(world, ring.Hot, ring.Cold), partitionCount: 2, timeScale: time.Second, clusterVersion: rpc.SupportedClusterVersion,
-		settings: []string{"node-down-after=2s", "checkpoint-interval=1s", "lifecycle-day=1h", "purge-grace=1h"},
+		settings: []string{"node-down-after=2s", "checkpoint-interval=1s", "lifecycle-day=1h", "purge-grace=1h"}, recordsEvidence: true,
 	})
 	m := &backupModel{
 		gateway: c.startGateway(func(*gateway) {}), imports: newImportModel(c, 3, 3), links: newSiteModel(c, 1, map[string][]byte{}),
-		bucket: c.createBucket(unobservedBucket, nil), names: []string{"first", "second", "third"},
+		bucket: c.createBucket(unobservedBucket, nil), names: []string{singleVersionKey, "first", "second", "third"},
 	}
 	m.objects = c.newUnobservedObjects(m.clients)
 	var backups []*state.State
@@ -206,6 +209,7 @@ func runOldBackupSimulation(seed uint64) (map[string]int, error) {
 	expected := m.listAllKeys()
 	c.restoreWithoutNodeCatalogs(m.drawBackup(backups, outdatedStates[seed%uint64(len(outdatedStates))]))
 	world.RunFor(30 * time.Second)
+	c.applyChange(controlapi.AdminChange{ConfirmBuckets: []catalog.BucketID{m.imports.bucket}})
 	c.skipTime(3 * time.Hour)
 	world.RunFor(time.Minute)
 	if actual := m.listAllKeys(); !slices.Equal(actual, expected) {

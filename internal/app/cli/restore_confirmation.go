@@ -63,8 +63,8 @@ func writeConfirmationPlan(writer io.Writer, buckets []admin.UnconfirmedBucket) 
 	fmt.Fprintln(writer, "- The trash is emptied after the restored trash-retention. Check `ringstore settings` first.")
 	for _, effect := range []struct{ order, text string }{
 		{admin.SuspendedLifecycle, "The lifecycle rules expire objects. If a tenant has changed them since, it must set or delete them first."},
-		{admin.SuspendedImport, "An import continues. If it had been finished, it REVIVES deleted objects: " +
-			"run `ringstore imports finish BUCKET --accept-differences` first."},
+		{admin.SuspendedImport, "An import continues, because no started disk shows that it had ended. If it had, it REVIVES deleted " +
+			"objects: run `ringstore imports finish BUCKET --accept-differences` first."},
 		{admin.SuspendedLink, "A link continues in its restored role. If it had been ended or failed over, it applies UNWANTED changes: " +
 			"repeat `ringstore replication unlink` or `failover` first."},
 		{admin.SuspendedPurge, "A purge stays canceled. If it is still intended, run `ringstore purge order`."},

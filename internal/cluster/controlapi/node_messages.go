@@ -206,6 +206,8 @@ type Report struct {
 	Refund *PermitRefund `msg:",omitempty"`
 	// Backfill, unless it is 0, is a linked bucket whose other site has lost events. It requires rpc.GateReplication.
 	Backfill catalog.BucketID `msg:",omitempty"`
+	// Evidence requires rpc.GateBucketEvidence.
+	Evidence *EvidenceReport `msg:",omitempty"`
 }
 
 // DrainReport states that a device of the node holds nothing that the cluster needs at a ring epoch.

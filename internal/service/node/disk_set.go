@@ -101,6 +101,7 @@ type foundDisk struct {
 	hasCorruptCopies bool
 	witnessed        []controlapi.DevicePosition
 	masterKey        catalog.MasterKeyID
+	evidence         []catalog.BucketEvidence
 }
 
 // StartDisks obtains a new incarnation for each of opened, which need only ID, Store and Continuity. It omits a disk that
@@ -145,11 +146,22 @@ func (s *DiskSet) obtainIncarnations(controller *controlapi.Client, opened []reg
 			found.masterKey, err = readMasterKeyID(disk.Store)
 		}
 		if err == nil {
+			found.evidence, err = readEvidence(disk)
+		}
+		if err == nil {
 			found.hasCorruptCopies, err = findCorruptCopies(environment.Runtime, disk)
 		}
 		return found, err
 	})
 	if err != nil {
+		return nil, err
+	}
+	// The revision of the start then includes these changes, so no disk votes without them.
+	var evidence []catalog.BucketEvidence
+	for _, disk := range found {
+		evidence = append(evidence, disk.evidence...)
+	}
+	if err := s.reportEvidence(controller, evidence); err != nil {
 		return nil, err
 	}
 	var request controlapi.StartRequest

@@ -133,6 +133,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 	defer context.AfterFunc(ctx, resign)()
 	go reportFinishedRebuilds(ctx, connection)
 	go disks.recordRotations(ctx, connection.Follower)
+	go (&EvidenceRecorder{Disks: disks, Controller: connection.Client}).followCatalog(ctx, connection.Follower)
 	go limitHeapGrowth(ctx)
 	go devices.closeFailedDevices(ctx)
 	go devices.reloadOnSignals(ctx, reloads)

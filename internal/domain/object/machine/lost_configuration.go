@@ -7,8 +7,9 @@ import "slices"
 // InferVersioning returns the versioning state of the key of v, in a bucket with configuration c.
 func (v *Value) InferVersioning(c *Configuration) Versioning {
 	hasID := func(version Descriptor) bool { return !version.IsNull }
-	mayBeOutdated := c.Versioning == Unversioned || c.Versioning == VersioningSuspended && c.isVersioningUnconfirmed
-	if mayBeOutdated && (len(v.Pages) > 0 || slices.ContainsFunc(v.Versions, hasID) || slices.ContainsFunc(v.Trash, hasID)) {
+	// Nothing shows whether a restored suspension had ended, so it replaces no null version.
+	if c.Versioning == VersioningSuspended && c.isVersioningUnconfirmed ||
+		c.Versioning == Unversioned && (len(v.Pages) > 0 || slices.ContainsFunc(v.Versions, hasID) || slices.ContainsFunc(v.Trash, hasID)) {
 		return VersioningEnabled
 	}
 	return c.Versioning

@@ -124,6 +124,8 @@ type Report struct {
 	Refund       *controlapi.PermitRefund       `msg:",omitempty"`
 	// Backfill is set from rpc.GateReplication.
 	Backfill catalog.BucketID `msg:",omitempty"`
+	// Evidence is set from rpc.GateBucketEvidence.
+	Evidence *controlapi.EvidenceReport `msg:",omitempty"`
 }
 
 // TenantObjectCount is the number of objects of one tenant that one node has counted.

@@ -1330,8 +1330,8 @@ func (z *Initialization) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.BucketCounts == nil {
 		zb0001Len--
@@ -1340,6 +1340,10 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Refund == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Evidence == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1427,6 +1431,19 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Backfill")
 			return
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Evidence"
+			o = append(o, 0xa8, 0x45, 0x76, 0x69, 0x64, 0x65, 0x6e, 0x63, 0x65)
+			if z.Evidence == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Evidence.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Evidence")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -1614,6 +1631,23 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Backfill")
 				return
 			}
+		case "Evidence":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Evidence = nil
+			} else {
+				if z.Evidence == nil {
+					z.Evidence = new(controlapi.EvidenceReport)
+				}
+				bts, err = z.Evidence.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Evidence")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1654,7 +1688,12 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += z.Refund.Msgsize()
 	}
-	s += 9 + z.Backfill.Msgsize()
+	s += 9 + z.Backfill.Msgsize() + 9
+	if z.Evidence == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Evidence.Msgsize()
+	}
 	return
 }
 

@@ -91,6 +91,7 @@ func (t *transaction) startBackfill(id catalog.BucketID) {
 // removeLinkTarget accepts a nil link.
 func (t *transaction) removeLinkTarget(link *catalog.Link) {
 	if link != nil && !t.current.IsTargetRemoved(link.Target) {
-		t.editCatalog().Targets = []*catalog.Target{{ID: link.Target, Name: t.current.FindTarget(link.Target).Name, IsRemoved: true}}
+		delta := t.editCatalog()
+		delta.Targets = append(delta.Targets, &catalog.Target{ID: link.Target, Name: t.current.FindTarget(link.Target).Name, IsRemoved: true})
 	}
 }

@@ -28,7 +28,7 @@ func FindReportedPlacement(m *catalog.Map, node ring.NodeID, reported controlapi
 func (s *State) ReduceReport(node ring.NodeID, report *controlapi.Report) *Report {
 	reduced := &Report{
 		FinishedRebuilds: report.FinishedRebuilds, Drained: report.Drained, Purged: report.Purged,
-		RefusedRemovalCount: report.RefusedRemovalCount, Backfill: report.Backfill,
+		RefusedRemovalCount: report.RefusedRemovalCount, Backfill: report.Backfill, Evidence: s.selectMissingEvidence(report.Evidence),
 	}
 	isVersion3 := s.current.ClusterVersion >= rpc.ClusterVersion3
 	if isVersion3 {
@@ -43,7 +43,7 @@ func (s *State) ReduceReport(node ring.NodeID, report *controlapi.Report) *Repor
 		reduced.HasObjectCounts = !slices.Equal(reduced.ObjectCounts, s.persistent.ObjectCounts[node])
 	}
 	if len(report.FinishedRebuilds)+len(report.Drained)+len(report.Purged) == 0 && report.RefusedRemovalCount == 0 &&
-		!reduced.HasObjectCounts && len(reduced.BucketCounts) == 0 && reduced.Refund == nil && reduced.Backfill == 0 {
+		!reduced.HasObjectCounts && len(reduced.BucketCounts) == 0 && reduced.Refund == nil && reduced.Backfill == 0 && reduced.Evidence == nil {
 		return nil
 	}
 	return reduced
@@ -79,6 +79,9 @@ func (t *transaction) applyReport(report *Report) error {
 	}
 	if report.Backfill != 0 {
 		t.startBackfill(report.Backfill)
+	}
+	if report.Evidence != nil {
+		t.adoptEvidence(report.Evidence)
 	}
 	for _, reported := range report.FinishedRebuilds {
 		t.finishRebuild(reported)
