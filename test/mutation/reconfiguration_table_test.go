@@ -21,6 +21,7 @@ var reconfigurationGroups = []mutationGroup{
 		{"election-omits-own-nonvote", "service/controller", "decideElection", "if own.IsNonvoter", "if false"},
 		{"promotion-needs-master-key", "service/controller", "inspectControllers", "l.masterKey.Key())) == nil",
 			"l.masterKey.Key())) != errNotVoter"},
+		{"moved-leader-does-not-work", "service/controller", "inspectControllers", "return l.isAtOwnAddress()", "return true"},
 		{"moved-controller-is-dialed", "service/controller", "isAtListedAddress", "c.getChangedSet() == nil", "id > 0"},
 		{"moved-leader-transfers", "service/controller", "watchOwnAddress", "id == l.id", "id > 0"},
 		{"stale-voter-finds-new-voters", "service/controller", "recordCaller", "int(caller.ID) >", "0 >"},

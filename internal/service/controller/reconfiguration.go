@@ -93,12 +93,20 @@ func (c *controller) isAtListedAddress(id uint32, deadline time.Time) bool {
 	return c.getChangedSet() == nil || c.endpoint.ProbeAddress(ctx, controlapi.ControllerPeer(id)) == nil
 }
 
+// isAtOwnAddress is false if this controller has been moved, and still runs at its previous address.
+func (l *leader) isAtOwnAddress() bool {
+	return l.directory.Current().FindAddress(l.id) == l.initialAddress || l.isAtListedAddress(l.id, time.Now().Add(probeTimeout))
+}
+
 // inspectControllers probes each controller, and sends it the master key. It repeats that for a voter that fails, until
 // voterTimeout has passed.
 func (l *leader) inspectControllers(voterTimeout time.Duration) state.ControllerHealth {
 	health, ids := state.ControllerHealth{VoterIDs: l.listVoterIDs()}, l.listControllerIDs()
 	requiredIndex, areWorking := l.raft.AppliedIndex(), make([]bool, len(ids))
 	isWorking := func(id uint32) bool {
+		if id == l.id {
+			return l.isAtOwnAddress()
+		}
 		reply, err := probeMethod.Call(sched.System{}, l.endpoint, controlapi.ControllerPeer(id), &rpc.Empty{}, time.Now().Add(probeTimeout))
 		hasCaughtUp := err == nil && reply.IsAdmitted && reply.GroupID == l.store.GroupID() && reply.Log.Index+maxWorkingLag >= requiredIndex
 		return hasCaughtUp && l.isAtListedAddress(id, time.Now().Add(probeTimeout)) &&
@@ -106,7 +114,7 @@ func (l *leader) inspectControllers(voterTimeout time.Duration) state.Controller
 	}
 	deadline := time.Now().Add(voterTimeout)
 	sched.ForEach(sched.System{}, len(ids), len(ids), func(index int) {
-		for id := ids[index]; id != l.id && !isWorking(id); {
+		for id := ids[index]; !isWorking(id); {
 			if !slices.Contains(health.VoterIDs, id) || !time.Now().Before(deadline) || !sched.SleepContext(l.lifetime, replicationRetryDelay) {
 				return
 			}
@@ -223,7 +231,7 @@ func (l *leader) changeRaft(start func() raft.Future) error {
 // No new process could reach it, including the command that corrects a wrong address.
 func (l *leader) watchOwnAddress() {
 	for sched.SleepContext(l.lifetime, l.options.ElectionTimeout) {
-		if l.directory.Current().FindAddress(l.id) == l.initialAddress || l.isAtListedAddress(l.id, time.Now().Add(probeTimeout)) {
+		if l.isAtOwnAddress() {
 			continue
 		}
 		health := l.inspectControllers(0)

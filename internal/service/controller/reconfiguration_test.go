@@ -231,7 +231,8 @@ func startForwarder(t *testing.T, target string) net.Listener {
 	return listener
 }
 
-func TestLeaderAtItsPreviousAddressTransfersLeadership(t *testing.T) {
+// startLeaderBehindForwarder lists controller 1 at the address of the returned forwarder, and leaves controller 2 stopped.
+func startLeaderBehindForwarder(t *testing.T) (*changingCluster, net.Listener) {
 	c := startChangingCluster(t)
 	forwarder := startForwarder(t, c.addresses[0])
 	c.changeControllers(c.addresses[0], forwarder.Addr().String(), 0)
@@ -242,6 +243,17 @@ func TestLeaderAtItsPreviousAddressTransfersLeadership(t *testing.T) {
 	c.stopControllers(2)
 	c.startMembers(3)
 	c.waitForVoterIDs(1, 3)
+	return c, forwarder
+}
+
+func TestLeaderAtItsPreviousAddressDoesNotWork(t *testing.T) {
+	c, forwarder := startLeaderBehindForwarder(t)
+	testutil.RequireNoError(t, forwarder.Close())
+	c.changeControllers(c.addresses[1], findFreeAddress(), rpc.CodeConflict)
+}
+
+func TestLeaderAtItsPreviousAddressTransfersLeadership(t *testing.T) {
+	c, forwarder := startLeaderBehindForwarder(t)
 	c.startMembers(2)
 	c.waitForVoterIDs(1, 2, 3)
 
