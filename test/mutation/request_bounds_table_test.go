@@ -5,7 +5,10 @@ var requestBoundGroups = []mutationGroup{
 		{"request-carries-timeout", "transport/rpc", "fillBatch", "frame.timeoutUnits = encodeTimeout(outgoing.deadline - now)", ""},
 		{"earlier-release-gets-no-timeout", "transport/rpc", "fillBatch", "c.socket.peerVersion", "c.endpoint.supportedVersion"},
 		{"abandoned-handlers-are-bounded", "transport/rpc", "hasCapacityLocked", "q.abandonedCount < abandonedLimit", "abandonedLimit > 0"},
-		{"lagging-queue-is-short", "transport/rpc", "dropExpiredLocked", "q.isLagging = true", ""},
+		{"lagging-queue-is-short", "transport/rpc", "dropExpiredLocked", "q.group.recordExpiry()", ""},
+		{"blocking-handlers-are-bounded", "transport/rpc", "hasCapacityLocked", "maxAbandonedCount, maxBlockingCount", "maxAbandonedCount, runningLimit"},
+		{"lagging-queue-admits-no-burst", "transport/rpc", "hasCapacityLocked", "runningLimit = maxAbandonedCount\n", "\n"},
+		{"lagging-queues-share-limit", "transport/rpc", "isFull", ">= maxSharedWaitingCount", ">= 1<<30"},
 	}},
 	{[]string{"internal/replication/register"}, []mutation{
 		{"slow-device-offers-partitions", "replication/register", "offerPartitionsOfSlowDevices", "c.offerToFasterPrimary()", ""},

@@ -39,6 +39,8 @@ func (e *Endpoint) HasReservedCapacity() bool {
 
 const MaxAbandonedCount, MaxWaitingCount, MaxLaggingCount = maxAbandonedCount, maxWaitingCount, maxLaggingCount
 
+const MaxBlockingCount, MaxSharedWaitingCount, MinWaitingCount = maxBlockingCount, maxSharedWaitingCount, minWaitingCount
+
 type QueueCounts struct{ Running, Abandoned, Waiting int }
 
 // CountQueuedRequests sums all queues of method.

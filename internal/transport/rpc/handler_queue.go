@@ -10,19 +10,21 @@ import (
 const (
 	// maxWaitingCount bounds the requests that have not started.
 	maxWaitingCount = 4096
-	// maxLaggingCount replaces it once a request has expired in the queue, which further ones would then probably do too.
+	// maxLaggingCount replaces it while the queueGroup lags, because further requests would then probably expire too.
 	maxLaggingCount = 64
 	// maxAbandonedCount is the number of handlers that run past their deadlines, from which no further one starts. A caller
 	// repeats a request after its timeout, so the attempts would otherwise accumulate.
 	maxAbandonedCount = 64
 	// maxAbandonedAsyncCount is the same for HandleAsync, whose waiting requests share batches and hold no goroutine.
 	maxAbandonedAsyncCount = 1024
+	// maxBlockingCount bounds the goroutines of a burst. It is high, because a handler may wait for one of the same method on another device.
+	maxBlockingCount = 1024
 )
 
 var (
 	errDeadlineBeforeStart = Errorf(CodeUnreachable, "deadline passed before the handler started")
 	// After CodeUnreachable the caller uses another device.
-	errLaggingQueue = Errorf(CodeUnreachable, "earlier requests of this method have expired in the queue of the device")
+	errLaggingQueue = Errorf(CodeUnreachable, "earlier requests have expired in the queues of the device")
 )
 
 // queueKey separates the requests of one method, so that a hung disk or the daemons delay no other device or role.
@@ -34,6 +36,9 @@ type queueKey struct {
 // handlerQueue decides when the requests of one method and queueKey start. It never interrupts a handler.
 type handlerQueue struct {
 	handler *Handler
+	group   *queueGroup
+	// isBatched means that the handlers serve the reads and writes of clients without a goroutine.
+	isBatched bool
 
 	mutex    sync.Mutex
 	running  []*queuedRequest
@@ -41,8 +46,6 @@ type handlerQueue struct {
 	schedule sweepSchedule
 	// abandonedCount counts the elements of running with isAbandoned.
 	abandonedCount int
-	// isLagging means that a waiting request has expired, and that none has started without a wait since.
-	isLagging bool
 }
 
 // queuedRequest is the state of a request in a handlerQueue.
@@ -84,7 +87,11 @@ func (h *Handler) getQueue(r *queuedRequest) *handlerQueue {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.queues[key] == nil {
-		h.queues[key] = &handlerQueue{handler: h}
+		group := &queueGroup{}
+		if h.deviceField != nil {
+			group = h.groups.getGroup(key)
+		}
+		h.queues[key] = &handlerQueue{handler: h, group: group, isBatched: !h.MayBlock && key.callerRole != RoleDaemon}
 	}
 	return h.queues[key]
 }
@@ -101,14 +108,14 @@ func (h *Handler) serveInOrder(r *queuedRequest) {
 	switch {
 	case q.waiting.length == 0 && q.hasCapacityLocked():
 		q.addRunningLocked(r)
-		q.isLagging = false
 		q.mutex.Unlock()
 		h.serve(r.caller, r.request, r.responder)
-	case q.isLagging && q.waiting.length >= maxLaggingCount:
+	case q.group.isFull(q.waiting.length):
 		q.mutex.Unlock()
 		r.responder.respond(nil, errLaggingQueue)
 	case q.waiting.length < maxWaitingCount:
 		q.waiting.push(r)
+		q.group.waitingCount.Add(1)
 		q.mutex.Unlock()
 	default:
 		q.mutex.Unlock()
@@ -117,11 +124,15 @@ func (h *Handler) serveInOrder(r *queuedRequest) {
 }
 
 func (q *handlerQueue) hasCapacityLocked() bool {
-	abandonedLimit := maxAbandonedAsyncCount
+	abandonedLimit, runningLimit := maxAbandonedAsyncCount, int(defaultLimits.handlerCount)
 	if q.handler.MayBlock {
-		abandonedLimit = maxAbandonedCount
+		abandonedLimit, runningLimit = maxAbandonedCount, maxBlockingCount
 	}
-	runningLimit := cmp.Or(q.handler.Method.MaxConcurrency, int(defaultLimits.handlerCount))
+	if q.abandonedCount > 0 && !q.isBatched && q.group.isLagging() {
+		// The handlers that start now would probably be abandoned too.
+		runningLimit = maxAbandonedCount
+	}
+	runningLimit = min(runningLimit, cmp.Or(q.handler.Method.MaxConcurrency, runningLimit))
 	return q.abandonedCount < abandonedLimit && len(q.running) < runningLimit
 }
 
@@ -151,6 +162,7 @@ func (r *queuedRequest) leaveQueue() {
 			q.dropExpiredLocked(next)
 			continue
 		}
+		q.group.waitingCount.Add(-1)
 		q.addRunningLocked(next)
 		next.endpoint.executor.submit(jobFunc(func() { q.handler.serve(next.caller, next.request, next.responder) }))
 	}
@@ -158,7 +170,8 @@ func (r *queuedRequest) leaveQueue() {
 
 // dropExpiredLocked responds on another goroutine.
 func (q *handlerQueue) dropExpiredLocked(r *queuedRequest) {
-	q.isLagging = true
+	q.group.waitingCount.Add(-1)
+	q.group.recordExpiry()
 	r.endpoint.executor.submit(jobFunc(func() { r.responder.respond(nil, errDeadlineBeforeStart) }))
 }
 

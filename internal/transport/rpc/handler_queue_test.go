@@ -12,6 +12,7 @@ var (
 	blockingMethod = rpc.NewMethod[deviceMessage, message](rpc.TransportMethods+3, "test.block", rpc.RoleNode|rpc.RoleDaemon)
 	serialMethod   = rpc.NewMethod[deviceMessage, message](rpc.TransportMethods+4, "test.serial", rpc.RoleNode|rpc.RoleDaemon).
 			WithMaxConcurrency(1)
+	asyncMethod = rpc.NewMethod[deviceMessage, message](rpc.TransportMethods+5, "test.async", rpc.RoleDaemon)
 )
 
 // deviceMessage is addressed to the device number/1000.
@@ -34,7 +35,7 @@ type blockingServer struct {
 }
 
 func (f *fixture) startBlockingServer(version rpc.ClusterVersion) *blockingServer {
-	s := &blockingServer{f.startClient(serverPeer, rpc.TestLimits{}), make(chan int, 1024), make(chan struct{})}
+	s := &blockingServer{f.startClient(serverPeer, rpc.TestLimits{}), make(chan int, 2*rpc.MaxBlockingCount), make(chan struct{})}
 	f.Cleanup(func() { close(s.finished) })
 	mux := rpc.NewMux()
 	handle := func(_ rpc.Peer, request *deviceMessage) (*message, error) {
@@ -44,6 +45,9 @@ func (f *fixture) startBlockingServer(version rpc.ClusterVersion) *blockingServe
 	}
 	blockingMethod.Handle(mux, handle)
 	serialMethod.Handle(mux, handle)
+	asyncMethod.HandleAsync(mux, func(caller rpc.Peer, request *deviceMessage, respond func(*message, error)) {
+		go func() { respond(handle(caller, request)) }()
+	})
 	s.SetClusterVersions(version, nil)
 	s.Serve(f.listenAs(serverPeer), mux)
 	return s
@@ -120,18 +124,54 @@ func TestAbandonedHandlersDelayOnlyTheirQueue(t *testing.T) {
 	server.requireStart(t, 2)
 }
 
-// A queue admits handlers until the first deadlines have passed.
-func TestBurstOfAbandonedHandlersIsBounded(t *testing.T) {
+func TestFirstBurstOfHandlersIsBounded(t *testing.T) {
 	server := newFixture(t).startBlockingServer(rpc.SupportedClusterVersion)
-	for range 8 * rpc.MaxAbandonedCount {
-		sendNumber(server.Endpoint, blockingMethod, 1, 5*time.Second)
+	for range rpc.MaxBlockingCount + 1 {
+		sendNumber(server.Endpoint, blockingMethod, 1, time.Minute)
 	}
-	var counts rpc.QueueCounts
-	testutil.WaitUntil(t, time.Minute, "all deadlines have passed", func() bool {
-		counts = server.CountQueuedRequests(&blockingMethod.Descriptor)
-		return counts.Running > 0 && counts.Abandoned == counts.Running && counts.Waiting == 0
-	})
-	testutil.ExpectFailure(t, "a burst leaves more abandoned handlers than the limit", counts.Abandoned > rpc.MaxAbandonedCount)
+	waitForCounts(t, server, &blockingMethod.Descriptor, rpc.QueueCounts{Running: rpc.MaxBlockingCount, Waiting: 1})
+	server.requireStart(t, 1)
+}
+
+// startLag leaves one running request of serialMethod for device 0, behind which another has expired.
+func (s *blockingServer) startLag(t *testing.T, client *rpc.Endpoint) {
+	t.Helper()
+	sendNumber(client, serialMethod, 1, time.Minute)
+	s.requireStart(t, 1)
+	sendNumber(client, serialMethod, 2, 2*time.Second)
+	waitForCounts(t, s, &serialMethod.Descriptor, rpc.QueueCounts{Running: 1, Waiting: 1})
+	waitForCounts(t, s, &serialMethod.Descriptor, rpc.QueueCounts{Running: 1})
+}
+
+func TestQueuesOfLaggingDeviceShareLimits(t *testing.T) {
+	f := newFixture(t)
+	server, client := f.startBlockingServer(rpc.SupportedClusterVersion), f.startClient(rpc.Peer{Role: rpc.RoleDaemon, ID: 2}, rpc.TestLimits{})
+	testutil.RequireNoError(t, client.ProbeAddress(t.Context(), serverPeer))
+	sendNumber(client, blockingMethod, 1, 2*time.Second)
+	sendNumber(client, asyncMethod, 1, 2*time.Second)
+	server.requireStart(t, 1)
+	server.requireStart(t, 1)
+	server.startLag(t, client)
+	for _, method := range []*rpc.Method[*deviceMessage, *message]{blockingMethod, asyncMethod} {
+		waitForCounts(t, server, &method.Descriptor, rpc.QueueCounts{Running: 1, Abandoned: 1})
+		for range rpc.MaxAbandonedCount - 1 + rpc.MaxLaggingCount {
+			sendNumber(client, method, 3, time.Minute)
+		}
+		waitForCounts(t, server, &method.Descriptor, rpc.QueueCounts{Running: rpc.MaxAbandonedCount, Abandoned: 1, Waiting: rpc.MaxLaggingCount})
+		requireCode(t, <-sendNumber(client, method, 4, testTimeout), rpc.CodeUnreachable)
+	}
+	for range rpc.MinWaitingCount {
+		sendNumber(client, serialMethod, 3, time.Minute)
+	}
+	waitForCounts(t, server, &serialMethod.Descriptor, rpc.QueueCounts{Running: 1, Waiting: rpc.MinWaitingCount})
+	requireCode(t, <-sendNumber(client, serialMethod, 4, testTimeout), rpc.CodeUnreachable)
+
+	// Another device and another role keep their long queues.
+	for range rpc.MaxSharedWaitingCount + 2 {
+		sendNumber(client, serialMethod, 1000, time.Minute)
+		sendNumber(server.Endpoint, serialMethod, 1, time.Minute)
+	}
+	waitForCounts(t, server, &serialMethod.Descriptor, rpc.QueueCounts{Running: 3, Waiting: rpc.MinWaitingCount + 2*(rpc.MaxSharedWaitingCount+1)})
 }
 
 func TestWaitingRequestsAreBounded(t *testing.T) {
@@ -151,11 +191,7 @@ func TestWaitingRequestsAreBounded(t *testing.T) {
 
 func TestQueueIsShortAfterAnExpiry(t *testing.T) {
 	server := newFixture(t).startBlockingServer(rpc.SupportedClusterVersion)
-	sendNumber(server.Endpoint, serialMethod, 1, time.Minute)
-	server.requireStart(t, 1)
-	sendNumber(server.Endpoint, serialMethod, 2, 2*time.Second)
-	waitForCounts(t, server, &serialMethod.Descriptor, rpc.QueueCounts{Running: 1, Waiting: 1})
-	waitForCounts(t, server, &serialMethod.Descriptor, rpc.QueueCounts{Running: 1})
+	server.startLag(t, server.Endpoint)
 	for range rpc.MaxLaggingCount {
 		sendNumber(server.Endpoint, serialMethod, 3, time.Minute)
 	}

@@ -17,6 +17,7 @@ type Handler struct {
 	requests prometheus.Counter
 	// deviceField is the result of findDeviceField for the request type.
 	deviceField []int
+	groups      *queueGroups
 
 	mutex  sync.Mutex
 	queues map[queueKey]*handlerQueue
@@ -58,6 +59,7 @@ func (h *Handler) Serve(caller Peer, request Message, respond func(Message, erro
 type Mux struct {
 	// handlers is keyed by MethodID. Go has no fast hash function for 16 bits.
 	handlers map[uint32]*Handler
+	groups   queueGroups
 }
 
 // NewMux returns a Mux without handlers.
@@ -69,7 +71,7 @@ func (m *Mux) add(handler *Handler) {
 	}
 	handler.requests = requestCounter.WithLabelValues(handler.Method.Name)
 	handler.deviceField = findDeviceField(reflect.TypeOf(handler.Method.NewRequest()).Elem())
-	handler.queues = map[queueKey]*handlerQueue{}
+	handler.queues, handler.groups = map[queueKey]*handlerQueue{}, &m.groups
 	m.handlers[uint32(handler.Method.ID)] = handler
 }
 
