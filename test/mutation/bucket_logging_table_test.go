@@ -10,8 +10,11 @@ var bucketLoggingGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/s3/accesslog"}, []mutation{
 		{"log-omits-signature", "service/s3/accesslog", "formatRequestLine", "redactQuery(e.RawQuery)", "e.RawQuery"},
-		{"log-omits-query-of-referer", "service/s3/accesslog", "appendLine", "redactReferer(e.Referer)", "e.Referer"},
+		{"log-omits-query-of-referer", "service/s3/accesslog", "appendRequestFields", "redactReferer(e.Referer)", "e.Referer"},
 		{"log-backlog-is-bounded", "service/s3/accesslog", "queueLine", "d.pendingBytes+addedBytes > maxTotalBytes", "false"},
+		{"log-omits-url-in-key", "service/s3/accesslog", "redactSecretURL", "RedactValue(RedactURL(name))", "name"},
+		{"held-line-needs-confirmation", "service/s3/accesslog", "resolveSources", "destination != nil || isConfirmed", "true || isConfirmed"},
+		{"held-lines-are-bounded", "service/s3/accesslog", "Hold", "h.heldBytes+line.computeSize() > maxHeldBytes", "false"},
 	}},
 }
 

@@ -19,6 +19,8 @@ type call struct {
 	target    target
 	permit    admission.Permit
 	response  response
+	// hasOnlyLogChanges means that the request has applied the other site's changes of log objects, and no others.
+	hasOnlyLogChanges bool
 }
 
 // callPool holds zero calls. Nothing refers to a call once serve has returned.

@@ -79,6 +79,7 @@ type Handler struct {
 	accessLog  *accesslog.Log
 	meter      *metering.Meter
 	bucketLogs *accesslog.Deliverer
+	heldLines  *accesslog.Holder
 	// domains is lowercase, longest first.
 	domains        []string
 	maxSilence     time.Duration
@@ -119,8 +120,12 @@ func NewHandler(dependencies Dependencies) *Handler {
 	}
 	h.unawaitedKeys = lru.New[catalog.Key, *unawaitedKey](maxUnawaitedKeyCount, nil)
 	h.bucketLogs = accesslog.NewDeliverer(h.storeLogObject, h.failures.logger)
+	h.heldLines = accesslog.NewHolder(h.bucketLogs, logResolver{h})
 	return h
 }
 
 // Close delivers the remaining lines of bucket logs.
-func (h *Handler) Close() { h.bucketLogs.Close() }
+func (h *Handler) Close() {
+	h.heldLines.Close()
+	h.bucketLogs.Close()
+}

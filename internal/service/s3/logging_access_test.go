@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"ringstore/internal/cluster/catalog"
-	"ringstore/internal/testing/testutil"
 )
 
 func testLogTargetScope(f *fixture) {
@@ -70,17 +69,30 @@ func (c *frozenCatalog) HoldsCatalogLease() bool {
 	return c.frozen.Load() == nil && c.Catalog.HoldsCatalogLease()
 }
 
+func (c *frozenCatalog) Sync() error {
+	err := c.Catalog.Sync()
+	c.frozen.Store(nil)
+	return err
+}
+
 func testLoggingAtStaleGateway(f *fixture) {
-	target, stale, maps := f.createLogTarget("logs"), f.withKey(f.key), &frozenCatalog{Catalog: f.dependencies.Catalog}
-	maps.frozen.Store(maps.Current())
-	stale.dependencies.Catalog = maps
-	stale.startServer(ServerOptions{})
+	target, destination := f.createLogTarget("logs"), f.createLogTarget("destination")
+	var forged [2]*fixture
+	for index := range forged {
+		maps := &frozenCatalog{Catalog: f.dependencies.Catalog}
+		maps.frozen.Store(maps.Current())
+		forged[index] = f.withKey(catalog.AccessKey{ID: f.key.ID, Secret: "wrong"})
+		forged[index].dependencies.Catalog = maps
+		forged[index].startServer(ServerOptions{})
+	}
 	f.send("PUT", "?logging", formatLoggingStatus(target.bucket, "")).expect("200")
-	refused := stale.withKey(catalog.AccessKey{ID: f.key.ID, Secret: "wrong"}).send("GET", "/key", "").expect("403 SignatureDoesNotMatch")
-	// The gateway logs a request before it reads the next one of the connection.
-	stale.withKey(catalog.AccessKey{}).withBucket("").send("OPTIONS", "", "")
-	maps.frozen.Store(nil)
-	log := target.waitForLog(stale.send("GET", "/key", ""))
-	testutil.ExpectFailure(f, "a gateway that has missed PutBucketLogging omits a request with invalid credentials",
-		!strings.Contains(log, refused.header.Get("x-amz-request-id")))
+	log := target.waitForLog(
+		forged[0].send("GET", "/key", "").expect("403 SignatureDoesNotMatch"),
+		forged[1].withBucket(destination.bucket).send("PUT", "/copy", "", copySourceHeader+": "+f.bucket+"/key").expect("403 SignatureDoesNotMatch"),
+	)
+	for line := range strings.Lines(log) {
+		if !strings.HasPrefix(line, f.key.Tenant.String()+" "+f.bucket+" [") {
+			f.Errorf("line=%q, expected the owner and the name of the bucket first", line)
+		}
+	}
 }

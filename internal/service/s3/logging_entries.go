@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/accesslog"
 	"ringstore/internal/service/s3/sigv4"
 )
@@ -57,35 +58,56 @@ func (c *call) findLoggedBucket(name string, authorized *catalog.Bucket) *catalo
 	return current
 }
 
+// bucketLog receives the lines of a call for one bucket.
+type bucketLog struct {
+	// bucket has logging. If it is nil, the bucket unconfirmed may have logging that the gateway has missed.
+	bucket      *catalog.Bucket
+	unconfirmed accesslog.Source
+}
+
+// findBucketLog takes the arguments of findLoggedBucket, and the result of the call.
+func (c *call) findBucketLog(name string, authorized *catalog.Bucket, result string) (_ bucketLog, found bool) {
+	// Nodes or controllers have checked the revision of a request with one of these results.
+	isConfirmed := result == resultOK || result == string(object.CodeNoSuchKey) || c.requester.hadCatalogLease
+	if bucket := c.findLoggedBucket(name, authorized); bucket != nil || isConfirmed || catalog.ValidateBucketName(name) != nil {
+		return bucketLog{bucket: bucket}, bucket != nil
+	}
+	source := accesslog.Source{Name: name}
+	if cached := c.handler.catalog.Current().FindBucketByName(name); cached != nil {
+		source.ID, source.Tenant = cached.ID, cached.Tenant
+	}
+	return bucketLog{unconfirmed: source}, true
+}
+
 // logToBuckets adds the finished call to the logs of its bucket and of the source of its copy.
 func (c *call) logToBuckets(result string, duration time.Duration) {
 	r := &c.request
-	if bucket := c.findLoggedBucket(r.bucketName, c.target.authorizer.bucket); bucket != nil {
-		c.logRequest(bucket, c.makeBucketEntry(result, duration))
+	if log, found := c.findBucketLog(r.bucketName, c.target.authorizer.bucket, result); found {
+		c.logRequest(&log, c.makeBucketEntry(result, duration))
 	}
 	if r.operation == nil || !r.operation.isCopy {
 		return
 	}
 	name, key, versionID, err := c.getLoggedCopySource()
-	if source := c.findLoggedBucket(name, nil); err == nil && source != nil {
+	if log, found := c.findBucketLog(name, nil, result); err == nil && found {
 		entry := c.makeBucketEntry(result, duration)
 		entry.Operation, entry.Key, entry.VersionID = r.formatLoggedOperation()+"_GET", key, versionID
 		if r.operation.subresource == "uploadId" && r.header("x-amz-copy-source-range") != "" {
 			// The response has only the size of the part.
 			entry.ObjectSize = accesslog.UnknownSize
 		}
-		c.handler.recordBucketEntry(source, &entry)
+		c.handler.recordBucketEntry(&log, &entry)
 	}
 }
 
 // logRequest takes the result of makeBucketEntry.
-func (c *call) logRequest(bucket *catalog.Bucket, entry accesslog.BucketEntry) {
+func (c *call) logRequest(log *bucketLog, entry accesslog.BucketEntry) {
 	r, main := &c.request, entry
 	main.RawPath, main.Key, main.VersionID = c.getLoggedResource(cmp.Or(entry.ErrorCode, resultOK))
 	main.Operation, main.Method, main.RawQuery, main.SentBytes = r.formatLoggedOperation(), r.Method, r.exchange.RawQuery, c.response.sentBytes
 	main.Host = r.header("host")
-	main.IsPassive = c.mayReplicateOwnLog(bucket, &main)
-	c.handler.recordBucketEntry(bucket, &main)
+	main.IsPassive = log.bucket != nil && c.mayReplicateLog(log.bucket, &main)
+	c.handler.recordBucketEntry(log, &main)
 	for index := range r.deletions {
 		deletion := &r.deletions[index]
 		entry.Operation, entry.Key, entry.VersionID = "BATCH.DELETE.OBJECT", deletion.Input.Name, string(deletion.Input.VersionID)
@@ -94,7 +116,7 @@ func (c *call) logRequest(bucket *catalog.Bucket, entry accesslog.BucketEntry) {
 			code := convertError(deletion.Err).Code
 			entry.Status, entry.ErrorCode = getStatus(code), string(code)
 		}
-		c.handler.recordBucketEntry(bucket, &entry)
+		c.handler.recordBucketEntry(log, &entry)
 	}
 }
 
@@ -142,25 +164,27 @@ func (r *requester) formatIdentity() string {
 	return arn
 }
 
-// recordBucketEntry takes a result of findLoggedBucket.
-func (h *Handler) recordBucketEntry(bucket *catalog.Bucket, entry *accesslog.BucketEntry) {
-	destination := accesslog.Destination{Region: h.catalog.Current().Region, Tenant: bucket.Tenant, SourceID: bucket.ID, SourceName: bucket.Name}
-	sharing, err := h.getSharing(bucket)
+func (h *Handler) recordBucketEntry(log *bucketLog, entry *accesslog.BucketEntry) {
+	bucket := log.bucket
+	if bucket == nil {
+		h.heldLines.Hold(log.unconfirmed, entry)
+		return
+	}
+	destination, err := h.makeLogDestination(bucket)
 	if err != nil {
 		h.bucketLogs.ReportLoss(&destination, 1, err)
 		return
 	}
-	destination.Target, entry.BucketOwner, entry.Bucket = *sharing.logTarget, bucket.Tenant.String(), bucket.Name
+	entry.BucketOwner, entry.Bucket = bucket.Tenant.String(), bucket.Name
 	h.bucketLogs.Record(&destination, entry)
 }
 
-// mayReplicateOwnLog reports whether entry may be the replica's read of a log object that bucket has stored in itself. If that line
-// caused another log object, the bucket would grow forever. The replica uses an ordinary key of the owner.
-func (c *call) mayReplicateOwnLog(bucket *catalog.Bucket, entry *accesslog.BucketEntry) bool {
-	if bucket.Import.FindLink() == nil || entry.Method != "GET" && entry.Method != "HEAD" || entry.VersionID == "" ||
-		!c.requester.isAuthenticated || c.requester.tenant() != bucket.Tenant {
+// mayReplicateLog reports whether the call may only replicate log objects. If its line caused another log object, a cycle of replicated
+// buckets and their log targets would grow forever. The replica reads with an ordinary key of the owner.
+func (c *call) mayReplicateLog(bucket *catalog.Bucket, entry *accesslog.BucketEntry) bool {
+	if bucket.Import.FindLink() == nil || !c.requester.isAuthenticated || c.requester.tenant() != bucket.Tenant {
 		return false
 	}
-	sharing, err := c.handler.getSharing(bucket)
-	return err == nil && sharing.logTarget.Bucket == bucket.Name && sharing.logTarget.IsLogKey(entry.Key)
+	isVersionRead := (entry.Method == "GET" || entry.Method == "HEAD") && entry.VersionID != ""
+	return c.hasOnlyLogChanges || isVersionRead && accesslog.IsLogKey(entry.Key)
 }

@@ -1,6 +1,12 @@
 package s3
 
-import "ringstore/internal/domain/object"
+import (
+	"slices"
+
+	"ringstore/internal/domain/importer"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/accesslog"
+)
 
 // replicateChanges takes a message of the other site of a replicated bucket. An empty one asks for the identity of the bucket.
 func (c *call) replicateChanges() error {
@@ -21,7 +27,16 @@ func (c *call) replicateChanges() error {
 	if err != nil {
 		return err
 	}
+	c.hasOnlyLogChanges = c.target.bucket.Configurations[loggingDocument] != nil && namesOnlyLogKeys(c.request.document)
 	return c.sendBytes(reply)
+}
+
+// namesOnlyLogKeys takes an encoded importer.Changes.
+func namesOnlyLogKeys(message []byte) bool {
+	var changes importer.Changes
+	_, err := changes.UnmarshalMsg(message)
+	isOtherKey := func(key importer.KeyChanges) bool { return !accesslog.IsLogKey(key.Name) }
+	return err == nil && len(changes.Keys) > 0 && !slices.ContainsFunc(changes.Keys, isOtherKey)
 }
 
 func (c *call) sendBytes(body []byte) error {

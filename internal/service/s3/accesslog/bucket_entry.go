@@ -40,20 +40,24 @@ type BucketEntry struct {
 
 // appendLine appends 26 fields that consist of printable ASCII, and a newline.
 func (e *BucketEntry) appendLine(line []byte) []byte {
-	line = appendFields(line, e.BucketOwner, e.Bucket)
+	return e.appendRequestFields(appendFields(line, e.BucketOwner, e.Bucket))
+}
+
+// appendRequestFields appends what follows the bucket in a line.
+func (e *BucketEntry) appendRequestFields(line []byte) []byte {
 	line = e.StartedAt.UTC().AppendFormat(line, "[02/Jan/2006:15:04:05 -0700] ")
 	line = appendFields(line, e.RemoteIP, e.Requester, e.RequestID, e.Operation)
 	if e.Key == "-" {
 		line = append(line, "%2D "...)
 	} else {
-		line = append(sigv4.AppendEscapedPath(line, cmp.Or(e.Key, "-")), ' ')
+		line = append(sigv4.AppendEscapedPath(line, cmp.Or(redactSecretURL(e.Key), "-")), ' ')
 	}
 	line = appendFields(appendCount(appendQuoted(line, e.formatRequestLine()), int64(e.Status)), e.ErrorCode)
 	line = appendCount(appendCount(line, cmp.Or(e.SentBytes, UnknownSize)), e.ObjectSize)
 	// The turn-around time, the host ID and the access point are always absent.
 	line = appendFields(appendCount(line, e.Duration.Milliseconds()), "")
 	line = appendQuoted(appendQuoted(line, truncateText(redactReferer(e.Referer))), truncateText(e.UserAgent))
-	line = appendFields(line, e.VersionID, "", e.SignatureVersion, e.CipherSuite, e.AuthenticationType, e.Host, e.TLSVersion, "")
+	line = appendFields(line, redactSecretURL(e.VersionID), "", e.SignatureVersion, e.CipherSuite, e.AuthenticationType, e.Host, e.TLSVersion, "")
 	if e.IsACLRequired {
 		return append(line, "Yes\n"...)
 	}
@@ -65,9 +69,9 @@ func (e *BucketEntry) formatRequestLine() string {
 	case e.Method == "":
 		return ""
 	case e.RawQuery == "":
-		return e.Method + " " + e.RawPath + " HTTP/1.1"
+		return e.Method + " " + redactSecretURL(e.RawPath) + " HTTP/1.1"
 	}
-	return e.Method + " " + e.RawPath + "?" + redactQuery(e.RawQuery) + " HTTP/1.1"
+	return e.Method + " " + redactSecretURL(e.RawPath) + "?" + redactQuery(e.RawQuery) + " HTTP/1.1"
 }
 
 func appendFields(line []byte, values ...string) []byte {

@@ -58,9 +58,11 @@ type Deliverer struct {
 	unreportedLosses *lru.Cache[catalog.BucketID, *atomic.Int64]
 	lossLog          rate.Sometimes
 
-	mutex            sync.Mutex
-	isClosing        bool
-	openBatches      map[batchKey]*batch
+	mutex       sync.Mutex
+	isClosing   bool
+	openBatches map[batchKey]*batch
+	// activations holds the batch.active of the batches of a destination that have only passive lines, whatever their eventDay.
+	activations      map[Destination]chan struct{}
 	backlogs         map[catalog.TenantID]*tenantBacklog
 	pendingBytes     int
 	pendingLineCount int64
@@ -78,9 +80,8 @@ type batch struct {
 	content   []byte
 	lineCount int64
 	full      chan struct{}
-	// active is closed, and isActive set, by the first line that is not BucketEntry.IsPassive.
-	active   chan struct{}
-	isActive bool
+	// active is closed by the next line of the destination that is not BucketEntry.IsPassive.
+	active chan struct{}
 }
 
 type tenantBacklog struct {
@@ -93,14 +94,18 @@ func NewDeliverer(store StoreFunc, logger *slog.Logger) *Deliverer {
 	return &Deliverer{
 		store: store, logger: logger, closing: make(chan struct{}), closed: make(chan struct{}),
 		unreportedLosses: lru.New[catalog.BucketID, *atomic.Int64](maxLossCounterCount, nil), lossLog: rate.Sometimes{Interval: 10 * time.Second},
-		openBatches: map[batchKey]*batch{}, backlogs: map[catalog.TenantID]*tenantBacklog{},
+		openBatches: map[batchKey]*batch{}, activations: map[Destination]chan struct{}{}, backlogs: map[catalog.TenantID]*tenantBacklog{},
 	}
 }
 
 // Record queues the line of entry, or counts it as lost. It never waits for a write, and retains no string of entry.
 func (d *Deliverer) Record(destination *Destination, entry *BucketEntry) {
-	key := batchKey{*destination, destination.getEventDay(entry.StartedAt)}
-	if err := d.queueLine(&key, entry.appendLine(make([]byte, 0, typicalLineBytes)), entry.IsPassive); err != nil {
+	d.recordLine(destination, entry.StartedAt, entry.appendLine(make([]byte, 0, typicalLineBytes)), entry.IsPassive)
+}
+
+func (d *Deliverer) recordLine(destination *Destination, startedAt time.Time, line []byte, isPassive bool) {
+	key := batchKey{*destination, destination.getEventDay(startedAt)}
+	if err := d.queueLine(&key, line, isPassive); err != nil {
 		d.ReportLoss(destination, 1, err)
 	}
 }
@@ -122,15 +127,18 @@ func (d *Deliverer) queueLine(key *batchKey, line []byte, isPassive bool) error 
 		d.backlogs[key.Tenant] = backlog
 	}
 	if open == nil {
-		created := &batch{key: *key, backlog: backlog, full: make(chan struct{}), active: make(chan struct{})}
+		if d.activations[key.Destination] == nil {
+			d.activations[key.Destination] = make(chan struct{})
+		}
+		created := &batch{key: *key, backlog: backlog, full: make(chan struct{}), active: d.activations[key.Destination]}
 		open, d.openBatches[*key] = created, created
 		d.deliveries.Go(func() { d.deliverBatch(created) })
 	}
 	open.content = append(open.content, line...)
 	open.lineCount++
-	if !isPassive && !open.isActive {
-		open.isActive = true
-		close(open.active)
+	if active := d.activations[key.Destination]; !isPassive && active != nil {
+		delete(d.activations, key.Destination)
+		close(active)
 	}
 	d.pendingLineCount++
 	d.pendingBytes += addedBytes
@@ -144,14 +152,8 @@ func (d *Deliverer) queueLine(key *batchKey, line []byte, isPassive bool) error 
 
 func (d *Deliverer) deliverBatch(b *batch) {
 	defer d.releaseBatch(b)
-	// No line joins the batch of an earlier day, so that one cannot wait for an active line.
-	var dayEnd <-chan time.Time
-	if !b.key.eventDay.IsZero() {
-		dayEnd = time.After(time.Until(b.key.eventDay.AddDate(0, 0, 1)))
-	}
 	select {
 	case <-b.active:
-	case <-dayEnd:
 	case <-b.full:
 	case <-d.closing:
 	}
@@ -228,16 +230,20 @@ func (d *Deliverer) Close() {
 	d.mutex.Unlock()
 	close(d.closing)
 	defer close(d.closed)
-	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
-	go func() {
-		d.deliveries.Wait()
-		cancel()
-	}()
-	<-ctx.Done()
+	waitForGroup(&d.deliveries, closeTimeout)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.pendingLineCount > 0 {
 		lostLineCounter.Add(float64(d.pendingLineCount))
 		d.logger.Error("bucket log lines lost", "line_count", d.pendingLineCount, "error", errClosed)
 	}
+}
+
+func waitForGroup(group *sync.WaitGroup, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	go func() {
+		group.Wait()
+		cancel()
+	}()
+	<-ctx.Done()
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"regexp"
-	"strings"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
@@ -49,14 +48,11 @@ func (t Target) getEventDay(startedAt time.Time) time.Time {
 	return startedAt.UTC().Truncate(24 * time.Hour)
 }
 
-// keySuffixPattern matches what makeKey appends to Target.Prefix.
-var keySuffixPattern = regexp.MustCompile(`^(\d+/.+/)?\d{4}(-\d\d){5}-[A-Z2-7]{16}$`)
+// keySuffixPattern matches the end of each result of makeKey.
+var keySuffixPattern = regexp.MustCompile(`\d{4}(-\d\d){5}-[A-Z2-7]{16}$`)
 
-// IsLogKey reports whether key has the format of a log object of t, under any DateSource.
-func (t *Target) IsLogKey(key string) bool {
-	suffix, hasPrefix := strings.CutPrefix(key, t.Prefix)
-	return hasPrefix && keySuffixPattern.MatchString(suffix)
-}
+// IsLogKey reports whether key has the format of a log object, under any Target.
+func IsLogKey(key string) bool { return keySuffixPattern.MatchString(key) }
 
 // makeKey takes the result of getEventDay.
 func (d *Destination) makeKey(eventDay time.Time) string {

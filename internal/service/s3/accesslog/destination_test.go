@@ -11,9 +11,9 @@ func TestOnlyDeliveredKeysAreLogKeys(t *testing.T) {
 			d := Destination{Target: Target{Prefix: prefix, DateSource: dateSource}, Region: "us-east-1", Tenant: 7, SourceName: "footage"}
 			delivered := d.makeKey(time.Now())
 			for key, expected := range map[string]bool{
-				delivered: true, prefix + "reel": false, prefix + "2026-01-02-03-04-05-reel": false, delivered + ".mp4": false, "copy/" + delivered: false,
+				delivered: true, prefix + "reel": false, prefix + "2026-01-02-03-04-05-reel": false, delivered + ".mp4": false, delivered + "\n": false,
 			} {
-				if d.IsLogKey(key) != expected {
+				if IsLogKey(key) != expected {
 					t.Errorf("prefix=%q key=%q, expected is_log_key=%v", prefix, key, expected)
 				}
 			}

@@ -2,10 +2,7 @@ package accesslog
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"ringstore/internal/testing/testutil"
 )
 
 // The replica's read of the resulting log object is the passive line of the next day.
@@ -16,7 +13,11 @@ func TestPassiveLineWithEventTimeKeysCausesNoObject(t *testing.T) {
 		f.Record(destination, &BucketEntry{StartedAt: time.Now(), IsPassive: true})
 		f.checkCounts(time.Hour, 0, 0)
 		time.Sleep(24 * time.Hour)
-		synctest.Wait()
-		testutil.ExpectFailure(f, "a passive line causes a log object at the end of its day", len(f.listStored()) > 0)
+		f.checkCounts(0, 0, 0)
+		f.Record(destination, &BucketEntry{StartedAt: time.Now()})
+		f.checkCounts(deliveryDelay, 2, 0)
+		if objectCount := len(f.listStored()); objectCount != 2 {
+			f.Errorf("object_count=%d, expected one for each day", objectCount)
+		}
 	})
 }

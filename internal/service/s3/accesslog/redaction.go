@@ -23,6 +23,8 @@ var (
 	// These match a character after any number of percent-encodings.
 	queryStartPattern = regexp.MustCompile(`(?i)[?#]|%(25)*(3F|23)`)
 	assignmentPattern = regexp.MustCompile(`(?i)=|%(25)*3D`)
+	// secretParameterPattern matches a parameter of each presigned URL, and of each URL with a token or a customer key.
+	secretParameterPattern = regexp.MustCompile(`(?i)(signature|security-token|customer-key)(=|%(25)*3D)`)
 )
 
 func redactAfter(pattern *regexp.Regexp, text string) string {
@@ -37,6 +39,14 @@ func RedactURL(text string) string { return redactAfter(queryStartPattern, text)
 
 // RedactValue replaces the parameters that a value has absorbed from a URL whose separators were miscopied.
 func RedactValue(value string) string { return redactAfter(assignmentPattern, value) }
+
+// redactSecretURL returns the name of an object or a version unchanged, unless an application has passed a URL with a secret in its place.
+func redactSecretURL(name string) string {
+	if !strings.ContainsAny(name, "=%") || !secretParameterPattern.MatchString(name) {
+		return name
+	}
+	return RedactValue(RedactURL(name))
+}
 
 // redactReferer also removes a user and a password.
 func redactReferer(referer string) string {

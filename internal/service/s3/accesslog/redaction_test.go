@@ -28,3 +28,18 @@ func TestLineHoldsNoSecretOfAMiscopiedURL(t *testing.T) {
 		t.Errorf("query=%q, expected %q", redacted, harmless)
 	}
 }
+
+func TestNamesHoldNoSecretURL(t *testing.T) {
+	for name, isRedacted := range map[string]bool{
+		"http://host/b/k?X-Amz-Security-Token=SECRET&X-Amz-Signature=SECRET": true, "k%3Fx%3DSECRET%26Signature%253DSECRET": true,
+		"k&X-Amz-Signature=SECRET": true, "k?x-amz-server-side-encryption-customer-key=SECRET": true,
+		"year=2026/signature?id=SECRET": false,
+	} {
+		entry := Entry{Key: name, VersionID: name, SourceKey: name, SourceVersionID: name, Deletions: []Deletion{{name, name, "OK"}}}
+		bucketEntry := BucketEntry{Method: "GET", Key: name, RawPath: name, VersionID: name}
+		lines := string(bucketEntry.appendLine(entry.appendLine(nil)))
+		if count := strings.Count(lines, "SECRET"); isRedacted && count > 0 || !isRedacted && count != 9 {
+			t.Errorf("name=%q gives %s, expected is_redacted=%v", name, lines, isRedacted)
+		}
+	}
+}
