@@ -88,6 +88,7 @@ const (
 	StageRemoveMarker                 = machine.StageRemoveMarker
 	TransitionVersion                 = machine.TransitionVersion
 	Unversioned                       = machine.Unversioned
+	InitiatorHeader                   = machine.InitiatorHeader
 	UploadHeaderPrefix                = machine.UploadHeaderPrefix
 	VersioningDocument                = machine.VersioningDocument
 	VersioningEnabled                 = machine.VersioningEnabled

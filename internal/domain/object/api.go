@@ -179,6 +179,8 @@ type CreateUploadInput struct {
 type CreateUploadOutput struct {
 	UploadInfo
 	Encryption encryption.Description
+	// Abort is nil unless a lifecycle rule applies.
+	Abort *lifecycle.Expiration
 }
 
 // UploadPartInput is the input of UploadPart.

@@ -275,8 +275,13 @@ func listPartBlobs(parts []machine.Part) []blob.Ref {
 
 // commitManifest writes the manifest of parts, and applies put if they all still meet the write rule.
 func (h *objectRequest) commitManifest(put *machine.PutCommand, upload *machine.OpenUpload, parts []machine.Part) (PutOutput, error) {
+	algorithm := put.Version.Checksum.Algorithm
 	for index := range parts {
-		parts[index].CRCs = nil
+		stored := &parts[index]
+		if stored.Checksum.Algorithm == checksum.None {
+			stored.Checksum = checksum.Value{Algorithm: algorithm, Digest: stored.FindDigest(algorithm)}
+		}
+		stored.CRCs = nil
 	}
 	m := &mutation{key: h.key, command: machine.Command{Put: put}, blobRef: &put.Version.Blob, data: machine.Encode(&machine.Manifest{Parts: parts})}
 	m.referenced, m.envelope = listPartBlobs(parts), upload.Attributes.Envelope

@@ -5,11 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"time"
 
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/base/encryption"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object/lifecycle"
 	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
@@ -34,7 +36,17 @@ func (s *Service) CreateUpload(input CreateUploadInput) (CreateUploadOutput, err
 	if err := h.createUpload(upload); err != nil {
 		return CreateUploadOutput{}, err
 	}
-	return CreateUploadOutput{upload.MakeInfo(), upload.Attributes.Envelope.Describe()}, nil
+	info := upload.MakeInfo()
+	return CreateUploadOutput{info, upload.Attributes.Envelope.Describe(), h.findAbort(input.Name, info.InitiatedAt)}, nil
+}
+
+// findAbort returns nil unless a lifecycle rule aborts an upload of the object name that has begun at initiatedAt.
+func (h *objectRequest) findAbort(name string, initiatedAt time.Time) *lifecycle.Expiration {
+	abort, applies := h.findLatestConfiguration().Lifecycle.FindAbort(name, initiatedAt, h.maps.Current().Settings.LifecycleDay)
+	if !applies {
+		return nil
+	}
+	return &abort
 }
 
 func checkChecksumType(algorithm checksum.Algorithm, checksumType checksum.Type) error {
@@ -229,10 +241,7 @@ func (s *Service) ListParts(target Target, uploadID string, selection PartPage) 
 		return ListPartsOutput{}, err
 	}
 	output := ListPartsOutput{UploadInfo: upload.MakeInfo()}
-	if abort, applies := h.findLatestConfiguration().Lifecycle.FindAbort(target.Name, output.InitiatedAt,
-		s.maps.Current().Settings.LifecycleDay); applies {
-		output.Abort = &abort
-	}
+	output.Abort = h.findAbort(target.Name, output.InitiatedAt)
 	addPart := func(_ catalog.UploadID, stored *machine.Part) bool { return output.addPart(stored, selection) }
 	if err := h.scanParts(upload.ID, upload.ID, selection.Marker, addPart); err != nil {
 		return ListPartsOutput{}, err

@@ -229,12 +229,11 @@ func (h listingHandler) listUploads() error {
 	writer.AddText("Bucket", h.request.bucketName)
 	writer.AddInteger("MaxUploads", int64(writer.query.MaxKeys))
 	writer.addMarkers(&page.Page, "UploadIdMarker", uploadMarker, page.NextUploadMarker)
-	owner := h.target.owner()
 	for index := range page.Uploads {
 		upload := &page.Uploads[index]
 		writer.OpenElement("Upload")
 		writer.addKey("Key", upload.Name)
-		addUpload(writer.Writer, &upload.UploadInfo, owner)
+		addUpload(writer.Writer, &upload.UploadInfo, h.target)
 		writer.AddTime("Initiated", upload.InitiatedAt)
 		writer.CloseElement()
 	}

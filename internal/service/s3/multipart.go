@@ -2,13 +2,17 @@ package s3
 
 import (
 	"cmp"
+	"strconv"
 
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/service/s3/access"
 	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/service/s3/sigv4"
+	"ringstore/internal/transport/rpc"
 )
 
 const completeUploadName = "CompleteMultipartUpload"
@@ -43,12 +47,16 @@ func (h multipartHandler) createUpload() error {
 	}
 	input.Target = h.target.makeObjectTarget()
 	h.requester.addUploadHeaders(&input.Attributes)
+	if tenant := h.requester.tenant(); tenant != h.target.bucket.Tenant && h.requester.catalog.ClusterVersion.Permits(rpc.GateUploadInitiator) {
+		input.Attributes.Headers = append(input.Attributes.Headers, object.Header{Name: object.InitiatorHeader, Value: tenant.String()})
+	}
 	upload, err := h.objects.CreateUpload(input)
 	if err != nil {
 		return err
 	}
 	h.quotas.recordUsage(0)
 	h.response.setEncryptionHeaders(upload.Encryption)
+	h.response.setAbortHeaders(upload.Abort)
 	h.response.setHeader("x-amz-checksum-algorithm", upload.ChecksumAlgorithm.String())
 	h.response.setHeader("x-amz-checksum-type", upload.ChecksumType.String())
 	writer := h.request.newUploadWriter("InitiateMultipartUploadResult")
@@ -191,20 +199,39 @@ func (h multipartHandler) listParts() error {
 	if err != nil {
 		return err
 	}
-	if output.Abort != nil {
-		h.response.setTimeHeader("x-amz-abort-date", output.Abort.DueAt)
-		h.response.setHeader("x-amz-abort-rule-id", escapeRuleID(output.Abort.RuleID))
-	}
+	h.response.setAbortHeaders(output.Abort)
 	writer := h.request.newUploadWriter("ListPartsResult")
-	addUpload(writer, &output.UploadInfo, h.target.owner())
+	addUpload(writer, &output.UploadInfo, h.target)
 	addPartList(writer, page, output.PartList)
 	return h.response.sendXML(200, writer)
 }
 
-func addUpload(w *s3xml.Writer, upload *object.UploadInfo, owner *catalog.Tenant) {
+// setAbortHeaders accepts a nil abort.
+func (r *response) setAbortHeaders(abort *lifecycle.Expiration) {
+	if abort != nil {
+		r.setTimeHeader("x-amz-abort-date", abort.DueAt)
+		r.setHeader("x-amz-abort-rule-id", escapeRuleID(abort.RuleID))
+	}
+}
+
+// findInitiator returns nil for an upload that was created without a signature.
+func (t *target) findInitiator(upload *object.UploadInfo) *catalog.Tenant {
+	if upload.Initiator == "" {
+		return t.owner()
+	}
+	number, err := strconv.ParseUint(upload.Initiator, 10, 64)
+	if id := catalog.TenantID(number); err == nil && id != access.Anonymous {
+		return cmp.Or(t.requester.catalog.FindTenant(id), &catalog.Tenant{ID: id})
+	}
+	return nil
+}
+
+func addUpload(w *s3xml.Writer, upload *object.UploadInfo, t *target) {
 	w.AddText("UploadId", upload.UploadID)
-	addTenant(w, "Initiator", owner)
-	addTenant(w, "Owner", owner)
+	if initiator := t.findInitiator(upload); initiator != nil {
+		addTenant(w, "Initiator", initiator)
+	}
+	addTenant(w, "Owner", t.owner())
 	w.AddText("StorageClass", upload.StorageClass.String())
 	w.AddOptionalText("ChecksumAlgorithm", upload.ChecksumAlgorithm.String())
 	w.AddOptionalText("ChecksumType", upload.ChecksumType.String())

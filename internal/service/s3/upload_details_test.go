@@ -5,8 +5,8 @@ import (
 	"strings"
 
 	"ringstore/internal/base/encryption/encryptiontest"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object/machine"
-	"ringstore/internal/testing/testutil"
 )
 
 func testRepeatedEncryptionHeader(f *fixture) {
@@ -21,18 +21,33 @@ func testUploadDetails(f *fixture) {
 	f.putPolicy(`"Effect":"Allow","Action":"s3:PutObject","Resource":"BUCKET/*"`)
 	f.send("PUT", "?lifecycle", "<LifecycleConfiguration><Rule><ID>abort</ID><Filter/><Status>Enabled</Status><AbortIncompleteMultipartUpload>"+
 		"<DaysAfterInitiation>1</DaysAfterInitiation></AbortIncompleteMultipartUpload></Rule></LifecycleConfiguration>").expect("200")
-	created := vendor.send("POST", "/upload?uploads", "").expect("200")
-	testutil.ExpectFailure(f, "CreateMultipartUpload omits the headers of an abort rule", created.header.Get("x-amz-abort-rule-id") == "")
-	testutil.ExpectFailure(f, "an upload names the bucket's owner as its initiator",
-		strings.Contains(f.send("GET", "?uploads", "").expect("200").body, fmt.Sprintf("<Initiator><ID>%d<", f.key.Tenant)))
+	created := f.send("POST", "/ruled?uploads", "").expect("200")
+	if created.header.Get("x-amz-abort-rule-id") != "abort" || created.header.Get("x-amz-abort-date") == "" {
+		f.Errorf("headers=%v, expected those of the abort rule", created.header)
+	}
+
+	for name, creator := range map[string]*fixture{"owner": f, "vendor": vendor, "anonymous": f.withKey(catalog.AccessKey{})} {
+		expected := fmt.Sprintf("</UploadId><Initiator><ID>%d<", creator.key.Tenant)
+		if name == "anonymous" {
+			expected = "</UploadId><Owner>"
+		}
+		for _, target := range []string{creator.createUpload("/" + name), "?uploads&prefix=" + name} {
+			if body := f.send("GET", target, "").expect("200").body; !strings.Contains(body, expected) {
+				f.Errorf("target=%q returns %s, expected %s", target, body, expected)
+			}
+		}
+	}
 
 	const headerName = "content-disposition"
 	header := headerName + ": " + strings.Repeat("a", machine.MaxHeadersSize-len(headerName))
 	f.send("PUT", "/large", "", header).expect("200")
-	testutil.ExpectFailure(f, "CreateMultipartUpload refuses headers that PutObject accepts",
-		strings.Contains(f.send("POST", "/large?uploads", "", header).body, "MetadataTooLarge"))
+	vendor.send("POST", "/large?uploads", "", header, storageClassHeader+": STANDARD").expect("200")
+	f.send("POST", "/large?uploads", "", header+"a").expect("400 MetadataTooLarge")
 
+	const checksumHeader, checksumMode = "x-amz-checksum-crc64nvme", "x-amz-checksum-mode: ENABLED"
 	f.uploadOnePart("/parts", nil, nil)
-	part := f.send("GET", "/parts?partNumber=1", "", "x-amz-checksum-mode: ENABLED").expect("206")
-	testutil.ExpectFailure(f, "a part that was sent without a checksum returns none", part.header.Get("x-amz-checksum-crc64nvme") == "")
+	expected := f.send("GET", "/parts", "", checksumMode).expect("200").header.Get(checksumHeader)
+	if actual := f.send("GET", "/parts?partNumber=1", "", checksumMode).expect("206").header.Get(checksumHeader); actual == "" || actual != expected {
+		f.Errorf("the only part has checksum=%q, expected %q", actual, expected)
+	}
 }

@@ -110,6 +110,9 @@ const (
 	// GateRequestTimeout puts the timeout of a request into its frame. It applies to a connection once both sides support it.
 	GateRequestTimeout = Gate(ClusterVersion5)
 
+	// GateUploadInitiator stores the tenant that has created an upload, in its record and in the listing index.
+	GateUploadInitiator = Gate(ClusterVersion5)
+
 	// GateSlowCoordinator makes a device report that it is slow, and offer its partitions to primaries that are not.
 	GateSlowCoordinator = Gate(ClusterVersion5)
 

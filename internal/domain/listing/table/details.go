@@ -18,4 +18,5 @@ type storedUpload struct {
 	InitiatedAt                     int64
 	ChecksumAlgorithm, ChecksumType uint8
 	StorageClass                    uint8
+	Initiator                       string
 }

@@ -140,13 +140,14 @@ func (z *details) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *storedUpload) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendInt64(o, z.InitiatedAt)
 	o = msgp.AppendUint8(o, z.ChecksumAlgorithm)
 	o = msgp.AppendUint8(o, z.ChecksumType)
 	o = msgp.AppendUint8(o, z.StorageClass)
+	o = msgp.AppendString(o, z.Initiator)
 	return
 }
 
@@ -199,6 +200,14 @@ func (z *storedUpload) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Initiator, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Initiator")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -213,6 +222,6 @@ func (z *storedUpload) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *storedUpload) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.Int64Size + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint8Size
+	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.Int64Size + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Initiator)
 	return
 }

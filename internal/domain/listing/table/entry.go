@@ -74,7 +74,7 @@ func MakeEntry(source version.Version, summary object.Summary) Entry {
 	for _, upload := range summary.Uploads {
 		stored.Uploads = append(stored.Uploads, storedUpload{
 			upload.UploadID, upload.InitiatedAt.UnixMilli(), uint8(upload.ChecksumAlgorithm), uint8(upload.ChecksumType),
-			uint8(upload.StorageClass),
+			uint8(upload.StorageClass), upload.Initiator,
 		})
 	}
 	if views == 0 {
@@ -199,7 +199,7 @@ func DecodeSummary(value []byte) (object.Summary, error) {
 		summary.Uploads = append(summary.Uploads, object.UploadInfo{
 			UploadID: upload.ID, InitiatedAt: time.UnixMilli(upload.InitiatedAt).UTC(),
 			ChecksumAlgorithm: checksum.Algorithm(upload.ChecksumAlgorithm), ChecksumType: checksum.Type(upload.ChecksumType),
-			StorageClass: lifecycle.StorageClass(upload.StorageClass),
+			StorageClass: lifecycle.StorageClass(upload.StorageClass), Initiator: upload.Initiator,
 		})
 	}
 	return summary, nil

@@ -94,8 +94,12 @@ type Lock struct {
 }
 
 func (a *Attributes) Validate() error {
-	var totalSize, userSize int
+	var totalSize, userSize, uploadSize int
 	for _, header := range a.Headers {
+		if strings.HasPrefix(header.Name, UploadHeaderPrefix) {
+			uploadSize += len(header.Name) + len(header.Value)
+			continue
+		}
 		totalSize += len(header.Name) + len(header.Value)
 		if name, isUserMetadata := strings.CutPrefix(header.Name, userMetadataPrefix); isUserMetadata {
 			userSize += len(name) + len(header.Value)
@@ -104,6 +108,9 @@ func (a *Attributes) Validate() error {
 	if totalSize > MaxHeadersSize || userSize > maxUserMetadataSize {
 		return NewError(CodeMetadataTooLarge, "headers_size=%d (limit %d) user_metadata_size=%d (limit %d)",
 			totalSize, MaxHeadersSize, userSize, maxUserMetadataSize)
+	}
+	if uploadSize > MaxHeadersSize {
+		return NewError(CodeMetadataTooLarge, "the headers for the ACL and the encryption have size=%d (limit %d)", uploadSize, MaxHeadersSize)
 	}
 	if len(a.ACL) > MaxACLSize {
 		return NewError(CodeInvalidArgument, "acl_size=%d exceeds %d", len(a.ACL), MaxACLSize)

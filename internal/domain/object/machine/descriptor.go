@@ -123,7 +123,16 @@ func (d *Descriptor) MakeInfo() Info {
 }
 
 func (u *OpenUpload) MakeInfo() UploadInfo {
-	return UploadInfo{FormatUploadID(u.ID), ConvertTimestamp(u.Timestamp), u.ChecksumAlgorithm, u.ChecksumType, u.Attributes.StorageClass}
+	info := UploadInfo{
+		UploadID: FormatUploadID(u.ID), InitiatedAt: ConvertTimestamp(u.Timestamp), ChecksumAlgorithm: u.ChecksumAlgorithm,
+		ChecksumType: u.ChecksumType, StorageClass: u.Attributes.StorageClass,
+	}
+	for _, header := range u.Attributes.Headers {
+		if header.Name == InitiatorHeader {
+			info.Initiator = header.Value
+		}
+	}
+	return info
 }
 
 func (p *Part) MakeInfo() PartInfo {
@@ -147,9 +156,12 @@ func ParseUploadID(text string) (catalog.UploadID, error) {
 // MaxSmallBlobSize is the limit of a blob that is always read whole, and may be cached.
 const MaxSmallBlobSize = 256 << 10
 
-// UploadHeaderPrefix begins the names in Attributes.Headers that only the authorization of an upload's requests reads.
+// UploadHeaderPrefix begins the names in Attributes.Headers that only the requests for an upload read.
 // No HTTP header has a colon in its name.
 const UploadHeaderPrefix = "upload:"
+
+// InitiatorHeader holds the ID of the tenant that has created an upload, unless that owns the bucket. It needs rpc.GateUploadInitiator.
+const InitiatorHeader = UploadHeaderPrefix + "initiator"
 
 // omitUploadHeaders returns the attributes that readers and copies of a version get.
 func omitUploadHeaders(attributes Attributes) Attributes {

@@ -52,6 +52,8 @@ type UploadInfo struct {
 	ChecksumAlgorithm checksum.Algorithm
 	ChecksumType      checksum.Type
 	StorageClass      lifecycle.StorageClass
+	// Initiator is the value of InitiatorHeader, or empty.
+	Initiator string
 }
 
 // PartInfo describes one part.
