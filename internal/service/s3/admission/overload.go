@@ -9,6 +9,8 @@ const (
 	stallThroughputDivisor = 2
 	// A backlog is draining if, at its rate since its peak, it ends within maxDrainDuration.
 	maxDrainDuration = 20 * time.Second
+	// minOverloadCount is the number of requests up to which the limit of slots would not shorten their latency.
+	minOverloadCount = 2 * minConcurrency
 )
 
 // backlog describes the waiters for slots since pool.halfFullAt.
@@ -27,6 +29,22 @@ func (s *slotPool) recordWaiter(now time.Time) {
 	}
 	if s.waiterCount >= s.backlog.peakWaiterCount {
 		s.backlog.peakWaiterCount, s.backlog.peakAt = s.waiterCount+1, now
+	}
+}
+
+// recordLatency detects an overload in which fewer than overloadWaiterCount requests wait: the nodes keep answering, but always late.
+// A stall or a failed node does not count, because quick requests follow or accompany the late ones.
+func (s *slotPool) recordLatency(entry *claim, now time.Time) {
+	nodeLatency := now.Sub(entry.since)
+	isLate := now.Sub(entry.sample.arrivedAt) >= maxSlotWait
+	s.queuedLatency = min(s.queuedLatency, nodeLatency)
+	switch {
+	case !isLate || len(s.holders)+s.expiredCount+s.waiterCount <= minOverloadCount:
+		s.slowSince = time.Time{}
+	case s.slowSince.IsZero():
+		s.slowSince = now
+	case now.Sub(s.slowSince) >= maxSlotWait:
+		s.congestedAt, s.refusedAt, s.queuedLatency = now, now, nodeLatency
 	}
 }
 

@@ -61,3 +61,31 @@ func TestSustainedOverloadOfSlowNodesIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestOverloadByFewConnectionsIsRefused(t *testing.T) {
+	for connectionCount, serviceTime := range map[int]time.Duration{150: 200 * time.Millisecond, overloadWaiterCount + 50: 50 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newModelCluster(1, 4, serviceTime, 12*probePeriod)
+			const durationCount = 6
+			c.endAt = c.measureAt.Add(durationCount * modelDuration)
+			report := c.startClosedLoop(busyTenant, connectionCount)
+			c.clients.Wait()
+			c.checkUtilization(t, report, durationCount*4)
+			if report.refusalCount == 0 || report.maxLatency > maxSlotWait {
+				t.Errorf("connection_count=%d refusal_count=%d max_latency=%v, expected refusals and at most %v",
+					connectionCount, report.refusalCount, report.maxLatency, maxSlotWait)
+			}
+		})
+	}
+}
+
+func TestLongRequestsOnIdleNodesKeepTheirThroughput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const connectionCount, serviceTime = 100, 6 * time.Second
+		c := newModelCluster(1, connectionCount, serviceTime, 2*time.Minute)
+		c.endAt = c.measureAt.Add(5 * serviceTime)
+		report := c.startClosedLoop(busyTenant, connectionCount)
+		c.clients.Wait()
+		checkEqual(t, "success count", report.successCount, 5*connectionCount)
+	})
+}

@@ -42,8 +42,12 @@ type slotPool struct {
 	loadedStartCount uint64
 
 	backlog backlog
-	// refusedAt is the time of the last refusal.
+	// refusedAt is the time of the last refusal, or at which recordLatency has last found an overload.
 	refusedAt time.Time
+	// slowSince is the end of the first of the consecutive requests that were late, or zero.
+	slowSince time.Time
+	// queuedLatency is the lowest latency of the nodes since recordLatency has last found an overload. Work keeps its slots for twice as long.
+	queuedLatency time.Duration
 
 	lastTenant *Tenant
 	// contendedAt is the time of the last change of tenant or overload.
@@ -55,7 +59,8 @@ type slotPool struct {
 // latencySample is what decides whether the latency of a claim was that of an unloaded gateway.
 type latencySample struct {
 	// class is one of the classes of package activity.
-	class int
+	class     int
+	arrivedAt time.Time
 	// isOverdue means that the claim has waited for maxSlotWait. It counts as unloaded, which raises the limit.
 	isOverdue bool
 	// loadedStartCount is that of the pool before the start of this claim.
@@ -76,7 +81,7 @@ func canGrantSlots(p *pool, entry *claim) bool {
 // class is one of package activity.
 func (p *Permit) AcquireSlots(class int, byteCount int64) (isAdmitted bool) {
 	t, c, now, entry := p.tenant, p.tenant.controller, time.Now(), &p.slots
-	p.hasSlots, *entry = true, claim{account: &t.slots, amount: countSlots(byteCount), sample: latencySample{class: class}}
+	p.hasSlots, *entry = true, claim{account: &t.slots, amount: countSlots(byteCount), sample: latencySample{class: class, arrivedAt: now}}
 	c.mutex.Lock()
 	entry.sample.pieceBytes = c.pieces.used
 	c.slots.recordTenant(t, now)
@@ -117,7 +122,7 @@ func (s *slotPool) recordTenant(t *Tenant, now time.Time) {
 }
 
 func (s *slotPool) isContended(now time.Time) bool {
-	return now.Sub(s.contendedAt) <= contentionTimeout
+	return now.Sub(s.contendedAt) <= contentionTimeout || now.Sub(s.refusedAt) <= contentionTimeout
 }
 
 func (s *slotPool) recordDemand(now time.Time) {
@@ -170,6 +175,9 @@ func (s *slotPool) finishClaim(entry *claim, isSample bool, now time.Time) {
 	if isSample && (entry.sample.isOverdue || entry.sample.loadedStartCount == s.loadedStartCount) {
 		history.recordUnloadedLatency(now.Sub(entry.since), entry.sample.bound)
 	}
+	if isSample {
+		s.recordLatency(entry, now)
+	}
 	s.limit.recordCompletion(history, entry.amount, now)
 	s.backlog.finishedAmount += entry.amount
 	s.freeClaim(entry, now)
@@ -187,7 +195,7 @@ func (s *slotPool) freeClaim(entry *claim, now time.Time) {
 }
 
 func (s *slotPool) getTimeout(entry *claim) time.Duration {
-	return max(slotTimeout, timeoutFactor*s.limit.findHistory(entry).unloaded.mean)
+	return max(slotTimeout, timeoutFactor*s.limit.findHistory(entry).unloaded.mean, 2*s.queuedLatency)
 }
 
 func (s *slotPool) applyTimeouts(now time.Time) {
