@@ -45,8 +45,12 @@ func (f *fixture) startBlockingServer(version rpc.ClusterVersion) *blockingServe
 	}
 	blockingMethod.Handle(mux, handle)
 	serialMethod.Handle(mux, handle)
-	asyncMethod.HandleAsync(mux, func(caller rpc.Peer, request *deviceMessage, respond func(*message, error)) {
-		go func() { respond(handle(caller, request)) }()
+	asyncMethod.HandleAsync(mux, func(_ rpc.Peer, request *deviceMessage, respond func(*message, error)) {
+		s.started <- request.number
+		go func() {
+			<-s.finished
+			respond(&message{}, nil)
+		}()
 	})
 	s.SetClusterVersions(version, nil)
 	s.Serve(f.listenAs(serverPeer), mux)
