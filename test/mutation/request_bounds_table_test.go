@@ -14,6 +14,9 @@ var requestBoundGroups = []mutationGroup{
 		{"slow-device-offers-partitions", "replication/register", "offerPartitionsOfSlowDevices", "c.offerToFasterPrimary()", ""},
 		{"slow-device-gets-no-offer", "replication/register", "offerToFasterPrimary", "!status.IsSlow", "status != nil"},
 	}},
+	{[]string{"internal/service/s3/admission"}, []mutation{
+		{"late-results-start-refusals", "service/s3/admission", "finishClaim", "s.recordLatency(entry, now)", ""},
+	}},
 	{[]string{"internal/cluster/ratelimit"}, []mutation{
 		{"bandwidth-debt-is-bounded", "cluster/ratelimit", "reserveBytes", "!runtime.Now().Before(opensAt)", "true"},
 	}},
