@@ -20,7 +20,7 @@ var replicationGroups = []mutationGroup{
 		{"failed-deletion-stays-queued", "domain/importer", "selectRemainingEvents", "isDeletion(e.Type) && o.isUndeleted[change{e.Name, e.Version.ID}]", "false"},
 		{"failed-version-stays-queued", "domain/importer", "selectRemainingEvents", "o.isIncomplete[e.Name] && !isSelected[described]", "false"},
 		{"failed-key-is-not-acknowledged", "domain/importer", "DeliverEvents", "!outcome.isIncomplete[name]", "name != \"\""},
-		{"base-protocol-gets-no-failed-key", "domain/importer", "ApplyChanges", " && reply.hasFailedKeys()", " && false"},
+		{"base-protocol-gets-no-failed-key", "domain/importer", "handleApplyChanges", "len(w.failedDeletions) > 0", "len(w.failedDeletions) < 0"},
 		{"sender-waits-for-older-site", "domain/importer", "checkReceiverProtocol", "receiver < sender", "false"},
 		{"next-ballot-finds-deferred-events", "domain/stream", "loadQueue", "h.HasDeferredQueue", "false"},
 		{"locked-mirrored-delete-needs-no-permit", "domain/object", "CheckDeletionLock", "k.FindDeletionTarget(id, deletedAt) == nil", "true"},
@@ -43,6 +43,7 @@ var replicationGroups = []mutationGroup{
 	}},
 	{[]string{"internal/domain/importer"}, []mutation{
 		{"mirrored-delete-needs-live-permit", "domain/importer", "reserveVersion", " || !now.Before(b.deadline)", ""},
+		{"divided-history-names-later-write", "domain/importer", "divideKeys", "head.LaterWrite = key.Versions[index : index+1]", ""},
 		{"link-write-needs-current-policy", "domain/importer", "Authorize", "bucket.Revision > a.request.BucketRevision", "false"},
 		{"link-write-needs-active-tenant", "domain/importer", "Authorize", "m.FindTenant(bucket.Tenant).IsSuspended", "false"},
 	}},

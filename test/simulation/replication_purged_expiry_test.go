@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/importer"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/object/lifecycle"
 	"ringstore/internal/testing/testutil"
@@ -37,4 +39,28 @@ func TestFailbackRevivesNothingThatIsDueByTheTagsOfItsSource(t *testing.T) {
 	if counts := s.adoptVersions(); counts.Imported != 0 {
 		t.Errorf("counts=%+v, expected no imported version", counts)
 	}
+}
+
+func TestHeadOfDividedHistoryUndoesNoExpiry(t *testing.T) {
+	s := newHistoryScenario(t)
+	s.addVersion(0)
+	current := s.addVersion(0)
+	s.waitForSite(1)
+	s.failOver()
+	s.expireAt(1, 0, 1, current)
+	s.deleteWrite(1, siteKey, current)
+	s.adoptVersions()
+	var history object.History
+	node := s.hosts[0].node
+	node.Run(time.Minute, func() {
+		key := catalog.MakeObjectKey(s.sites.buckets[0], siteKey)
+		history = testutil.MustSucceed(s.newUnobservedObjects(s.newClients(node)).ReadHistory(key))
+	})
+	changes := importer.Changes{Link: "link", Protocol: importer.Protocol1, Keys: []importer.KeyChanges{
+		{Name: siteKey, Versions: history.Versions[:1], LaterWrite: history.Versions[1:]},
+	}}
+	s.runRequest(func() error {
+		return s.repeatMessage(siteMessage{s.sites.buckets[1], testutil.MustSucceed(changes.MarshalMsg(nil))})
+	})
+	s.waitForVersions(1)
 }

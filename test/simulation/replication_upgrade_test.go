@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/event"
@@ -100,4 +103,36 @@ func TestBackfillRemovesMarkerThatThePrimaryHasUndone(t *testing.T) {
 	s.changeMode(1, modeReplica)
 	s.site.requireExtraCount(0)
 	s.waitForBothSites(id)
+}
+
+func TestRestoreProvesRemovalOfMarkerThatHadExpiredToo(t *testing.T) {
+	s := newHistoryScenario(t)
+	id := s.addVersion(0)
+	s.expireAt(0, 1, 0, id, "expiry")
+	marker := s.listVersions(0, siteKey)[0].VersionID
+	s.expireAt(0, 1, 1)
+	s.restoreTrash(0)
+	var err error
+	s.runTask(func() { _, err = s.objects.Head(object.GetInput{Target: s.makeTarget(0, siteKey), VersionID: marker}) })
+	if failure, found := errors.AsType[*object.Error](err); !found || failure.DeletedAt == 0 || failure.IsExpired {
+		t.Fatalf("error=%#v, expected the time of the restore", err)
+	}
+}
+
+// A gateway of the fourth release passes any reply of a node on to a Sender that discards the failed keys.
+func TestNodeGivesSenderOfBaseProtocolNoReplyWithFailedKeys(t *testing.T) {
+	s := newSiteScenario(t)
+	id := s.writeVersion(s.putVersion, 0, "")
+	s.waitForSite(1)
+	s.applyChange(controlapi.AdminChange{PauseRemovals: true})
+	s.world.RunFor(10 * time.Second)
+	changes := importer.Changes{Link: "link", Keys: []importer.KeyChanges{{Name: siteKey, Deleted: []importer.Deletion{{ID: id, Time: 1}}}}}
+	var err error
+	s.runTask(func() {
+		err = s.repeatMessage(siteMessage{s.sites.buckets[1], testutil.MustSucceed(changes.MarshalMsg(nil))})
+	})
+	// The gateway names the node only for an error of its request.
+	if err == nil || !strings.Contains(err.Error(), "node=") || !strings.Contains(err.Error(), "removals are paused") {
+		t.Fatalf("error=%v, expected the refusal of a node", err)
+	}
 }

@@ -52,6 +52,14 @@ type Link struct {
 	IsPrimary bool
 	// MarkID is the revision since which the link has had ID. It is 0 for a link from before rpc.GateSiteHistories.
 	MarkID Revision `msg:",omitempty"`
+	// BeganAsReplica means that the bucket had no version at CreatedAt. It needs rpc.GateSiteHistories.
+	BeganAsReplica bool `msg:",omitempty"`
+}
+
+// IsTrashUnordered reports whether a version that was trashed at trashedAt, in Unix milliseconds of cluster time, belongs to the contents
+// that the bucket had before l. Nothing relates its position to those of the versions that have arrived since. It accepts a nil l.
+func (l *Link) IsTrashUnordered(trashedAt int64) bool {
+	return l != nil && l.BeganAsReplica && trashedAt <= l.CreatedAt
 }
 
 // FormatBucketIdentity distinguishes a bucket from those of all clusters.

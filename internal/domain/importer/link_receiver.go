@@ -69,9 +69,6 @@ func ApplyChanges(environment catalog.Environment, bucket *catalog.Bucket, acces
 		switch {
 		case err != nil:
 			cause, failureCount = fmt.Errorf("node=%s: %w", node.Name, err), failureCount+1
-		case reply.IsDone && changes.Protocol == BaseProtocol && reply.hasFailedKeys():
-			// That Sender would discard the events of those keys.
-			return nil, machine.NewError(object.CodeServiceUnavailable, "%s", cmp.Or(reply.listCauses()...))
 		case reply.IsDone, changes.Protocol != BaseProtocol && isOverdue:
 			reply.Protocol = protocol
 			return reply.MarshalMsg(nil)
@@ -96,7 +93,8 @@ func (s *Server) handleApplyChanges(_ rpc.Peer, request *changesRequest) (*batch
 		keys := request.Changes.Keys
 		remaining := make([]*keyDeletions, len(keys))
 		err := sched.TryEach(s.environment.Runtime, len(keys), maxChangedKeyConcurrency, func(index int) error {
-			t := &keyTransfer{worker: w, name: keys[index].Name, history: keys[index].Versions, attemptCount: changesAttemptCount}
+			history := slices.Concat(keys[index].Versions, keys[index].LaterWrite)
+			t := &keyTransfer{worker: w, name: keys[index].Name, history: history, attemptCount: changesAttemptCount}
 			// The versions precede the deletions, because a key with many deletions refuses every older delete marker.
 			lacksMarker := t.applyKeyChanges(index, &keys[index])
 			remaining[index] = newKeyDeletions(t, &keys[index])
@@ -111,6 +109,10 @@ func (s *Server) handleApplyChanges(_ rpc.Peer, request *changesRequest) (*batch
 			return err
 		}
 		w.applyPermittedDeletions(remaining)
+		if request.Changes.Protocol == BaseProtocol && len(w.incompleteKeys)+len(w.failedDeletions) > 0 {
+			// That Sender would discard the events of those keys, and a gateway of its release passes any reply on.
+			return errors.New(cmp.Or(w.report.listCauses()...))
+		}
 		return w.checkActive()
 	})
 }
@@ -193,10 +195,8 @@ func (t *keyTransfer) reportFailedDeletion(id object.VersionID, cause error) {
 	t.report.addReport(makeFindingReport(kindExtra, t.name, id, fmt.Errorf("delete the version: %w", cause)))
 }
 
-func (r *batchReply) hasFailedKeys() bool { return len(r.IncompleteKeys)+len(r.FailedDeletions) > 0 }
-
-func (r *batchReply) listCauses() (causes []string) {
-	for _, finding := range r.Report.Findings {
+func (r *Report) listCauses() (causes []string) {
+	for _, finding := range r.Findings {
 		causes = append(causes, fmt.Sprintf("key=%.200q version_id=%s: %s", finding.Name, finding.VersionID, finding.Message))
 	}
 	return causes

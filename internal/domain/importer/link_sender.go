@@ -178,7 +178,7 @@ func (s *Sender) sendKeys(m *catalog.Map, keys []KeyChanges) (deliveryOutcome, e
 		if err != nil {
 			return outcome, err
 		}
-		outcome.causes = append(outcome.causes, reply.listCauses()...)
+		outcome.causes = append(outcome.causes, reply.Report.listCauses()...)
 		for index, key := range message {
 			outcome.isIncomplete[key.Name] = outcome.isIncomplete[key.Name] || slices.Contains(reply.IncompleteKeys, index)
 		}
@@ -189,15 +189,21 @@ func (s *Sender) sendKeys(m *catalog.Map, keys []KeyChanges) (deliveryOutcome, e
 	return outcome, nil
 }
 
-// divideKeys puts the deletions of a key after all of its versions.
+// divideKeys puts the deletions of a key after all of its versions. It divides only a history that exceeds a message.
 func divideKeys(keys []KeyChanges) (messages [][]KeyChanges) {
 	var message []KeyChanges
 	freeCount := maxMessageVersionCount
 	for _, key := range keys {
+		if len(key.Versions) > freeCount && len(message) > 0 {
+			messages, message, freeCount = append(messages, message), nil, maxMessageVersionCount
+		}
 		for len(key.Versions) > freeCount {
 			head := key
 			head.Versions, head.Deleted, key.Versions = key.Versions[:freeCount], nil, key.Versions[freeCount:]
-			messages, message, freeCount = append(messages, append(message, head)), nil, maxMessageVersionCount
+			if index := slices.IndexFunc(key.Versions, func(version object.SourceVersion) bool { return !version.IsExpiry }); index >= 0 {
+				head.LaterWrite = key.Versions[index : index+1]
+			}
+			messages = append(messages, []KeyChanges{head})
 		}
 		message, freeCount = append(message, key), freeCount-len(key.Versions)
 	}

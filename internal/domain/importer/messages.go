@@ -73,6 +73,9 @@ type KeyChanges struct {
 	ExpiredWrite uint64
 	// PendingEdits is object.History.PendingEdits, and adds to Edited.
 	PendingEdits []machine.PendingEdit
+	// LaterWrite holds the first PUT or DELETE of a client in the later messages of a divided history, if any. No element of Versions
+	// is then current.
+	LaterWrite []machine.SourceVersion
 }
 
 // Deletion is the removal of one version by a client or a lifecycle rule.

@@ -409,8 +409,8 @@ func (z *Finding) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *KeyChanges) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendBytes(o, z.Sequencer)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
@@ -439,6 +439,14 @@ func (z *KeyChanges) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.PendingEdits[za0004].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "PendingEdits", za0004)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LaterWrite)))
+	for za0005 := range z.LaterWrite {
+		o, err = z.LaterWrite[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LaterWrite", za0005)
 			return
 		}
 	}
@@ -636,6 +644,31 @@ func (z *KeyChanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LaterWrite")
+			return
+		}
+		if zb0010 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.LaterWrite) >= int(zb0010) {
+			z.LaterWrite = (z.LaterWrite)[:zb0010]
+		} else {
+			z.LaterWrite = make([]machine.SourceVersion, zb0010)
+		}
+		for za0005 := range z.LaterWrite {
+			bts, err = z.LaterWrite[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LaterWrite", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -665,6 +698,10 @@ func (z *KeyChanges) Msgsize() (s int) {
 	s += msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0004 := range z.PendingEdits {
 		s += z.PendingEdits[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.LaterWrite {
+		s += z.LaterWrite[za0005].Msgsize()
 	}
 	return
 }

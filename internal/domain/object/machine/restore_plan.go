@@ -92,7 +92,7 @@ func (p *RestorePlanner) planBelow(upperBound int64) (plan *RestorePlan, exclude
 		isTrashed := version.TrashedBy != 0
 		rangeIndex, isCovered := p.Value.FindDeletedRange(version.Timestamp)
 		isDeleted := isCovered && p.Value.DeletedRanges[rangeIndex].Oldest != 0
-		isDeleted = isDeleted || version.TrashedBy == MirrorDelete && !p.UndoesMirroredDeletes
+		isDeleted = isDeleted || version.TrashedBy == MirrorDelete && !p.UndoesMirroredDeletes || p.Link.IsTrashUnordered(version.TrashedAt)
 		if version.IsNull {
 			isDeleted = isDeleted || version.Timestamp < nullReplacedAt
 		}
@@ -150,9 +150,9 @@ func (p *RestorePlanner) findOutdatedEntries() map[int]bool {
 
 // DescribeUndoneMarkers sets request.UndoneMarkers for plan.
 func (p *RestorePlanner) DescribeUndoneMarkers(plan *RestorePlan, request *RestoreCommand) {
-	for index := range p.Versions {
-		if marker := &p.Versions[index]; p.Link != nil && plan.undoneMarkers[marker.Timestamp] {
-			request.UndoneMarkers = append(request.UndoneMarkers, describeRemoved(marker, 0))
+	for _, marker := range slices.Concat(p.Versions, p.Trash) {
+		if p.Link != nil && plan.undoneMarkers[marker.Timestamp] && marker.IsDeleteMarker && !marker.WasAdded {
+			request.UndoneMarkers = append(request.UndoneMarkers, describeRemoved(&marker, 0))
 		}
 	}
 }
