@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"context"
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -27,7 +28,7 @@ type linkedSite struct {
 	peer   *linkedSite
 }
 
-func startLinkedSites(t *testing.T) (primary, replica *linkedSite) {
+func startUnlinkedSites(t *testing.T) (primary, replica *linkedSite) {
 	primary, replica = &linkedSite{t: t}, &linkedSite{t: t}
 	primary.peer, replica.peer = replica, primary
 	for _, site := range []*linkedSite{primary, replica} {
@@ -39,9 +40,31 @@ func startLinkedSites(t *testing.T) (primary, replica *linkedSite) {
 			Bucket: new(linkedBucket), ObjectLockEnabledForBucket: new(true),
 		}))
 	}
-	primary.requireCommand("link", "--endpoint", "http://"+primary.Describe().Endpoints[0], "--peer-config", replica.Describe().AdminConfigPath,
-		"--peer-endpoint", "http://"+replica.Describe().Endpoints[0])
 	return primary, replica
+}
+
+func (s *linkedSite) listLinkFlags() []string {
+	own, peer := s.Describe(), s.peer.Describe()
+	return []string{"--endpoint", "http://" + own.Endpoints[0], "--peer-config", peer.AdminConfigPath, "--peer-endpoint", "http://" + peer.Endpoints[0]}
+}
+
+// linkAfterRefusal first lets a target with the name of the link's queue make this site refuse the link.
+func (s *linkedSite) linkAfterRefusal() {
+	s.t.Helper()
+	name := fmt.Sprint("replication-", linkedBucket, "-", s.openSite().Bucket.ID)
+	changeTarget := func(arguments ...string) {
+		arguments = append([]string{"--config", s.Describe().AdminConfigPath, "target"}, arguments...)
+		if output, err := exec.CommandContext(s.t.Context(), s.Nodes()[0].Command[0], arguments...).CombinedOutput(); err != nil {
+			s.t.Fatalf("%v: %v\n%s", arguments, err, output)
+		}
+	}
+	changeTarget("add", name, "--tenant", "dev", "--webhook", "http://"+s.Describe().Endpoints[0])
+	if output, err := s.runCommand("link", s.listLinkFlags()...); err == nil || !strings.Contains(output, "already exists") {
+		s.t.Fatalf("error=%v output=%s, expected a refusal", err, output)
+	}
+	s.requireRoles("", "")
+	changeTarget("remove", name, "--yes")
+	s.requireCommand("link", s.listLinkFlags()...)
 }
 
 // runCommand runs `ringstore replication VERB` for linkedBucket.
@@ -103,7 +126,8 @@ func (s *linkedSite) waitForVersion(key string, id *string) {
 
 func TestFailbackCommand(t *testing.T) {
 	t.Parallel()
-	a, b := startLinkedSites(t)
+	a, b := startUnlinkedSites(t)
+	a.linkAfterRefusal()
 
 	t.Log("a dry run leaves an adoption running")
 	b.requireCommand("failover", "--yes")

@@ -15,6 +15,7 @@ import (
 	"ringstore/internal/domain/importer"
 	"ringstore/internal/service/admin"
 	"ringstore/internal/service/s3source"
+	"ringstore/internal/transport/rpc"
 )
 
 // linkedSite is one site of `replication link`.
@@ -108,6 +109,16 @@ func (f *linkFlags) makeChange(other *linkedSite, link catalog.Link) controlapi.
 	}}
 }
 
+// releaseReplica follows cause, the failure to link the primary. It unlinks the new replica if that was a refusal, and returns an error.
+func (f *linkFlags) releaseReplica(ctx context.Context, cause error) error {
+	isRefused := rpc.GetCode(cause) == rpc.CodeInvalid || rpc.GetCode(cause) == rpc.CodeConflict
+	if isRefused && f.replica.ApplyChange(ctx, controlapi.ImportChange{Finishes: true}) == nil {
+		return cause
+	}
+	return fmt.Errorf("%w: bucket=%q of the other site is read-only until you repeat the command, or run `ringstore replication unlink` there",
+		cause, f.replica.Bucket.Name)
+}
+
 func (f *linkFlags) linkSites(in *invocation) error {
 	f.replica.address.AllowsWeakerEncryption = f.primary.address.AllowsWeakerEncryption
 	if f.primary.address.Endpoint == "" || f.replica.address.Endpoint == "" {
@@ -136,11 +147,15 @@ func (f *linkFlags) linkSites(in *invocation) error {
 	// A site in the middle of a failback may have changes of its own, and stays fenced.
 	startsBackfill := f.replica.isEmpty || f.replica.Role() == admin.RoleReplica
 	change.Start.IsPaused = f.replica.Role() != admin.RoleReplica
+	wasLinked := f.replica.Role() != ""
 	if err := f.replica.ApplyChange(ctx, change); err != nil {
 		return fmt.Errorf("other site: %w", err)
 	}
 	if err := f.primary.ApplyChange(ctx, f.makeChange(&f.replica, catalog.Link{ID: id, TimestampParity: parity, IsPrimary: true})); err != nil {
-		return err
+		if wasLinked {
+			return err
+		}
+		return f.releaseReplica(ctx, err)
 	}
 	// The backfill follows the first event, so that no write falls between them.
 	if startsBackfill {
