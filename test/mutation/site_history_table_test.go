@@ -30,6 +30,7 @@ var siteHistoryGroups = []mutationGroup{
 		{"restore-skips-mirrored-delete", "domain/object/machine", "planBelow", "!p.UndoesMirroredDeletes", "false"},
 		{"restore-skips-earlier-copy", "domain/object/machine", "noteImportedVersion", "condition.TrashedTimestamp != 0", "false"},
 		{"restore-doubles-no-version", "domain/object/machine", "planBelow", "case isOutdated[index]:", "case isOutdated[index] && false:"},
+		{"restore-skips-unordered-trash", "domain/object/machine", "planBelow", " || p.Link.IsTrashUnordered(version.TrashedAt)", ""},
 		{"restored-version-has-failed", "domain/object/machine", "appendVersion", "p.Link != nil", "false"},
 	}},
 	{[]string{"internal/domain/object"}, []mutation{

@@ -88,6 +88,16 @@ func runHistorySimulation(seed uint64) (map[string]int, error) {
 			c.reportViolation("key=%s has %v after a restore at the replica, and %v at the primary", name, describeVersions(restored),
 				describeVersions(previous))
 		}
+		remaining := slices.DeleteFunc(slices.Clone(restored), func(info object.Info) bool { return info.IsExpiry })
+		for _, write := range slices.Backward(m.writes[name]) {
+			if len(remaining) > 0 && remaining[0].VersionID == write.id {
+				remaining = remaining[1:]
+			}
+		}
+		if len(remaining) > 0 {
+			c.reportViolation("key=%s has %v after a restore at the replica: version_id=%s is out of order", name, describeVersions(restored),
+				remaining[0].VersionID)
+		}
 	}
 	return c.collectResult()
 }

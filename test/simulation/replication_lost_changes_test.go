@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -43,7 +45,7 @@ func TestFeedBarrierIgnoresEventsOfOtherBuckets(t *testing.T) {
 	s.runUntil(5*time.Minute, flushFeeds)
 }
 
-// The new link gives the oldest version a position above that of an unreplicated one in the trash.
+// The replica was emptied for the new link, so no record relates the arriving versions to the unreplicated one in its trash.
 func TestRestoreAfterFailbackAndNewLinkKeepsOrder(t *testing.T) {
 	s := newHistoryScenario(t)
 	oldest := s.addVersion(0)
@@ -60,7 +62,11 @@ func TestRestoreAfterFailbackAndNewLinkKeepsOrder(t *testing.T) {
 	s.replaceLink()
 	s.waitForBothSites(oldest, adopted, current)
 	s.restoreTrash(0)
-	versions := s.listVersions(0, siteKey)
-	testutil.ExpectFailure(t, "a restored version lies below an older one", versions[len(versions)-1].VersionID == expired)
-	s.waitForVersions(0, expired, oldest, adopted, current)
+	s.waitForVersions(0, oldest, adopted, current)
+	node := s.hosts[0].node
+	node.Run(time.Minute, func() {
+		key := catalog.MakeObjectKey(s.sites.buckets[0], siteKey)
+		testutil.MustSucceed(s.newUnobservedObjects(s.newClients(node)).Restore(key, true, object.RestoreCondition{}))
+	})
+	s.waitForVersions(0, oldest, expired, adopted, current)
 }

@@ -113,6 +113,9 @@ func (k *KeyImport) findGap(history []SourceVersion, index int, version *machine
 		case stored.IsNull && version.IsNull:
 			continue
 		case stored.Timestamp >= gap.upper:
+		// The earlier copy shows the order, which dates from two clocks do not.
+		case hasExpired && gap.trashed != nil && !isPresent && stored.Timestamp < gap.trashed.Timestamp:
+			gap.lower = stored.Timestamp
 		// One cluster has dated both: the source, or this site if the version returns.
 		case (!isLocal || hasExpired && !stored.IsExpiryMarker()) && stored.GetSourceTimestamp() > version.Timestamp:
 			gap.upper = stored.Timestamp
@@ -147,6 +150,7 @@ func (k *KeyImport) listPositionsAbove(gap *positionGap, version *machine.Descri
 		case entry.WasAdded:
 		case entry.ComputeSourceDigest() == digest:
 			gap.trashed = entry
+		case k.request.configuration.Link.IsTrashUnordered(entry.TrashedAt):
 		case entry.Timestamp > gap.lower && k.imported[entry.ComputeSourceDigest()] == nil:
 			above = append(above, entry)
 		}

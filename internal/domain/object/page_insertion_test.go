@@ -125,3 +125,30 @@ func TestClusterVersion4PromotesInsteadOfInserting(t *testing.T) {
 		f.checkHistory(history...)
 	})
 }
+
+func TestInsertionsInterleaveWithEditsAndDeletes(t *testing.T) {
+	runWithImport(t, VersioningEnabled, func(f *fixture) {
+		random, history := rand.New(rand.NewPCG(*seed, 2)), makeDatedHistory(120)
+		history[40] = makeSourceVersion(NullVersion, history[40].ModifiedAt)
+		isPresent := map[VersionID]bool{}
+		for _, index := range random.Perm(len(history)) {
+			checkCode(t, putSourceVersion(f.openImport(), history, index), "")
+			isPresent[history[index].ID] = true
+			expected := slices.DeleteFunc(slices.Clone(history), func(version SourceVersion) bool { return !isPresent[version.ID] })
+			switch selected := expected[random.IntN(len(expected))]; random.IntN(8) {
+			case 0:
+				selected = expected[len(expected)-1]
+				fallthrough
+			case 1:
+				f.deleteVersion(selected.ID)
+				delete(isPresent, selected.ID)
+			case 2:
+				if !selected.IsDeleteMarker {
+					_, err := f.gateway.PutTags(f.target, selected.ID, []Tag{{Key: "edited"}})
+					checkCode(t, err, "")
+				}
+			}
+			f.checkHistory(slices.DeleteFunc(expected, func(version SourceVersion) bool { return !isPresent[version.ID] })...)
+		}
+	})
+}

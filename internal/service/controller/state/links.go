@@ -45,10 +45,10 @@ func (t *transaction) linkBucket(bucket *catalog.Bucket, change *controlapi.Impo
 	delta := t.editCatalog()
 	link.Target, link.CreatedAt = catalog.TargetID(delta.Revision), t.persistent.ClusterTime
 	if t.current.ClusterVersion.Permits(rpc.GateSiteHistories) {
-		link.MarkID = delta.Revision
+		link.MarkID, link.BeganAsReplica = delta.Revision, !link.IsPrimary
 	}
 	if existing.IsOpen() && existing.Link.ID == link.ID {
-		link.CreatedAt, link.MarkID = existing.Link.CreatedAt, existing.Link.MarkID
+		link.CreatedAt, link.MarkID, link.BeganAsReplica = existing.Link.CreatedAt, existing.Link.MarkID, existing.Link.BeganAsReplica
 	}
 	if queue != nil {
 		link.Target = queue.ID
