@@ -17,4 +17,6 @@ None.
 
 ## Test
 
-`TestFailbackAdoptsTagsUnlessThePrimaryHasEditedThemToo`.
+`TestFailbackKeepsTheOnlyTagEdit`.
+
+The remaining cases are now [conflicts](tag-conflicts-in-a-failback.md).

@@ -19,3 +19,5 @@ Once the overtaking versions fill half a record, their further tags and legal ho
 ## Test
 
 `TestLaterTagEditsLeaveSpaceForFailedVersion`.
+
+[Insertion below pages](insertion-below-pages.md) has since replaced this fix.

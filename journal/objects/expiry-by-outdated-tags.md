@@ -18,4 +18,6 @@ If both sites have changed the tags, the new primary's decide, and the first ste
 
 ## Test
 
-`TestFailbackKeepsExpiredVersionThatTheFormerPrimaryHasRetagged`. `TestFailbackReportsExpiredVersionThatBothSitesHaveRetagged` is an expected failure.
+`TestFailbackKeepsExpiredVersionThatTheFormerPrimaryHasRetagged`.
+
+The remaining cases are now [conflicts](tag-conflicts-in-a-failback.md).

@@ -1,9 +1,13 @@
-# A failback keeps the delete marker of an expiry by outdated tags
+# A failback kept the delete marker of an expiry by outdated tags
 
-**Open. Found by** a model tester, by reading. Its script showed the bug in one run on two real sites, and passed without the trigger.
+**Found by** a model tester, by reading, and then on two real sites.
 
-**Cause**, by reading. The adoption compares the tags only for a version that the expiry has removed. A version behind a marker gets the new tags, and stays hidden at both sites.
+**Symptom.** The old site had retagged a version to keep it. It got those tags at both sites, and stayed hidden.
 
-No fix has been attempted.
+**Cause.** The adoption compared the tags only for a version that the expiry had removed.
 
-**Test.** `TestFailbackRemovesExpiryMarkerOfOutdatedTags` is an expected failure.
+**Fix.** It is a [conflict](tag-conflicts-in-a-failback.md), and the tags stay, so a repetition reports it again. Removing the marker would need a permit.
+
+**Cost.** The operator deletes the marker and repeats the command.
+
+**Test.** `TestFailbackReportsExpiryMarkerOfOutdatedTags` and `TestFailbackAdoptsTagsBelowReplicatedExpiryMarker`.

@@ -17,4 +17,6 @@ One byte in each entry. Above 16 entries, one entry still stands for all version
 
 ## Test
 
-`TestFailbackAdoptsTagsAfterLockEditAtThePrimary`. `TestFailbackAdoptsTagsAfterManyEditsOfOtherVersions` is an expected failure.
+`TestFailbackAdoptsTagsAfterLockEditAtThePrimary`.
+
+The remaining cases are now [conflicts](tag-conflicts-in-a-failback.md).

@@ -22,3 +22,5 @@ From the ninth newer version on, a key waits for its failed version, until the c
 ## Test
 
 `TestOutageLetsNoNewerVersionsOvertakeOneForGood`.
+
+[Insertion below pages](insertion-below-pages.md) has since replaced this fix.

@@ -18,4 +18,6 @@ Two fields in the sites' unreleased protocol 1.
 
 ## Test
 
-`TestLaterMessageOfLongHistoryWaitsForFailedVersion`.
+`TestLaterMessageOfLongHistoryOvertakesFailedVersion`.
+
+[Insertion below pages](insertion-below-pages.md) has since replaced this fix.

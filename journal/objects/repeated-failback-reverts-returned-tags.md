@@ -1,9 +1,11 @@
-# A repeated failback reverts the tags of a version that has returned
+# A repeated failback reverted the tags of a version that had returned
 
-**Open. Found by** a model tester, by reading. Its script showed the bug in one run on two real sites, and passed without the trigger.
+**Found by** a model tester, by reading, and then on two real sites.
 
-**Cause**, by reading. The returned version has the new primary's tags, but is not marked as edited, so the next adoption takes the old site's.
+**Cause.** The returned version had the new primary's tags, but was not marked as edited, so the next adoption took the old site's.
 
-No fix has been attempted.
+**Fix.** It returns with that mark.
 
-**Test.** `TestRepeatedAdoptionKeepsTagsOfReturnedVersion` is an expected failure.
+**Cost.** None.
+
+**Test.** `TestRepeatedAdoptionKeepsTagsOfReturnedVersion`.

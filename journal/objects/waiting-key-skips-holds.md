@@ -17,4 +17,6 @@ Later versions still wait, and so do the edits in later messages of a divided hi
 
 ## Test
 
-`TestSimulationWithLocksAndUnreadableVersions` and `TestVersionsWithLargeTagsLeaveSpaceForFailedVersion`. `TestManyVersionsOvertakeAnUnreadableOne` is an expected failure.
+`TestSimulationWithLocksAndUnreadableVersions` and `TestVersionsWithLargeTagsLeaveSpaceForFailedVersion`.
+
+[Insertion below pages](insertion-below-pages.md) has since replaced this fix.
