@@ -17,6 +17,7 @@ A request carries neither its client's timeout nor a time that could be trusted 
 | Its client timed out during the work of a large write | The client still waits. Every large write to a busy key would [starve](work-is-no-delay.md) |
 | The later write arrived within 600 ms, so the client's timeout was shorter | Two waiting clients write one key, and their requests swap places. Each busy key would refuse writes without any fault |
 
-The first four rows cannot be told from a new request. The last two can, but not from a concurrent one, so closing them would cause refusals that other promises exclude.
+In the first four rows the request has just arrived. In the last two it has waited exactly as long as a new request whose client is still connected to the proxy, and which must succeed.
+Without a proxy the gateway sees the close, and cancels it.
 
-One case is neither closed nor proven: after a takeover, the previous coordinator may have missed a step of reference time for over a minute.
+[A missed step of reference time](missed-time-step-hid-later-write.md) is closed. [ffmpeg's send buffer](../s3/ffmpeg-backlog-undoes-later-writes.md) and [its uploads at two gateways](../s3/ffmpeg-playlists-at-different-gateways.md) have their own proofs.

@@ -15,4 +15,16 @@ among them those that need a partition to serve after crashes with one voter abs
 
 A listing shard's move at version 3 has the same obstacle: its [flush](../listing/flush-before-shard-move.md) is a call that the third release lacks.
 
+A model then went through each expected failure. In each, the acknowledged write's intact holders are absent, so they send no message whatever release they run.
+The voters that answer may all be of the third release, which then decides alone. This is reasoning, and no further attempt was run.
+
+| Expected failure | Why a returning holder cannot repair it |
+|---|---|
+| A read returns the image's value | The answer has left before any holder returns |
+| A write builds on the older value | Both writes were acknowledged, and the second has a condition that the first makes false. No order keeps both |
+| A restricting change has followed | The disks equal those after an unacknowledged write, which must not take effect after a revocation. `TestWriteIsNotReinstatedAfterARestrictingChange` has that history |
+| The holders have left the list | A coordinator of the third release asks only the devices of its list, and the move has ended with their copies as surplus |
+| A checkpoint has voided it (two tests) | A record below a checkpoint that the primaries lack also results from a DELETE whose tombstone was reclaimed. Reinstating it would revive that object |
+| Its blob was collected | No device has the bytes |
+
 The seven expected failures in `reinstatement_version3_test.go` stay. Completing the upgrade ends all of these.

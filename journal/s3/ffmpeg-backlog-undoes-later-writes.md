@@ -5,6 +5,10 @@ with `-http_persistent 1`, and exited. A client then replaced or deleted the pla
 
 **Cause.** The uploads were still in the client's send buffer. A gateway dates a pipelined request by the socket's latest receipt, so they looked newer than the later write.
 
-**Not attempted.** A pipelined upload could be dated from the start of its connection's backlog. A stream that lags for hours would then lose every upload of a key that another client has changed meanwhile.
+**Why no gateway can tell.** Let the connection's window be closed while another client's write succeeds. In one history ffmpeg has put the playlist into its send buffer before that write.
+In the other it does so after the response, behind the same backlog. Its kernel sends nothing meanwhile, and stamps a packet only when it sends it. So the gateway receives
+the same bytes at the same times in both. It must discard the upload in the first. In the second that would silently lose a new write, such as the final playlist.
+
+Reading ahead would keep the window open only until a bounded buffer is full, which a writer that is faster than the gateway always achieves.
 
 **Test.** `TestDelayedRequests/persistent-ffmpeg-backlog` is an expected failure.

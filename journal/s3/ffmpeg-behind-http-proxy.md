@@ -1,6 +1,6 @@
 # Behind HAProxy, ffmpeg's exit discards its last segments
 
-**Open. Found by** a model tester, without a fault. At full speed with `-http_persistent 1` through the example configuration, 32 to 34 of 120 segments and the final playlist were missing.
+**Found by** a model tester, without a fault. At full speed with `-http_persistent 1` through the example configuration, 32 to 34 of 120 segments and the final playlist were missing.
 ffmpeg exited with 0. The README had advised that option for streams that reach several gateways.
 
 **Cause.** HAProxy forwards one request at a time and relays each response, so the gateway [cannot withhold them](ffmpeg-exit-discarded-segments.md).
@@ -9,8 +9,13 @@ ffmpeg exits with unread input, and its kernel discards the uploads that it has 
 | Attempt | Missing segments in three runs | Result |
 |---|---|---|
 | HAProxy adds `Connection: keep-alive` | 35, 33, 34 | No effect on the loss |
-| `mode tcp` | 0, 0, 0 | Not adopted. The example's host is in `trusted_proxies`, so any client could then forge `X-Forwarded-For` |
+| `mode tcp` | 0, 0, 0 | Not enough. The example's host is in `trusted_proxies`, so any client could then forge `X-Forwarded-For` |
 
-The docs now advise a direct connection to one gateway. nginx was not tried.
+**Fix.** The example passes the connections of ffmpeg on in TCP mode, with a header of the PROXY protocol, and selects their gateway by the client's address. A gateway believes that header only from
+a trusted proxy. From any other peer it makes the address unknown, because a refusal would silently cost ffmpeg every upload. nginx cannot select by `User-Agent` at that level, so its example has a second port.
 
-**Test.** `TestPipelinedUploadsBehindHAProxyOutlastTheirClient` is an expected failure.
+The model tester's reproduction now misses no segment in three runs.
+
+**Limit.** A proxy that relays responses still loses those uploads, and no gateway can prevent it: they are discarded on the client's host. A gateway of an earlier release refuses the header.
+
+**Tests.** `TestPipelinedUploadsBehindHAProxyOutlastTheirClient`, its counterpart for nginx, `TestProxyProtocolNamesTheClientOfEachRequest` and `TestOnlyTrustedPeerNamesItsProxiedClient`.

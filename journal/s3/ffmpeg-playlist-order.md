@@ -16,6 +16,7 @@ the other write, or just after its response. The upload now yields within 25 ms.
 A superseded playlist adds no version.
 
 **What remains.** Two uploads at different gateways within 600 ms. At full speed they are about a millisecond apart, which is below the error of their times,
-and refusing the wrong one would lose the final playlist. `TestUnawaitedWriteUndoesNoAwaitedReplacement` has that case as an expected failure.
+and refusing the wrong one would lose the final playlist.
+Exact times have since narrowed [this](ffmpeg-playlists-at-different-gateways.md) and [the 25 ms](ffmpeg-upload-after-another-write.md).
 
-**Tests.** That one, and `TestDelayedRequests/late-ffmpeg-upload` and `reordered-ffmpeg-uploads` without their sleeps.
+**Tests.** `TestUnawaitedWriteUndoesNoAwaitedReplacement`, and `TestDelayedRequests/late-ffmpeg-upload` and `reordered-ffmpeg-uploads` without their sleeps.

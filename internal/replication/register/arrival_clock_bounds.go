@@ -41,7 +41,7 @@ func (c *Client) recordClock(device ring.DeviceID, reading clockReading, request
 	now, readTime := c.environment.Runtime.BootNow(), time.Duration(reading.Time)*time.Millisecond
 	// A reading is rounded down to a millisecond.
 	bounds := clockBounds{clockID: reading.ClockID, upper: readTime + time.Millisecond, validAt: requestedAt}.advanceTo(now)
-	bounds.lower = readTime
+	bounds.lower = time.Duration(reading.toMicroseconds()) * time.Microsecond
 	node := c.getKnownNode(device)
 	node.mutex.Lock()
 	defer node.mutex.Unlock()

@@ -9,6 +9,8 @@ type clockReading struct {
 	ClockID uint32
 	// Time is in milliseconds since the start of the process.
 	Time int64
+	// Microseconds is the part that Time omits. Earlier releases send 0.
+	Microseconds int64
 }
 
 // requestTiming is the RequestAge of a write, in milliseconds, when its attempt was sent.
@@ -22,4 +24,6 @@ type requestTiming struct {
 	MaxClockError int64
 	// These fields are those of the RequestAge and the Change. They are false before rpc.GateUnawaitedWrites.
 	IsUnawaited, ReplacesValue bool
+	// These fields are in microseconds, and zero unless IsUnawaited is set. EarliestSentAt is a lower bound on the coordinator's clock.
+	EarliestSentAt, SinceFirstReceipt, SinceLastReceipt int64
 }

@@ -9,10 +9,11 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z clockReading) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, z.ClockID)
 	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendInt64(o, z.Microseconds)
 	return
 }
 
@@ -41,6 +42,14 @@ func (z *clockReading) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Microseconds, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Microseconds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -55,19 +64,20 @@ func (z *clockReading) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z clockReading) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *requestTiming) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 11
+	o = append(o, 0x9b)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, z.SentAt.ClockID)
 	o = msgp.AppendInt64(o, z.SentAt.Time)
+	o = msgp.AppendInt64(o, z.SentAt.Microseconds)
 	o = msgp.AppendInt64(o, z.SinceFirstByte)
 	o = msgp.AppendInt64(o, z.SinceLastByte)
 	o = msgp.AppendBool(o, z.MayUndoWrites)
@@ -75,6 +85,9 @@ func (z *requestTiming) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.MaxClockError)
 	o = msgp.AppendBool(o, z.IsUnawaited)
 	o = msgp.AppendBool(o, z.ReplacesValue)
+	o = msgp.AppendInt64(o, z.EarliestSentAt)
+	o = msgp.AppendInt64(o, z.SinceFirstReceipt)
+	o = msgp.AppendInt64(o, z.SinceLastReceipt)
 	return
 }
 
@@ -105,6 +118,14 @@ func (z *requestTiming) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.SentAt.Time, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SentAt", "Time")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.SentAt.Microseconds, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SentAt", "Microseconds")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -177,6 +198,30 @@ func (z *requestTiming) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.EarliestSentAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarliestSentAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SinceFirstReceipt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SinceFirstReceipt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SinceLastReceipt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SinceLastReceipt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -191,6 +236,6 @@ func (z *requestTiming) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *requestTiming) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }

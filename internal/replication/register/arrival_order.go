@@ -28,6 +28,9 @@ type RequestAge struct {
 	SinceFirstByte, SinceLastByte time.Duration
 	// IsUnawaited means that the client continues without the response, so MaxReordering does not protect its later requests.
 	IsUnawaited bool
+	// SinceLastReceipt is the exact age of the last byte of such a request, or 0 if that is unknown. SinceFirstReceipt is that of
+	// its head, or 0 unless the times of receipt show the order in which the client has sent its uploads.
+	SinceFirstReceipt, SinceLastReceipt time.Duration
 }
 
 // ComputeMaxCheckDuration returns the time for which a check of the metadata of refs counts as work: 1 ms for each MiB.
@@ -60,7 +63,7 @@ func (c *Client) makeTiming(m *catalog.Map, w *writeState, coordinator ring.Devi
 	bounds := node.clock.advanceTo(now)
 	bounds.upper = node.clock.advanceTo(c.environment.Runtime.BootNow()).upper
 	timing := &requestTiming{
-		SentAt: clockReading{bounds.clockID, bounds.upper.Milliseconds()}, MayUndoWrites: w.mayUndoWrites,
+		SentAt: clockReading{ClockID: bounds.clockID, Time: bounds.upper.Milliseconds()}, MayUndoWrites: w.mayUndoWrites,
 		IsOverwrite: w.isOverwrite && !age.IsUnawaited, SinceFirstByte: age.SinceFirstByte.Milliseconds(), SinceLastByte: age.SinceLastByte.Milliseconds(),
 	}
 	if m.ClusterVersion.Permits(rpc.GateClockErrorBound) {
@@ -68,13 +71,19 @@ func (c *Client) makeTiming(m *catalog.Map, w *writeState, coordinator ring.Devi
 	}
 	if m.ClusterVersion.Permits(rpc.GateUnawaitedWrites) {
 		timing.IsUnawaited, timing.ReplacesValue = age.IsUnawaited, w.replacesValue
+		if age.IsUnawaited {
+			timing.EarliestSentAt = bounds.lower.Microseconds()
+			timing.SinceFirstReceipt, timing.SinceLastReceipt = age.SinceFirstReceipt.Microseconds(), age.SinceLastReceipt.Microseconds()
+		}
 	}
 	return timing
 }
 
 func (s *Server) readClock() clockReading {
 	elapsed := s.environment.Runtime.BootNow().Sub(s.clockOrigin)
-	return clockReading{ClockID: max(uint32(s.clockOrigin.UnixNano()), 1), Time: elapsed.Milliseconds()}
+	return clockReading{
+		ClockID: max(uint32(s.clockOrigin.UnixNano()), 1), Time: elapsed.Milliseconds(), Microseconds: (elapsed % time.Millisecond).Microseconds(),
+	}
 }
 
 // getSendTime returns the latest clockReading.Time to which the ages of u.Timing can refer. It includes a delay in the network or in a socket.
@@ -100,8 +109,8 @@ func (c *coordinator) convertArrival(arrival *Arrival, update *queuedUpdate, sin
 	if arrival.Ballot == c.ballot {
 		return arrival.CoordinatorTime
 	}
-	lowestOffset, isKnown := c.server.referenceOffsets.findLowest(since)
-	if !isKnown {
+	lowestOffset, isKnown := c.server.referenceOffsets.findLowest(since - arrival.OffsetAge*1000)
+	if !isKnown || c.server.mayHaveMissedStep(arrival) {
 		return update.receivedAt.Time
 	}
 	return min(arrival.ReferenceTime-min(lowestOffset, update.getReferenceOffset()), update.receivedAt.Time)
@@ -114,8 +123,11 @@ func (c *coordinator) isOvertaken(history *History, update *queuedUpdate) bool {
 	if update.Timing == nil || !update.Timing.MayUndoWrites || history.LatestArrival == nil {
 		return false
 	}
+	if c.precedesUpload(update, history.LatestArrival) {
+		return true
+	}
 	overtakenAfter := update.getEarliestSendTime() - update.Timing.SinceLastByte
-	if !update.Timing.IsUnawaited || !c.isAwaitedReplacement(history.LatestArrival) {
+	if !update.Timing.IsUnawaited || !c.isAwaitedReplacement(history.LatestArrival) || update.followsReceipt(history.LatestArrival) {
 		overtakenAfter += MaxReordering.Milliseconds()
 	}
 	return c.convertArrival(history.LatestArrival, update, overtakenAfter) > overtakenAfter
@@ -135,11 +147,21 @@ func (c *coordinator) recordArrival(history *History, update *queuedUpdate) {
 		Ballot: c.ballot, CoordinatorTime: update.getSendTime() - update.Timing.SinceFirstByte,
 		IsAwaitedReplacement: update.Timing.ReplacesValue && !update.Timing.IsUnawaited,
 	}
-	if history.LatestArrival != nil {
-		if stored := c.convertArrival(history.LatestArrival, update, latest.CoordinatorTime); stored > latest.CoordinatorTime {
-			latest.CoordinatorTime, latest.IsAwaitedReplacement = stored, c.isAwaitedReplacement(history.LatestArrival)
+	latest.ReceivedAt, latest.UploadStartedAt = update.receivedAt.toMicroseconds(), update.computeEarliestTime(update.Timing.SinceFirstReceipt)
+	if previous := history.LatestArrival; previous != nil {
+		if stored := c.convertArrival(previous, update, latest.CoordinatorTime); stored > latest.CoordinatorTime {
+			latest.CoordinatorTime, latest.IsAwaitedReplacement, latest.ReceivedAt = stored, c.isAwaitedReplacement(previous), previous.ReceivedAt
+		}
+		if previous.Ballot == c.ballot {
+			latest.UploadStartedAt = max(latest.UploadStartedAt, previous.UploadStartedAt)
 		}
 	}
+	if !latest.IsAwaitedReplacement {
+		latest.ReceivedAt = 0
+	}
 	latest.ReferenceTime = latest.CoordinatorTime + max(update.getReferenceOffset(), c.server.referenceOffsets.highestRecent.Load())
+	if maps := c.server.environment.Maps; maps.Current().ClusterVersion.Permits(rpc.GateClockErrorBound) {
+		latest.ClusterTime, latest.OffsetAge = maps.ClusterTime().Unix(), c.server.measureOffsetAge()
+	}
 	history.LatestArrival = &latest
 }

@@ -145,6 +145,41 @@ func TestStepOfReferenceTimeDuringRestartHidesNoWrite(t *testing.T) {
 	c.requireCommitCode(abandoned, 1, rpc.CodeOverloaded)
 }
 
+// The isolated nodes have no contact with the controllers from two minutes before a write of node 1, which then fails.
+func TestMissedStepOfReferenceTimeHidesNoWrite(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		isolated []ring.NodeID
+		step     time.Duration
+		expected rpc.Code
+	}{
+		"previous coordinator": {[]ring.NodeID{1}, time.Hour, rpc.CodeOverloaded},
+		"next coordinator":     {[]ring.NodeID{2, 3}, -time.Hour, rpc.CodeOverloaded},
+		"no step":              {[]ring.NodeID{1, 2, 3}, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newScriptedCluster(t, swapMachine{})
+			c.World.RunFor(time.Minute)
+			c.setReferenceOffset(testCase.step)
+			for _, id := range testCase.isolated {
+				source := c.Node(id).Source
+				source.ReferenceOffset, source.StoppedClusterTime = 0, c.World.Now()
+			}
+			// The deadline of a write is a reference time.
+			c.gateway.Source.ReferenceOffset = max(testCase.step, 0)
+			c.World.RunFor(2 * time.Minute)
+			delayed := c.receiveRequest()
+			c.World.RunFor(time.Second)
+			c.requireCommitCode(c.receiveRequest(), 2, 0)
+			if testCase.expected == 0 {
+				delayed = c.receiveRequest()
+				c.World.RunFor(time.Second)
+			}
+			c.Kill(1)
+			c.requireCommitCode(delayed, 1, testCase.expected)
+		})
+	}
+}
+
 func TestStepOfReferenceTimeRefusesNoWriteOfTheSameBallot(t *testing.T) {
 	c := newScriptedCluster(t, swapMachine{})
 	c.setReferenceOffset(time.Hour)
@@ -342,52 +377,6 @@ func TestWritesThatArriveCloseTogetherCommitInAnyOrder(t *testing.T) {
 	c.requireCommitCode(c.receiveRequest(), 2, 0)
 	c.requireCommitCode(earlier, 1, 0)
 	c.requireValue(firstKey, 1)
-}
-
-// unawaitedRequest is a request whose client reads no response.
-type unawaitedRequest struct{ timedRequest }
-
-func (r unawaitedRequest) MeasureAge() register.RequestAge {
-	age := r.timedRequest.MeasureAge()
-	age.IsUnawaited = true
-	return age
-}
-
-func TestUnawaitedWriteUndoesNoAwaitedReplacement(t *testing.T) {
-	commit := func(c *scriptedCluster, request register.TimedRequest, value uint64, replacesValue bool) error {
-		return c.runTask(c.gateway, func() error {
-			write, err := c.gateway.Records.Begin(firstKey, blob.Buffered)
-			if err == nil {
-				_, err = c.gateway.Records.Commit(write, register.Change{
-					Command: operation{value: value}.encode(), Authorizer: registertest.Authorizer{}, Request: request, MayUndoWrites: true,
-					ReplacesValue: replacesValue,
-				})
-			}
-			return err
-		})
-	}
-	for _, laterKind := range []string{"replacement", "edit", "unawaited replacement"} {
-		t.Run(laterKind, func(t *testing.T) {
-			c := newScriptedCluster(t, swapMachine{})
-			earlier := unawaitedRequest{c.receiveRequest()}
-			c.World.RunFor(10 * time.Millisecond)
-			var later register.TimedRequest = c.receiveRequest()
-			if laterKind == "unawaited replacement" {
-				later = unawaitedRequest{c.receiveRequest()}
-			}
-			c.requireNoError(commit(c, later, 2, laterKind != "edit"))
-			switch err := commit(c, earlier, 1, true); laterKind {
-			case "replacement":
-				c.requireCode(err, rpc.CodeOverloaded)
-			case "edit":
-				c.requireNoError(err)
-			default:
-				testutil.ExpectFailure(t, "of two unawaited writes at different gateways, the earlier can replace the later", err == nil)
-			}
-			c.World.RunFor(50 * time.Millisecond)
-			c.requireNoError(commit(c, unawaitedRequest{c.receiveRequest()}, 3, true))
-		})
-	}
 }
 
 // In these seeds a paused gateway has a poor reading of the clock, so its prompt overwrite is deferred. An older one then arrives.

@@ -38,6 +38,17 @@ func (s *Server) sampleReferenceOffset() {
 	s.referenceOffsets.addSample(now, s.environment.Maps.ReferenceTime().UnixMilli()-now)
 }
 
+// measureOffsetAge returns the Arrival.OffsetAge of this node, in seconds.
+func (s *Server) measureOffsetAge() int64 {
+	maps := s.environment.Maps
+	return max(maps.ProjectedClusterTime().Sub(maps.ClusterTime()).Milliseconds()-offsetPropagationTime, 0) / 1000
+}
+
+// mayHaveMissedStep reports whether the coordinator of arrival may have used an offset that this node has not received.
+func (s *Server) mayHaveMissedStep(arrival *Arrival) bool {
+	return arrival.ClusterTime > s.environment.Maps.ClusterTime().Unix() && s.measureOffsetAge() > 0
+}
+
 func (o *referenceOffsets) addSample(now, offset int64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()

@@ -62,6 +62,8 @@ type writeState struct {
 	mayUndoWrites bool
 	isOverwrite   bool
 	replacesValue bool
+	// overtakenCount counts the attempts with statusOvertaken.
+	overtakenCount int
 }
 
 // Commit implements Records.
@@ -127,6 +129,8 @@ func (c *Client) runAttempts(w *writeState, change Change) ([]byte, error) {
 		case reply.Status == statusMissingCopies:
 			w.copies.Receipts = nil
 			err = rpc.Errorf(rpc.CodeConflict, "the copies of a blob do not meet the write rule")
+		case reply.Status == statusOvertaken && w.retriesOvertaken():
+			continue
 		case reply.Status == statusOvertaken:
 			return nil, errOvertaken
 		case reply.Status == statusUnlisted:
@@ -151,7 +155,7 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 		return nil, err
 	}
 	observed, err := c.observe(m, placement, w.observation, deadline)
-	if err == nil && w.request != nil && c.needsClockReading(observed.Ballot.Device) {
+	if err == nil && w.request != nil && (c.needsClockReading(observed.Ballot.Device) || w.needsExactClock()) {
 		observed, err = c.observePrimaries(m, placement, w.observation, deadline)
 	}
 	if err != nil {

@@ -31,11 +31,23 @@ var (
 
 // MeasureAge implements register.TimedRequest.
 func (a *authorizer) MeasureAge() (age register.RequestAge) {
-	age.SinceFirstByte, age.SinceLastByte = a.requester.request.exchange.MeasureAge()
-	age.IsUnawaited = a.requester.request.exchange.IsResponseOptional
-	if age.IsUnawaited {
-		age.SinceLastByte += http1.ArrivalResolution
+	request := a.requester.request
+	age.SinceFirstByte, age.SinceLastByte = request.exchange.MeasureAge()
+	age.IsUnawaited = request.exchange.IsResponseOptional
+	if !age.IsUnawaited {
+		return age
 	}
+	age.SinceFirstReceipt, age.SinceLastReceipt = request.exchange.MeasureReceipts()
+	if request.Method != "PUT" || request.operation.subresource != "" {
+		age.SinceFirstReceipt = 0
+	}
+	if request.predecessor != nil {
+		// The coordinator would otherwise take the request for an overtaken one.
+		maxAge := request.predecessor.MeasureAge()
+		age.SinceLastByte, age.SinceLastReceipt = min(age.SinceLastByte, maxAge), min(age.SinceLastReceipt, maxAge)
+		age.SinceFirstReceipt = min(age.SinceFirstReceipt, maxAge)
+	}
+	age.SinceLastByte += http1.ArrivalResolution
 	return age
 }
 

@@ -27,7 +27,9 @@ type request struct {
 	operation       *operation
 	// unawaitedKey is set while the request holds its commitMutex.
 	unawaitedKey *unawaitedKey
-	pacer        ratelimit.Pacer
+	// predecessor is nil unless the gateway has ordered the request after that unawaited write, which may have been received later.
+	predecessor *http1.Arrival
+	pacer       ratelimit.Pacer
 	// proxyAddress is the peer of the connection if applyForwardedHeaders has replaced exchange.RemoteAddress.
 	proxyAddress string
 	// document is the verified body of an operation that does not stream it.

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"strings"
@@ -19,6 +20,9 @@ func (ranges addressRanges) containsAddress(address netip.Addr) bool {
 func (r *request) applyForwardedHeaders(trustedProxies addressRanges) error {
 	if len(trustedProxies) == 0 {
 		return nil
+	}
+	if e := r.exchange; e.ProxiedClient != nil && trustedProxies.containsAddress(parseIPAddress(e.RemoteAddress)) {
+		e.RemoteAddress, e.IsSecure, e.ProxiedClient = e.ProxiedClient.Address, *cmp.Or(e.ProxiedClient.IsSecure, &e.IsSecure), nil
 	}
 	client := parseIPAddress(r.exchange.RemoteAddress)
 	if !trustedProxies.containsAddress(client) {
@@ -50,7 +54,8 @@ func (r *request) isAddressUnknown(trustedProxies addressRanges) bool {
 		hops := r.splitListHeader(forwardedForHeader)
 		return slices.ContainsFunc(hops[1:], func(hop string) bool { return !trustedProxies.containsAddress(parseIPAddress(hop)) })
 	}
-	return r.Headers.Has(forwardedForHeader) || r.Headers.Has("forwarded") || r.Headers.Has("x-real-ip")
+	// applyForwardedHeaders clears the ProxiedClient of a trusted peer.
+	return r.exchange.ProxiedClient != nil || r.Headers.Has(forwardedForHeader) || r.Headers.Has("forwarded") || r.Headers.Has("x-real-ip")
 }
 
 // splitListHeader returns the comma-separated elements of all headers called name, in order.

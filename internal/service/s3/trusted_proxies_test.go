@@ -45,6 +45,27 @@ func TestForwardedHeaders(t *testing.T) {
 	}
 }
 
+func TestOnlyTrustedPeerNamesItsProxiedClient(t *testing.T) {
+	trustedProxies := addressRanges{netip.MustParsePrefix("10.0.0.0/8")}
+	// expected holds RemoteAddress, IsSecure and whether the address is unknown.
+	for _, testCase := range []struct {
+		peer     string
+		headers  sigv4.Fields
+		expected string
+	}{
+		{"10.0.0.1:9", nil, "192.0.2.1:80 true false"},
+		{"10.0.0.1:9", sigv4.Fields{{Name: forwardedForHeader, Value: "192.0.2.9"}}, "192.0.2.1:80 true true"},
+		{"192.0.2.2:9", nil, "192.0.2.2:9 false true"},
+	} {
+		client := &http1.ProxiedClient{Address: "192.0.2.1:80", IsSecure: new(true)}
+		r := request{exchange: &http1.Exchange{RemoteAddress: testCase.peer, ProxiedClient: client}}
+		r.Headers = testCase.headers
+		checkEqual(t, "error", r.applyForwardedHeaders(trustedProxies), nil)
+		actual := fmt.Sprintf("%s %t %t", r.exchange.RemoteAddress, r.exchange.IsSecure, r.isAddressUnknown(trustedProxies))
+		checkEqual(t, fmt.Sprintf("result for peer=%s headers=%v", testCase.peer, testCase.headers), actual, testCase.expected)
+	}
+}
+
 func testTrustedProxies(f *fixture) {
 	forwarded := []string{forwardedForHeader + ": 192.0.2.1", forwardedProtoHeader + ": https"}
 	withCustomerKey := slices.Concat(forwarded, targetKeyHeaders.formatKey(strings.Repeat("a", 32)))

@@ -28,6 +28,8 @@ type unawaitedKey struct {
 	latestUpload, latestDeletion http1.Arrival
 	// isUploadRepeated means that the connection of latestUpload had uploaded the key before.
 	isUploadRepeated bool
+	// committed is the last request to have started its commit. commitMutex guards it.
+	committed http1.Arrival
 }
 
 func (k *unawaitedKey) recordArrival(arrival http1.Arrival, isDeletion bool) {
@@ -78,6 +80,10 @@ func (a *authorizer) acquireUnawaitedKey() error {
 		request.releaseUnawaitedKey()
 		return errSuperseded
 	}
+	if previous := key.committed; previous.Precedes(arrival) || request.Method == "DELETE" && previous.WasQueuedDuring(arrival) {
+		request.predecessor = &previous
+	}
+	key.committed = arrival
 	return nil
 }
 

@@ -105,7 +105,7 @@ func testLaggingFFmpegDelete(f *fixture) {
 	f.waitUntilStored("second")
 	resumeDeletions()
 	f.waitUntilStored("end-of-deletions")
-	testutil.ExpectFailure(f.T, "an upload from ffmpeg's send buffer overtakes its DELETE", f.send("HEAD", "/second", "").status == 200)
+	f.send("GET", "/second", "").expect("404 NoSuchKey")
 }
 
 // The upload is received after its DELETE, and reaches its commit before it.

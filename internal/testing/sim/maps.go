@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,6 +41,8 @@ type Source struct {
 	OnChange func(previous, next *catalog.Map)
 	// ReferenceOffset is the error of ReferenceTime.
 	ReferenceOffset time.Duration
+	// StoppedClusterTime, unless it is zero, is the last cluster time that the process has received.
+	StoppedClusterTime time.Time
 	// KeepsCatalogLease means that the changes which the Source lacks have not returned yet.
 	KeepsCatalogLease bool
 	// LacksCatalogLease means that the lease has lapsed although the Source is current.
@@ -91,10 +94,12 @@ func (s *Source) HoldsCatalogLease() bool {
 func (s *Source) IsConnected() bool { return !s.IsDisconnected }
 
 // ClusterTime implements catalog.Source.
-func (s *Source) ClusterTime() time.Time { return s.publisher.world.Now() }
+func (s *Source) ClusterTime() time.Time {
+	return cmp.Or(s.StoppedClusterTime, s.publisher.world.Now())
+}
 
 // ProjectedClusterTime implements catalog.Source.
-func (s *Source) ProjectedClusterTime() time.Time { return s.ClusterTime() }
+func (s *Source) ProjectedClusterTime() time.Time { return s.publisher.world.Now() }
 
 // ReferenceTime implements catalog.Source.
 func (s *Source) ReferenceTime() time.Time { return s.publisher.world.Now().Add(s.ReferenceOffset) }

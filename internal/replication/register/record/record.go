@@ -92,6 +92,12 @@ type Arrival struct {
 	ReferenceTime int64
 	// IsAwaitedReplacement means that the write has put or deleted a value, and that its client awaits the response.
 	IsAwaitedReplacement bool
+	// These times are in microseconds on the clock of CoordinatorTime, or 0. The coordinator received an awaited replacement at
+	// ReceivedAt. UploadStartedAt is a lower bound of the first byte of the latest unawaited upload under Ballot.
+	ReceivedAt, UploadStartedAt int64
+	// ClusterTime, in Unix seconds, is the last that the coordinator had received. OffsetAge is the number of seconds beyond a minute
+	// for which it had received no later one, and so may have missed a step of ReferenceTime. Both are 0 before rpc.GateClockErrorBound.
+	ClusterTime, OffsetAge int64
 }
 
 // AppliedWrite records that a write took effect.

@@ -104,8 +104,8 @@ func (z *AppliedWrite) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Arrival) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Ballot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ballot")
@@ -114,6 +114,10 @@ func (z *Arrival) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.CoordinatorTime)
 	o = msgp.AppendInt64(o, z.ReferenceTime)
 	o = msgp.AppendBool(o, z.IsAwaitedReplacement)
+	o = msgp.AppendInt64(o, z.ReceivedAt)
+	o = msgp.AppendInt64(o, z.UploadStartedAt)
+	o = msgp.AppendInt64(o, z.ClusterTime)
+	o = msgp.AppendInt64(o, z.OffsetAge)
 	return
 }
 
@@ -158,6 +162,38 @@ func (z *Arrival) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReceivedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReceivedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UploadStartedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UploadStartedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ClusterTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OffsetAge, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OffsetAge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -172,7 +208,7 @@ func (z *Arrival) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Arrival) Msgsize() (s int) {
-	s = 1 + z.Ballot.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	s = 1 + z.Ballot.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

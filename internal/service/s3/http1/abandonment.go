@@ -77,7 +77,7 @@ func (e *Exchange) recordStart() {
 	c := e.connection
 	e.latestPausedDuration = c.server.measurePauses()
 	now, waitDuration := time.Now(), readPeerState(c.socket.credit.raw).inputIdleDuration
-	e.headReceivedAt = now.Add(-waitDuration)
+	e.headReceivedAt, e.headTimestamp = now.Add(-waitDuration), c.socket.timestamp
 	c.socket.clock.arrivedAt = sched.Earliest(c.socket.clock.arrivedAt, e.headReceivedAt)
 	age := c.progress.computeRequestAge(waitDuration, now, e.latestPausedDuration)
 	e.initialPausedDuration = e.latestPausedDuration - age - c.measureSuspensions()

@@ -28,6 +28,8 @@ type Exchange struct {
 	ContentLength int64
 	RemoteAddress string
 	IsSecure      bool
+	// ProxiedClient is nil unless the connection has begun with a header of the PROXY protocol. Any peer can send one.
+	ProxiedClient *ProxiedClient
 
 	connection *connection
 	isHTTP10   bool
@@ -48,6 +50,8 @@ type Exchange struct {
 	IsResponseOptional bool
 	// headReceivedAt is the kernel's last receipt of data before the handler of a write started.
 	headReceivedAt time.Time
+	// headTimestamp is the socket.timestamp at that start.
+	headTimestamp int64
 }
 
 // protocolError refuses a request before it reaches the handler.

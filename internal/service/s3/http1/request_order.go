@@ -11,6 +11,8 @@ const maxUploadOverlap = time.Second
 // Arrival orders the writes that one Server has received.
 type Arrival struct {
 	startedAt, completedAt time.Time
+	// receivedAt is the exact receipt of the last byte or, if that is unknown, completedAt.
+	receivedAt time.Time
 	// connectionNumber ascends in the order in which the connections were established.
 	connectionNumber uint64
 	isFirstRequest   bool
@@ -23,12 +25,20 @@ type Arrival struct {
 // DescribeArrival is called after the whole request has been read, and not concurrently with Read.
 func (e *Exchange) DescribeArrival() Arrival {
 	c := e.connection
-	return Arrival{
+	arrival := Arrival{
 		startedAt: e.headReceivedAt, completedAt: c.socket.readReceiptTime(), connectionNumber: c.number, isFirstRequest: !c.isReused,
 		isPersistent: e.mayWithholdResponse(), mayBePipelined: c.withheld.isPipelining || !c.isReused,
 		arrivedAt: c.socket.clock.arrivedAt, resumedAt: c.socket.clock.resumedAt,
 	}
+	arrival.receivedAt = arrival.completedAt
+	if _, age := e.MeasureReceipts(); age > 0 {
+		arrival.receivedAt = time.Now().Add(-age)
+	}
+	return arrival
 }
+
+// MeasureAge returns the duration since the last receipt of a.
+func (a Arrival) MeasureAge() time.Duration { return time.Since(a.receivedAt) }
 
 // SharesConnection reports whether a and other arrived on one connection.
 func (a Arrival) SharesConnection(other Arrival) bool {

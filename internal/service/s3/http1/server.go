@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -59,6 +60,9 @@ type Server struct {
 // Serve accepts TCP connections from listener, and closes it. It returns nil after RefuseConnections, Shutdown or Close.
 func (s *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
+	if err := enableTimestamps(listener); err != nil {
+		return fmt.Errorf("enable the timestamps of packets: %w", err)
+	}
 	s.mutex.Lock()
 	s.listeners = append(s.listeners, listener)
 	s.mutex.Unlock()
@@ -149,6 +153,7 @@ type connection struct {
 	stream        net.Conn
 	reader        *bufio.Reader
 	remoteAddress string
+	proxiedClient *ProxiedClient
 	number        uint64
 	// isReused is set after the first request.
 	isReused bool
@@ -192,9 +197,12 @@ func (c *connection) run() {
 		defer s.mutex.Unlock()
 		delete(s.connections, c)
 	}()
-	c.reader = bufio.NewReaderSize(c.stream, readBufferSize)
 	// The connection may have waited in the accept queue.
 	c.socket.clock.restartAt(c.socket.readReceiptTime())
+	if err := c.openReader(); err != nil {
+		s.Logger.Debug("http: connection ended before its first request", "remote_address", c.remoteAddress, "error", err)
+		return
+	}
 	var idleSince time.Time
 	for timeout := s.StallTimeout; c.waitForRequest(timeout); timeout = idleTimeout {
 		startedAt := time.Now()
@@ -234,6 +242,7 @@ func (c *connection) waitForRequest(timeout time.Duration) bool {
 func (c *connection) serveRequest() bool {
 	e := &c.exchange
 	*e = Exchange{connection: c, Headers: e.Headers[:0], RemoteAddress: c.remoteAddress, IsSecure: c.server.TLSConfig != nil}
+	e.ProxiedClient = c.proxiedClient
 	c.socket.limitReads(c.server.StallTimeout, false)
 	if err := e.readRequest(c.reader); err != nil {
 		if refusal, isRefusal := errors.AsType[*protocolError](err); isRefusal {

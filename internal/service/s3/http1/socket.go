@@ -27,6 +27,10 @@ type socket struct {
 	input, output direction
 	credit        deliveryCredit
 	clock         inputClock
+	// timestamp is the receipt of the input that was last read, in Unix nanoseconds, or 0.
+	timestamp int64
+	// unreadInput precedes the input that the kernel holds.
+	unreadInput []byte
 	// batch, if not nil, collects the writes.
 	batch *buffer.Buffer
 	// writtenBytes counts the output, and acceptedBytes is its value after the last Write that succeeded.
@@ -77,13 +81,13 @@ func newSocket(accepted net.Conn, stallTimeout time.Duration) (*socket, error) {
 	}
 	s := &socket{
 		TCPConn: tcp,
-		input:   direction{transfer: rawio.Read, poll: raw.Read, setDeadline: tcp.SetReadDeadline},
+		input:   direction{poll: raw.Read, setDeadline: tcp.SetReadDeadline},
 		output: direction{
 			transfer: rawio.Write, poll: raw.Write, setDeadline: tcp.SetWriteDeadline, budget: stallTimeout, renewal: stallTimeout,
 		},
 	}
 	s.input.attempt, s.output.attempt = s.input.attemptTransfer, s.output.attemptTransfer
-	s.input.onAttempt = s.sampleInput
+	s.input.transfer, s.input.onAttempt = s.readWithTimestamp, s.sampleInput
 	s.credit.raw, s.output.mayExtend = raw, s.credit.spendCredit
 	return s, nil
 }
@@ -97,6 +101,11 @@ func (s *socket) limitReads(timeout time.Duration, isRenewed bool) {
 }
 
 func (s *socket) Read(destination []byte) (int, error) {
+	if len(s.unreadInput) > 0 {
+		byteCount := copy(destination, s.unreadInput)
+		s.unreadInput = s.unreadInput[byteCount:]
+		return byteCount, nil
+	}
 	byteCount, err := s.input.transferOnce(destination)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		byteCount, err = s.readWithoutWaiting(destination)
