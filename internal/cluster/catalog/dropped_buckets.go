@@ -1,7 +1,12 @@
 package catalog
 
+import (
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/transport/rpc"
+)
+
 // IsBucketDropped reports whether id belongs to no bucket of m and to no later creation, although a history that a restore of the
-// controllers has discarded may have issued it. The records of such a bucket are kept and replicated, but nothing serves them
+// controllers has discarded may have issued it. The records and copies of such a bucket are kept and repaired, but nothing serves them
 // until an administrator recovers it.
 func (m *Map) IsBucketDropped(id BucketID) bool {
 	if id == 0 || m.FindBucket(id) != nil {
@@ -19,4 +24,37 @@ func (m *Map) CheckStoredKey(route Route, key Key, access Access) error {
 		return nil
 	}
 	return err
+}
+
+// IsBucketUnrepaired reports whether id is dropped, and nodes may still refuse the requests for its copies.
+func (m *Map) IsBucketUnrepaired(id BucketID) bool {
+	return !m.ClusterVersion.Permits(rpc.GateBucketRecovery) && m.IsBucketDropped(id)
+}
+
+// DroppedBucketSource is a Source whose Maps locate the keys of every dropped bucket in the ring of Policy. Only the partition that
+// holds a record shows that policy.
+type DroppedBucketSource struct {
+	Source
+	Policy ring.Policy
+}
+
+// Current implements Source.
+func (s *DroppedBucketSource) Current() *Map {
+	m := *s.Source.Current()
+	m.droppedPolicy = &s.Policy
+	return &m
+}
+
+// FindStoredBucket is FindKeyBucket that also returns an entry without a name or tenant for a dropped bucket whose policy is known.
+// Only a hot bucket has anchors.
+func (m *Map) FindStoredBucket(key Key) *Bucket {
+	switch bucket := m.FindKeyBucket(key); {
+	case bucket != nil || !m.IsBucketDropped(key.Bucket()):
+		return bucket
+	case key[0] == anchorTag:
+		return &Bucket{ID: key.Bucket(), Policy: ring.Hot}
+	case m.droppedPolicy != nil && m.HasRing(*m.droppedPolicy):
+		return &Bucket{ID: key.Bucket(), Policy: *m.droppedPolicy}
+	}
+	return nil
 }

@@ -69,6 +69,8 @@ type Map struct {
 	latestTenantRevision Revision
 	// latestRebuildOrders indexes RebuildOrders.
 	latestRebuildOrders map[ring.PartitionID]*RebuildOrder
+	// droppedPolicy is nil unless the Map is a result of DroppedBucketSource.Current.
+	droppedPolicy *ring.Policy
 }
 
 // HasRing reports whether policy is valid and has a ring.
@@ -98,7 +100,7 @@ func (m *Map) Locate(key Key) (ring.Placement, error) {
 	if key.Kind() == KindInvalid {
 		return ring.Placement{}, rpc.Errorf(rpc.CodeInvalid, "malformed key=%v", key)
 	}
-	bucket := m.FindKeyBucket(key)
+	bucket := m.FindStoredBucket(key)
 	if bucket == nil {
 		return ring.Placement{}, rpc.Errorf(rpc.CodeInvalid, "bucket_id=%d does not exist", key.Bucket())
 	}

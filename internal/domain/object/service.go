@@ -137,7 +137,7 @@ func (s *Service) openKey(key catalog.Key) (objectRequest, error) {
 }
 
 func (s *Service) makeObjectRequest(key catalog.Key, authorizer register.Authorizer) (objectRequest, error) {
-	bucket := s.maps.Current().FindBucket(key.Bucket())
+	bucket := s.maps.Current().FindStoredBucket(key)
 	if bucket == nil {
 		return objectRequest{}, machine.NewError(CodeNoSuchBucket, "bucket_id=%d does not exist", key.Bucket())
 	}

@@ -69,13 +69,16 @@ type Inspector struct {
 	followsAnchors bool
 	// splitsObjects is set by WithPartialObjects.
 	splitsObjects bool
+	// droppedObjects reads the dropped buckets of each policy. policy is that of the partition under inspection.
+	droppedObjects [ring.PolicyCount]func() *object.Service
+	policy         ring.Policy
 }
 
 // NewInspector returns an Inspector that starts no task while it is idle.
 func NewInspector(environment catalog.Environment, records *register.Client, blobs *blob.Client, objects *object.Service) *Inspector {
 	return &Inspector{
 		environment: environment, records: records, blobs: blobs, objects: objects,
-		repairMemory: sched.NewSemaphore(environment.Runtime, baseRepairMemory),
+		repairMemory: sched.NewSemaphore(environment.Runtime, baseRepairMemory), droppedObjects: makeDroppedObjects(environment),
 	}
 }
 
@@ -100,7 +103,7 @@ func (i *Inspector) WithAnchoredBlobs() *Inspector {
 	return &following
 }
 
-// InspectKeys passes the objects that own keys to visit, in batches. It ignores index keys. The objects of dropped buckets are absent.
+// InspectKeys passes the objects that own keys to visit, in batches. It ignores index keys. The objects of unrepaired buckets are absent.
 func (i *Inspector) InspectKeys(placement ring.Placement, keys []catalog.Key, depth Depth, visit func([]Object)) error {
 	var owners []catalog.Key
 	var dropped []Object
@@ -108,7 +111,7 @@ func (i *Inspector) InspectKeys(placement ring.Placement, keys []catalog.Key, de
 	for _, key := range keys {
 		switch {
 		case !key.ReferencesBlobs():
-		case m.IsBucketDropped(key.Bucket()):
+		case m.IsBucketUnrepaired(key.Bucket()):
 			dropped = append(dropped, Object{Key: key.Owner()})
 		default:
 			owners = append(owners, key.Owner())
@@ -159,11 +162,13 @@ func (i *Inspector) selectLiveObjects(entries []register.Entry) []register.Entry
 	m := i.environment.Maps.Current()
 	return slices.DeleteFunc(entries, func(entry register.Entry) bool {
 		isOmitted := !entry.Key.OwnsBlobs() || i.followsAnchors && entry.Key.Kind() == catalog.KindAnchor
-		return isOmitted || !entry.Record.IsLive() && !entry.IsUndecided || m.IsBucketDropped(entry.Key.Bucket())
+		return isOmitted || !entry.Record.IsLive() && !entry.IsUndecided || m.IsBucketUnrepaired(entry.Key.Bucket())
 	})
 }
 
 func (i *Inspector) inspectEntries(placement ring.Placement, entries []register.Entry, depth Depth, visit func([]Object)) error {
+	i = new(*i)
+	i.policy = placement.Partition.Policy()
 	for len(entries) > 0 {
 		objects, err := i.inspectPrefix(placement, entries, depth, visit, maxReinspectionCount)
 		if err != nil {
@@ -234,9 +239,9 @@ func (i *Inspector) listReferences(entry register.Entry, cache *object.Reference
 		return object.References{}, rpc.Errorf(rpc.CodeUnavailable, "the record of key=%v waits for a silent voter", entry.Key)
 	}
 	if entry.Key.Kind() == catalog.KindAnchor && mayLackAnchors(i.environment.Maps.Current()) {
-		return i.objects.ListRetainedBlobs(entry.Key, entry.Record, cache)
+		return i.selectObjects(entry.Key).ListRetainedBlobs(entry.Key, entry.Record, cache)
 	}
-	return i.objects.ListReferences(entry.Key, entry.Record)
+	return i.selectObjects(entry.Key).ListReferences(entry.Key, entry.Record)
 }
 
 // listPrefix returns the objects of the first entries, at least one, and the references for their Blobs.

@@ -205,8 +205,8 @@ func (s *Server) requireRedundancy(objects []Object) error {
 	copyCount, repairErr := s.inspector.RepairObjects(objects, true, s.pacer)
 	m := s.environment.Maps.Current()
 	if copyCount > 0 {
-		placement, _ := m.Locate(objects[0].Key)
-		s.addedCopyCounts[placement.Partition.Policy()].Add(int64(copyCount))
+		repaired := slices.IndexFunc(objects, func(inspected Object) bool { return len(inspected.Blobs) > 0 })
+		s.addedCopyCounts[objects[repaired].Blobs[0].Placement.Partition.Policy()].Add(int64(copyCount))
 	}
 	for _, inspected := range objects {
 		if health := inspected.ComputeHealth(m); health > Misplaced {

@@ -19,7 +19,7 @@ type ObjectVersion struct {
 // ListVersions divides the blobs of inspected among its versions. It omits delete markers, the trash and open uploads.
 func (i *Inspector) ListVersions(inspected *Object) (versions []ObjectVersion) {
 	m := i.environment.Maps.Current()
-	if bucket := m.FindBucket(inspected.Key.Bucket()); bucket != nil && bucket.IsFinished() {
+	if bucket := m.FindBucket(inspected.Key.Bucket()); bucket == nil || bucket.IsFinished() {
 		return nil
 	}
 	statuses := make(map[blob.ID]*blob.Status, len(inspected.Blobs))

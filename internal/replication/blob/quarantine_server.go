@@ -24,7 +24,7 @@ func (s *Server) handleListCorruption(rpc.Peer, *rpc.Empty) (*corruptionReply, e
 		owners = append(owners, device.listCorruptOwners(maxCorruptOwnerCount/len(affected))...)
 	}
 	m := s.environment.Maps.Current()
-	owners = slices.DeleteFunc(owners, func(corrupt CorruptOwner) bool { return m.IsBucketDropped(corrupt.Owner.Bucket()) })
+	owners = slices.DeleteFunc(owners, func(corrupt CorruptOwner) bool { return m.IsBucketUnrepaired(corrupt.Owner.Bucket()) })
 	return &corruptionReply{slices.Compact(owners)}, nil
 }
 

@@ -67,7 +67,7 @@ func checkOwner(m *catalog.Map, route catalog.Route, owner catalog.Key) error {
 	if err := checkOwnerKind(owner); err != nil {
 		return err
 	}
-	return m.CheckKey(route, owner, catalog.Access{})
+	return m.CheckStoredKey(route, owner, catalog.Access{})
 }
 
 func (s *Server) findOwnerDevice(caller rpc.Peer, route catalog.Route, owner catalog.Key, isUnlisted bool) (*Device, error) {

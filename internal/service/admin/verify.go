@@ -354,7 +354,8 @@ func (v *verifier) recordObject(ctx context.Context, partition ring.PartitionID,
 func (v *verifier) addObject(m *catalog.Map, partition ring.PartitionID, inspected *repair.Object, health repair.Health) {
 	// A record that does not decode is unavailable.
 	summary, _ := object.Summarize(inspected.Record.State)
-	if summary.Current != nil {
+	bucket := m.FindBucket(inspected.Key.Bucket())
+	if summary.Current != nil && bucket != nil {
 		v.Result.ObjectCount++
 	}
 	for _, device := range listSilentDevices(m, inspected) {
@@ -382,7 +383,8 @@ func (v *verifier) addObject(m *catalog.Map, partition ring.PartitionID, inspect
 		}
 	}
 	if health >= repair.Degraded {
-		v.addImpaired(ImpairedObject{Bucket: m.FindBucket(inspected.Key.Bucket()).Name, Key: inspected.Key.Name(), Health: health})
+		name := cmp.Or(bucket, &catalog.Bucket{Name: fmt.Sprintf("(dropped bucket %d)", inspected.Key.Bucket())}).Name
+		v.addImpaired(ImpairedObject{Bucket: name, Key: inspected.Key.Name(), Health: health})
 	}
 }
 

@@ -10,8 +10,10 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/repair"
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
+// Until rpc.GateBucketRecovery nothing repairs those copies.
 func TestCorruptCopiesOfDroppedBucketAreNotCounted(t *testing.T) {
 	c := newTestCluster(t, 1, ring.Hot)
 	c.putObjects(1)
@@ -23,6 +25,7 @@ func TestCorruptCopiesOfDroppedBucketAreNotCounted(t *testing.T) {
 
 	restored := c.Map().Snapshot()
 	restored.Revision, restored.Buckets, restored.LastDroppedBucket = restored.Revision+1, nil, uint64(catalogtest.HotBucket)
+	restored.ClusterVersion = uint8(rpc.ClusterVersion4)
 	c.Publisher.Publish(testutil.MustSucceed(catalog.NewMapFromSnapshot(restored)))
 	c.waitForStatistics(controlapi.Statistics{})
 	counts := c.countDaemonRequests()
