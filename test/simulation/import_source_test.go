@@ -25,7 +25,9 @@ var errSourceUnavailable = errors.New("the source is unavailable")
 
 // importSource is a versioned bucket of another store. It deletes nothing.
 type importSource struct {
-	world *sim.World
+	// clockOffset is the time by which the clock of the source is ahead.
+	clockOffset time.Duration
+	world       *sim.World
 	// histories has the versions of each key, oldest first.
 	histories    map[string][]object.SourceVersion
 	partsByID    map[object.VersionID][][]byte
@@ -119,6 +121,11 @@ func (s sourceClient) ListVersions(prefix string, marker importer.Marker) (page 
 		page = importer.Page{Entries: page.Entries[:sourcePageSize], Next: importer.Marker{Name: last.Name, Token: string(last.Version.ID)}}
 	}
 	return page, s.sendRequest()
+}
+
+func (s sourceClient) ReadClock() (object.ClockReading, error) {
+	now := s.world.Now().Add(s.clockOffset).Truncate(time.Second).UnixMilli()
+	return object.ClockReading{VersionTime: now, ClusterTime: now, ReferenceTime: now, IsTruncated: true}, nil
 }
 
 func (s sourceClient) ReadMetadata(string, object.SourceVersion) (*object.SourceContents, error) {

@@ -116,6 +116,13 @@ func (s siteClient) ListVersions(prefix string, marker importer.Marker) (page im
 	return page, s.crossNetwork(nil)
 }
 
+// ReadClock omits the gaps, which the two sites share.
+func (s siteClient) ReadClock() (object.ClockReading, error) {
+	reading := s.objects.ReadClock()
+	reading.Gaps = nil
+	return reading, nil
+}
+
 func (s siteClient) ReadMetadata(name string, version object.SourceVersion) (*object.SourceContents, error) {
 	contents, _, err := s.OpenVersion(name, version)
 	if hook := s.afterMetadataRead; hook != nil {

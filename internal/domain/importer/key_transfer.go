@@ -160,6 +160,9 @@ func (t *keyTransfer) importVersion(index int) error {
 	if object.GetCode(err) == object.CodeImportDeleted && t.bucket.Import.IsReplica() {
 		return t.classifyDeletedVersion(version, err)
 	}
+	if object.GetCode(err) == object.CodeImportDeleted && version.ID == object.NullVersion {
+		return t.confirmNullDeletion(version, err)
+	}
 	return err
 }
 
@@ -179,6 +182,9 @@ func (t *keyTransfer) copyVersion(index int, isDryRun bool) error {
 	pending, err := t.planVersion(index)
 	if err != nil || isDryRun {
 		return cmp.Or(err, errMissing)
+	}
+	if err := t.adjustAge(&pending, version); err != nil {
+		return err
 	}
 	counts := Counts{Imported: 1}
 	var contents *object.SourceContents

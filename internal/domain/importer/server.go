@@ -81,7 +81,8 @@ type driverID struct {
 
 type openedSource struct {
 	Source
-	run catalog.Revision
+	run   catalog.Revision
+	clock *sourceClock
 }
 
 // NewServer adds the handlers to mux. The caller calls Supervise periodically, and must Close the result.
@@ -112,20 +113,21 @@ func (s *Server) findRunningBucket(id catalog.BucketID, run catalog.Revision) *c
 }
 
 // getSource shares the connections of a run.
-func (s *Server) getSource(bucket *catalog.Bucket) (Source, error) {
+func (s *Server) getSource(bucket *catalog.Bucket) (openedSource, error) {
 	s.mutex.Lock()
 	opened := s.sources[bucket.ID]
 	s.mutex.Unlock()
 	if opened.run == bucket.Import.Run {
-		return opened.Source, nil
+		return opened, nil
 	}
 	source, err := s.OpenSource(bucket.Import)
+	opened = openedSource{source, bucket.Import.Run, &sourceClock{lock: sched.NewSemaphore(s.environment.Runtime, 1)}}
 	if err == nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.sources[bucket.ID] = openedSource{source, bucket.Import.Run}
+		s.sources[bucket.ID] = opened
 	}
-	return source, err
+	return opened, err
 }
 
 // FetchProgress returns the progress of the current run of the import of bucket. The request also starts its driver.

@@ -41,6 +41,8 @@ type Source interface {
 	ReadMetadata(name string, version object.SourceVersion) (*object.SourceContents, error)
 	// OpenVersion returns its whole contents. The caller calls release when it has read them.
 	OpenVersion(name string, version object.SourceVersion) (contents *object.SourceContents, release func(), err error)
+	// ReadClock returns the current time of the store.
+	ReadClock() (object.ClockReading, error)
 }
 
 // SourceOpener returns the Source of an open import.

@@ -28,7 +28,7 @@ const (
 type worker struct {
 	*Server
 	bucket *catalog.Bucket
-	source Source
+	source openedSource
 	// sender is nil unless the worker executes a message of the other site.
 	sender register.Authorizer
 	done   sched.Event

@@ -32,6 +32,8 @@ type SourceContents struct {
 	LockTime time.Time
 	// HasConfirmedTags means that the store is the other site of a link, and that this site has received each change of the tags there.
 	HasConfirmedTags bool
+	// AgeOffset is the Info.AgeOffset of a version that the store has imported itself.
+	AgeOffset uint32
 	// Checksum is zero if the store has none.
 	Checksum checksum.Value
 	// PartSizes is nil for a version that is stored as one blob. Otherwise its sum is the size of the version.
@@ -220,6 +222,7 @@ func (k *KeyImport) PutVersion(pending PendingVersion, contents *SourceContents)
 		source := put.Version.Attributes.Source
 		put.Version.Attributes = contents.Attributes
 		put.Version.Attributes.Source = source
+		k.inheritAgeOffset(&put.Version, contents)
 		put.Version.Attributes.Lock, err = k.convertLock(&put.Version, contents)
 		if pending.editedCopy != nil {
 			put.Version.Attributes.Tags = pending.editedCopy.Attributes.Tags

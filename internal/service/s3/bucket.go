@@ -136,6 +136,7 @@ func (h bucketHandler) commitCreation(creation *controlapi.BucketCreation) error
 func (h bucketHandler) headBucket() error {
 	h.response.setHeader("x-amz-bucket-region", h.requester.catalog.Region)
 	h.response.setHeader("x-ringstore-storage-policy", h.target.bucket.Policy.String())
+	h.setClockHeader()
 	return h.response.sendEmpty(200)
 }
 

@@ -132,6 +132,7 @@ func (h readHandler) setObjectHeaders(output *object.GetOutput, partNumber int) 
 	}
 	h.setLockHeaders(output)
 	h.setConfirmedTagsHeader(output)
+	h.setAgeOffsetHeader(output)
 	h.setOpaqueETagHeader(&output.Attributes)
 	h.setCompleteAttributesHeader(&output.Attributes)
 	h.response.setEncryptionHeaders(output.Envelope.Describe())

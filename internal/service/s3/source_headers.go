@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"encoding/json"
 	"strconv"
 
 	"ringstore/internal/domain/object"
@@ -18,6 +19,8 @@ const (
 	ExpiredAtHeader = "x-ringstore-expired-at"
 	// ConfirmedTagsHeader is "true" if object.GetOutput.HasConfirmedTags is.
 	ConfirmedTagsHeader = "x-ringstore-confirmed-tags"
+	// AgeOffsetHeader is object.Info.AgeOffset, unless that is 0.
+	AgeOffsetHeader = "x-ringstore-age-offset"
 	// OpaqueETagHeader is "true" if the ETag is that of another store, and may be no MD5.
 	OpaqueETagHeader = "x-ringstore-opaque-etag"
 )
@@ -39,5 +42,22 @@ func (h readHandler) setOpaqueETagHeader(version *object.Attributes) {
 func (h readHandler) setConfirmedTagsHeader(output *object.GetOutput) {
 	if output.HasConfirmedTags {
 		h.response.setHeader(ConfirmedTagsHeader, "true")
+	}
+}
+
+func (h readHandler) setAgeOffsetHeader(output *object.GetOutput) {
+	if output.AgeOffset != 0 {
+		h.response.setHeader(AgeOffsetHeader, strconv.FormatUint(uint64(output.AgeOffset), 10))
+	}
+}
+
+// ClockHeader, in a HeadBucket request, asks for a response header of that name with the JSON of an object.ClockReading.
+const ClockHeader = "x-ringstore-clock"
+
+func (h bucketHandler) setClockHeader() {
+	if h.request.header(ClockHeader) != "" {
+		// Integers cannot fail to encode.
+		encoded, _ := json.Marshal(h.objects.ReadClock())
+		h.response.setHeader(ClockHeader, string(encoded))
 	}
 }

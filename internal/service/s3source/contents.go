@@ -256,6 +256,9 @@ func (s *Source) parseMetadata(name string, version object.SourceVersion, header
 		contents.RequiredEncryption = s.selectRequiredEncryption(mode)
 	}
 	contents.HasConfirmedTags = headers.Get(gateway.ConfirmedTagsHeader) == "true"
+	// The result is 0 if the header is absent or malformed.
+	ageOffset, _ := strconv.ParseUint(headers.Get(gateway.AgeOffsetHeader), 10, 32)
+	contents.AgeOffset = uint32(ageOffset)
 	attributes := &contents.Attributes
 	attributes.Headers, attributes.StorageClass = gateway.SelectStoredHeaders(headers), lifecycle.ParseStorageClass(headers.Get("x-amz-storage-class"))
 	isComplete, tagCount := headers.Get(gateway.CompleteAttributesHeader) == "true", headers.Get("x-amz-tagging-count")

@@ -20,7 +20,7 @@ func TestHeadersOfRingstoreSourceAreRead(t *testing.T) {
 		for name, value := range map[string]string{
 			"etag": version.ETag, lockModeHeader: "COMPLIANCE", retainUntilHeader: "1970-01-01T00:00:02Z",
 			gateway.CompleteAttributesHeader: "true", gateway.OpaqueETagHeader: "true", gateway.ConfirmedTagsHeader: "true",
-			gateway.LockTimeHeader: "1000", gateway.GovernanceUntilHeader: "3000",
+			gateway.LockTimeHeader: "1000", gateway.GovernanceUntilHeader: "3000", gateway.AgeOffsetHeader: "4",
 		} {
 			writer.Header().Set(name, value)
 		}
@@ -29,6 +29,9 @@ func TestHeadersOfRingstoreSourceAreRead(t *testing.T) {
 	expected := object.Lock{Retention: object.Retention{Mode: object.Compliance, RetainUntil: 2000}, GovernanceUntil: 3000}
 	if !contents.IsETagOpaque || !contents.HasConfirmedTags || contents.LockTime.UnixMilli() != 1000 || contents.Attributes.Lock != expected {
 		t.Fatalf("contents=%+v, expected an opaque ETag, confirmed tags, lock_time_ms=1000 and lock=%+v", contents, expected)
+	}
+	if contents.AgeOffset != 4 {
+		t.Errorf("age_offset=%d, expected 4", contents.AgeOffset)
 	}
 }
 

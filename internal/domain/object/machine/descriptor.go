@@ -72,12 +72,13 @@ func (c *Configuration) FormatVisibleID(version *Descriptor) VersionID {
 
 // MakeLifecycleVersion takes the number of newer versions, the current one included.
 func (d *Descriptor) MakeLifecycleVersion(name string, newerCount int, isOnlyVersion bool) lifecycle.ObjectVersion {
+	offset := time.Duration(d.AgeOffset) * time.Second
 	version := lifecycle.ObjectVersion{
 		Name: name, Size: d.Size, Tags: d.Attributes.Tags, IsDeleteMarker: d.IsDeleteMarker,
-		ModifiedAt: d.ModifiedAt(), IsOnlyVersion: isOnlyVersion, ClusterTimeAge: time.Duration(d.ClusterTimeAge) * time.Second,
+		ModifiedAt: d.ModifiedAt().Add(offset), IsOnlyVersion: isOnlyVersion, ClusterTimeAge: time.Duration(d.ClusterTimeAge) * time.Second,
 	}
 	if newerCount > 0 {
-		version.NoncurrentSince, version.NewerNoncurrentCount = ConvertTimestamp(d.NoncurrentSince), newerCount-1
+		version.NoncurrentSince, version.NewerNoncurrentCount = ConvertTimestamp(d.NoncurrentSince).Add(offset), newerCount-1
 	}
 	return version
 }
@@ -118,7 +119,7 @@ func (d *Descriptor) MakeInfo() Info {
 	return Info{
 		VersionID: d.FormatID(), IsLatest: d.NoncurrentSince == 0, IsDeleteMarker: d.IsDeleteMarker, IsExpiry: d.IsExpiryMarker(),
 		Size: d.Size, ETag: d.FormatETag(), LastModified: d.ModifiedAt(),
-		Checksum: d.Checksum, PartCount: d.PartCount, Attributes: omitUploadHeaders(d.Attributes),
+		Checksum: d.Checksum, PartCount: d.PartCount, Attributes: omitUploadHeaders(d.Attributes), AgeOffset: d.AgeOffset,
 	}
 }
 

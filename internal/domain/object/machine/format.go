@@ -88,6 +88,9 @@ type Descriptor struct {
 	ClusterTimeAge uint32
 	// MarkerOrigin is set for a delete marker that was added at cluster version 3 or later.
 	MarkerOrigin markerOrigin
+	// AgeOffset is the number of seconds by which the source's dates of an imported version, or of its successor, overstate their
+	// ages. It needs rpc.GateAgeOffset.
+	AgeOffset uint32
 }
 
 // markerOrigin states how a delete marker was added.

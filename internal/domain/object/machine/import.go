@@ -312,8 +312,9 @@ func (u *update) importVersion() error {
 	if index > 0 {
 		// A version that is dated after its successor may have been current at its source until now.
 		version.NoncurrentSince = max(value.findSuccessorBound(index, version.Timestamp), min(version.GetSourceTimestamp(), u.projectedTime.UnixMicro()))
+		version.AgeOffset = max(version.AgeOffset, value.Versions[index-1].AgeOffset)
 	} else if current := value.FindCurrent(); current != nil {
-		current.NoncurrentSince = version.Timestamp
+		current.NoncurrentSince, current.AgeOffset = version.Timestamp, max(current.AgeOffset, version.AgeOffset)
 	}
 	if version.IsDeleteMarker {
 		if err := u.recordImportedMarkerOrigin(&version); err != nil {

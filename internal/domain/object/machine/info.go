@@ -43,6 +43,8 @@ type Info struct {
 	// PartCount is 0 unless a multipart upload created the version.
 	PartCount int
 	Attributes
+	// AgeOffset is Descriptor.AgeOffset.
+	AgeOffset uint32
 }
 
 // UploadInfo describes an open multipart upload.
