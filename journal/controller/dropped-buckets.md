@@ -10,6 +10,6 @@ gives one a name and an owner. Either way the bucket is unconfirmed, its listing
 
 **Rejected.** Adding a bucket for each ID automatically: the disks name no owner, and a wrong one would expose the objects.
 
-**Cost.** The search seeks once for each bucket in each partition of a node. Until the recovery, the bucket's copies are not repaired or moved.
+**Cost.** The search seeks once for each bucket in each partition of a node.
 
 **Tests.** `TestNewerBackupReturnsDroppedBuckets`, `TestOnlyDroppedBucketIsRecovered`, `TestIndexOfRecoveredBucketIsStale`, and `TestBinary/recovery` on real processes.

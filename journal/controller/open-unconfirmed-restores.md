@@ -4,6 +4,5 @@
 
 | Symptom | Cause and earlier attempts | Test |
 |---|---|---|
-| A dropped bucket's lost copy is not repaired, and a move completes without its copies | [Repair treats its objects as absent](dropped-buckets.md) until `bucket recover` | `TestCopiesOfDroppedBucketAreRepairedAndMoved` |
 | The returned original disks of a lost quorum need a rebuild | [A disk cannot be told from its image](original-disks-after-restore.md) | `TestReturnOfAReplacedDiskIsRecognizedAfterUnconfirmedRestore` |
 | A move to dead nodes needs a rebuild | [No abort is safe](restored-moves.md) with the evidence that is stored today | `TestMoveIsAbortedAfterARestoreUnlessItsCommitMayBeLost/no_node` |

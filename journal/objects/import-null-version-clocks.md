@@ -8,6 +8,6 @@
 
 **Fix.** No null version arrives after such a DELETE. It is `conflicting` if the source has replaced the one that was imported, or dates it over 15 minutes later, and otherwise `deleted_here`.
 
-**Cost.** An object that the source writes after a DELETE here must be copied by a client. If the key was never imported and the dates are within 15 minutes, no finding names it: the client's DELETE wins, as its PUT does.
+**Cost.** An object that the source writes after a DELETE here must be copied by a client. A [later fix](null-version-after-delete.md) reports it within those 15 minutes too.
 
 **Test.** `TestDeleteOfNullVersionCoversClockAhead` and `TestImportOfNullVersionYieldsToClients`.

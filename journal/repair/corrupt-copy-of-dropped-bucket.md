@@ -4,7 +4,7 @@
 
 **Cause.** The daemon counted the key, and the inspection that would have cleared it skipped dropped buckets.
 
-**Fix.** The inspection reports such keys as absent, and nodes do not list their corrupt copies for repair.
+**Fix.** The inspection reports such keys as absent, and nodes do not list their corrupt copies for repair. From cluster version 5 they [are repaired](copies-of-dropped-bucket.md) instead.
 
 **Cost.** The copy stays in the quarantine, so its device is surveyed after each start.
 

@@ -26,7 +26,7 @@ The table has each documented promise that a fix has weakened or changed. Purely
 | A retention ends by cluster time | The controllers' wall clocks must have reached its date too | [Time steps ended retentions early](../objects/retention-across-time-steps.md) |
 | Transitions wait for 12 reachable devices | Those must also keep 5% free | [They filled all disks](../removals/transitions-fill-disks.md) |
 | An import or failback inserts a version by its date | It lies below every local PUT and DELETE, even if it is really later | [The other cluster's clock decided what was current](../objects/order-without-foreign-clock.md) |
-| A DELETE of a null version covers the source's earlier null versions | It covers them at any date. Within 15 minutes, no finding may name the skipped one, which is an [open bug](../objects/open-null-version-after-delete.md) | [Two clocks decided whether it returned](../objects/import-null-version-clocks.md) |
+| A DELETE of a null version covers the source's earlier null versions | It covers them at any date. One that the source may have written later [is reported](../objects/null-version-after-delete.md) | [Two clocks decided whether it returned](../objects/import-null-version-clocks.md) |
 | A DELETE by an ID of a ringstore cluster that has not arrived succeeds | With a condition it gets `InvalidBucketState`, and so does the 65th of a key with a future date | [The version arrived afterwards](../objects/conditional-delete-before-import.md), and [a mark is bounded](../objects/order-without-foreign-clock.md) |
 | Beyond 256 deletes of a key, older absent versions count as deleted | They are `conflicting`, and the command fails | [Versions that nobody had deleted were skipped](../objects/versions-below-mark-limit.md) |
 | An import replaces no lock that a client has edited | It merges locks, so a later retention or a hold of the source applies | [A refused retention dropped a hold](../objects/refused-retention-dropped-hold.md) |

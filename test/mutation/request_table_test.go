@@ -22,7 +22,7 @@ var requestGroups = []mutationGroup{
 		{"plain-copy-matches-record", "replication/blob", "findPlainContents", " && plain.Header.describesBlob(ring.Cold, ref)", ""},
 		{"plain-copy-reader-verifies", "replication/blob", "findPlainContents",
 			" && verifyPlainCopy(ring.Cold, &plain.Header, plain.Data) == nil", ""},
-		{"blob-checks-key", "replication/blob", "checkOwner", "m.CheckKey(route, owner, catalog.Access{})", "nil"},
+		{"blob-checks-key", "replication/blob", "checkOwner", "m.CheckStoredKey(route, owner, catalog.Access{})", "nil"},
 		{"blob-checks-route", "replication/blob", "findDevice", "err != nil && (!isUnlisted", "false && (!isUnlisted"},
 	}},
 	{[]string{"internal/cluster/catalog"}, []mutation{

@@ -114,4 +114,19 @@ var restoreGroups = []mutationGroup{
 			"listed = append(listed, catalog.BucketEvidence{Bucket: bucket.ID})", ""},
 		{"evidence-of-ended-import-is-stored", "service/node", "listEvidence", "listed = append(listed, bucket.DescribeImport())", ""},
 	}},
+	{[]string{"internal/service/daemon"}, []mutation{
+		{"dropped-bucket-is-repaired", "cluster/catalog", "IsBucketUnrepaired",
+			"!m.ClusterVersion.Permits(rpc.GateBucketRecovery) && ", "rpc.GateBucketRecovery > 0 && "},
+		{"dropped-bucket-keeps-its-policy", "domain/repair", "inspectEntries", "i.policy = placement.Partition.Policy()", ""},
+	}},
+	{[]string{"internal/domain/object"}, []mutation{
+		{"age-offset-delays-expiry", "domain/object/machine", "MakeLifecycleVersion", "d.ModifiedAt().Add(offset)", "d.ModifiedAt()"},
+		{"age-offset-passes-to-predecessor", "domain/object/machine", "importVersion",
+			"max(current.AgeOffset, version.AgeOffset)", "current.AgeOffset"},
+		{"age-offset-excludes-source-gaps", "domain/object", "SetAgeOffset", "source.ClusterTime -= ", "_ = "},
+	}},
+	{[]string{"test/simulation"}, []mutation{
+		{"age-offset-is-measured", "domain/importer", "adjustAge", "pending.SetAgeOffset(sample.before, sample.source)", "_ = sample"},
+		{"null-deletion-needs-earlier-write", "domain/importer", "checkWrittenBefore", "case lead <= 0:", "case lead <= time.Hour:"},
+	}},
 }
