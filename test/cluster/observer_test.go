@@ -86,6 +86,7 @@ func TestObserverReadsButChangesNothing(t *testing.T) {
 		h.runCommand(line+flag, 1, "role=observer may not call")
 	}
 	h.runCommand("locate hot key"+flag, 1, "is read-only, and may not read the copies")
+	h.runCommand("verify"+flag, 1, "is read-only, and may not read the copies")
 	h.runCommand("credentials revoke "+joined.Identity, 0, "Revoked")
 	h.runCommand("tenant list"+flag, 1, "revoked")
 }

@@ -39,7 +39,7 @@ var gatewayGroups = []mutationGroup{
 		{"default-encryption-is-current", "service/s3", "checkCatalog", "a.hasOutdatedEncryption(bucket)", "false"},
 		{"refused-change-is-confirmed", "service/s3", "changeDocument", "t.requester.confirmEntry(t.bucket)", "nil"},
 		{"expected-owner-is-confirmed", "service/s3", "findBucket", "r.denyingBucket.Store(bucket)", ""},
-		{"denial-is-confirmed", "service/s3", "confirmEntry", "bucket == nil || r.hadCatalogLease", "true"},
+		{"denial-is-confirmed", "service/s3", "confirmEntry", "bucket == nil", "true"},
 		{"denied-entry-is-confirmed", "service/s3", "deleteObjects", "h.requester.confirmDenyingBucket()", "error(nil)"},
 		{"write-cancels-deletion", "service/s3", "authorize", "&& errors.Is(err, errBucketDeleting) {", "&& action == access.PutObject {"},
 		{"creation-cancels-deletion", "service/s3", "createBucket", "h.requester.settleOwnDeletion(h.request.bucketName)", ""},

@@ -113,6 +113,7 @@ func checkRemovalCommands(s *shell, client *s3.Client) {
 	s.requireOutput("purge list", "purging from")
 	s.requireS3Error(s.checkObject(client, "hot"), "StatusCode: 4")
 	s.requireJSON("purge cancel --bucket hot", "applied=true")
+	s.requireOutput("purge cancel --bucket hot", "hot has no purge order")
 	s.requireNoError(s.checkObject(client, "hot"))
 
 	s.requireFailure("time step 1h", 2, "pass --yes")

@@ -82,11 +82,14 @@ func newSelectorCommand(use, summary string, run func(in *invocation, bucketName
 }
 
 func cancelPurge(in *invocation, bucketName, tenantName string) error {
-	selector, err := in.client.SelectPurge(in.Context(), bucketName, tenantName)
+	selector, hasOrder, err := in.client.SelectPurge(in.Context(), bucketName, tenantName)
 	if err != nil {
 		return err
 	}
 	message := "Canceled the purge of " + cmp.Or(bucketName, tenantName) + ". Objects that were already removed are in the trash."
+	if !hasOrder {
+		message = cmp.Or(bucketName, tenantName) + " has no purge order, and any earlier cancellation is in force. `ringstore purge list` shows all orders."
+	}
 	return in.applyChange(controlapi.AdminChange{CancelPurge: &selector}, message)
 }
 

@@ -25,6 +25,9 @@ func newVerifyCommand() *cobra.Command {
 			if options.Bucket == "" && (in.Flags().Changed("bucket") || options.Prefix != "") {
 				return newUsageError("--bucket is empty, expected the name of a bucket; --prefix requires it")
 			}
+			if err := in.client.RequireAdministrator("read the copies of objects"); err != nil {
+				return err
+			}
 			bar := newProgressBar()
 			options.FindingLimit, options.ReportProgress = int(findingLimit), bar.update
 			result, err := in.client.VerifyObjects(in.Context(), options)

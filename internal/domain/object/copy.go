@@ -110,6 +110,11 @@ func (s *Service) openCopySource(source *CopySource, byteRange *Range) (sourceIn
 	} else if isNotModified {
 		return sourceInfo{}, nil, machine.NewPreconditionError("x-amz-copy-source-if-none-match or -if-modified-since")
 	}
+	if source.OnOpen != nil {
+		if err := source.OnOpen(info.VersionID); err != nil {
+			return sourceInfo{}, nil, err
+		}
+	}
 	offset, length := int64(0), version.Size
 	if byteRange != nil {
 		if byteRange.First < 0 || byteRange.First > byteRange.Last || byteRange.Last >= version.Size {

@@ -41,6 +41,29 @@ func (s *Service) CheckEncryption(tenant catalog.TenantID, request Encryption, a
 	return err
 }
 
+// DescribeEncryption returns the encryption that a write to target gets if it succeeds: that of the upload, unless uploadID is empty.
+// It does not use target.Authorizer, so it may run concurrently with that write.
+func (s *Service) DescribeEncryption(target Target, uploadID string) (encryption.Description, error) {
+	target.Authorizer = nil
+	switch {
+	case uploadID != "":
+		_, upload, err := s.readOpenUpload(target, uploadID)
+		if err != nil {
+			return encryption.Description{}, err
+		}
+		return upload.Attributes.Envelope.Describe(), nil
+	case target.Encryption.KeyName != "":
+		// This needs no call to the key service.
+		return encryption.Description{Mode: encryption.ModeService, KeyName: target.Encryption.KeyName}, nil
+	}
+	h, err := s.openTarget(target)
+	if err != nil {
+		return encryption.Description{}, err
+	}
+	_, envelope, err := h.generateDataKey(h.bucket.Tenant, target.Encryption)
+	return envelope.Describe(), err
+}
+
 // generateDataKey returns the key of a new version or upload, or nil if it is stored as plaintext.
 func (h *objectRequest) generateDataKey(
 	tenant catalog.TenantID, request Encryption,

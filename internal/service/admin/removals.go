@@ -77,10 +77,10 @@ func (c *Client) PlanPurge(ctx context.Context, bucketName, tenantName string) (
 	return plan, err
 }
 
-// SelectPurge resolves exactly one of bucketName and tenantName, and asks no node.
-func (c *Client) SelectPurge(ctx context.Context, bucketName, tenantName string) (controlapi.PurgeSelector, error) {
-	_, selector, err := c.resolveSelector(ctx, bucketName, tenantName)
-	return selector, err
+// SelectPurge resolves exactly one of bucketName and tenantName, and asks no node. hasOrder is false if there is nothing to cancel.
+func (c *Client) SelectPurge(ctx context.Context, bucketName, tenantName string) (_ controlapi.PurgeSelector, hasOrder bool, _ error) {
+	m, selector, err := c.resolveSelector(ctx, bucketName, tenantName)
+	return selector, err == nil && !selector.HasState(m, catalog.BucketActive), err
 }
 
 // resolveSelector returns the current Map and the ID of exactly one of bucketName and tenantName.

@@ -27,6 +27,15 @@ func (l *leader) changeBucket(_ rpc.Peer, change *controlapi.BucketChange) (*con
 			return reply, waitErr
 		}
 	}
+	if err != nil && change.SetState != nil && change.SetState.State == catalog.BucketDeleted {
+		if bucket := l.machine.getMap().FindBucket(change.SetState.Bucket); bucket != nil && bucket.State == catalog.BucketDeleted {
+			// The client of a repeated deletion takes the refusal for success, so that waits until the first is in force.
+			reply, waitErr := l.waitForNodes(state.Result{Revision: bucket.Revision, Bucket: bucket.ID, IsRestricting: true})
+			if waitErr != nil || reply.IsPending {
+				return reply, waitErr
+			}
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -72,12 +81,22 @@ func (l *leader) administer(caller rpc.Peer, change *controlapi.AdminChange) (*c
 		err = l.waitForPlan(result.Revision)
 		result.Revision = l.machine.getMap().Revision
 	}
+	// The first request may have timed out, so its repetition waits again.
+	if m := l.machine.getMap(); rpc.GetCode(err) == rpc.CodeConflict && isRepeatedPurgeChange(m, change) {
+		result, err = state.Result{Revision: m.Revision, IsRestricting: true}, nil
+	}
 	if err != nil {
 		return nil, err
 	}
 	// A repeated order with an allowance changes no catalog entry, and the first may not be in force.
 	result.IsRestricting = result.IsRestricting || change.OrderPurge != nil
 	return l.waitForChange(result, 0)
+}
+
+// isRepeatedPurgeChange reports whether change is a purge order or a cancellation whose effect m already has.
+func isRepeatedPurgeChange(m *catalog.Map, change *controlapi.AdminChange) bool {
+	return change.OrderPurge != nil && !change.OrderPurge.IsAllowed && change.OrderPurge.HasState(m, catalog.BucketPurging) ||
+		change.CancelPurge != nil && change.CancelPurge.HasState(m, catalog.BucketActive)
 }
 
 func (l *leader) changeTenantKey(caller rpc.Peer, change *controlapi.TenantKeyChange) (*controlapi.ChangeReply, error) {

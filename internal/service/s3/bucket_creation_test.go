@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/tools/devcluster"
@@ -40,17 +41,37 @@ func testRepeatedChangesThatQuorumMisses(t *testing.T, options devcluster.Option
 	f.send("PUT", "", "").expect("200")
 	purged.send("PUT", "", "").expect("200")
 	purgeOrder := controlapi.AdminChange{OrderPurge: &controlapi.PurgeSelector{Bucket: purged.findBucketID(), IsAllowed: true}}
+	deleted, canceled := f.withBucket("deleted"), f.withBucket("canceled")
+	deleted.send("PUT", "", "").expect("200")
+	canceled.send("PUT", "", "").expect("200")
+	cancellation := controlapi.AdminChange{CancelPurge: &controlapi.PurgeSelector{Bucket: canceled.findBucketID()}}
+	f.administer(controlapi.AdminChange{OrderPurge: cancellation.CancelPurge})
+	repeatedOrder := controlapi.AdminChange{OrderPurge: &controlapi.PurgeSelector{Bucket: purged.findBucketID()}}
+	commitDeletion := deleted.beginDeletion()
 
 	for _, node := range cluster.Nodes()[:3] {
 		testutil.RequireNoError(t, node.Kill())
 	}
+	var repetitions sync.WaitGroup
+	checkPending := func(name string, err error) {
+		if !errors.Is(err, controlapi.ErrNotInForce) {
+			t.Errorf("%s has error=%v, expected ErrNotInForce", name, err)
+		}
+	}
+	repetitions.Go(func() {
+		checkPending("the deletion", commitDeletion())
+		deleted.send("DELETE", "", "").expect(unavailable, notInForce)
+	})
 	for range 2 {
+		repetitions.Go(func() { checkPending("the cancellation", discardResult(cluster.Admin.Administer(cancellation))) })
 		pending.send("PUT", "", "").expect(unavailable, notInForce)
 		f.send("PUT", "/key", "", publicACL).expect(unavailable, notInForce)
 		if _, err := cluster.Admin.Administer(purgeOrder); !errors.Is(err, controlapi.ErrNotInForce) {
 			t.Errorf("the purge order has error=%v, expected ErrNotInForce", err)
 		}
 	}
+	checkPending("the order without an allowance", discardResult(cluster.Admin.Administer(repeatedOrder)))
+	repetitions.Wait()
 	if refusal := disconnected.withBucket(pending.bucket).send("PUT", "", "").expect(unavailable); strings.Contains(refusal.body, notInForce) {
 		t.Errorf("the repetition did not ask the controllers: body=%s", refusal.body)
 	}
@@ -64,6 +85,21 @@ func testRepeatedChangesThatQuorumMisses(t *testing.T, options devcluster.Option
 	})
 	disconnected.withBucket(pending.bucket).send("PUT", "", "").expect("200")
 	disconnected.send("PUT", "/key", "", publicACL).expect("200")
+	testutil.WaitUntil(t, time.Minute, "the repeated deletion, order and cancellation are in force", func() bool {
+		err := errors.Join(discardResult(cluster.Admin.Administer(cancellation)), discardResult(cluster.Admin.Administer(repeatedOrder)))
+		return err == nil && deleted.send("DELETE", "", "").status == 404
+	})
+}
+
+// beginDeletion takes the first step of DeleteBucket, and returns its last one.
+func (f *fixture) beginDeletion() (commit func() error) {
+	bucket := f.dependencies.Catalog.Current().FindBucket(f.findBucketID())
+	transition := controlapi.BucketTransition{Bucket: bucket.ID, IfRevision: bucket.Revision, State: catalog.BucketDeleting}
+	marked := testutil.MustSucceed(f.dependencies.Controller.ChangeBucket(controlapi.BucketChange{SetState: &transition}))
+	transition.IfRevision, transition.State = marked.Revision, catalog.BucketDeleted
+	return func() error {
+		return discardResult(f.dependencies.Controller.ChangeBucket(controlapi.BucketChange{SetState: &transition}))
+	}
 }
 
 func testConcurrentPendingDocuments(f *fixture) {

@@ -91,6 +91,29 @@ func (h bucketHandler) setBucketState(revision catalog.Revision, state catalog.B
 	return reply, err
 }
 
+// confirmDeletion fails while the deletion of the requester's latest bucket called name is not in force. The client of a
+// repeated DeleteBucket takes NoSuchBucket for success.
+func (r *requester) confirmDeletion(name string) error {
+	if r.credential == nil {
+		return nil
+	}
+	var latest *catalog.Bucket
+	for bucket := range r.catalog.AllBuckets() {
+		if bucket.Tenant == r.tenant() && bucket.Name == name {
+			latest = bucket
+		}
+	}
+	if latest == nil || latest.State != catalog.BucketDeleted {
+		return nil
+	}
+	repetition := &controlapi.BucketTransition{Bucket: latest.ID, IfRevision: latest.Revision, State: catalog.BucketDeleted}
+	_, err := r.handler.controller.ChangeBucket(controlapi.BucketChange{SetState: repetition})
+	if code := rpc.GetCode(err); code == rpc.CodeConflict || code == rpc.CodeNotFound {
+		return nil
+	}
+	return err
+}
+
 // maxReadAttempts bounds the attempts of a read that races with repeated DeleteBucket requests.
 const maxReadAttempts = 4
 

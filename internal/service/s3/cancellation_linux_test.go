@@ -28,6 +28,7 @@ func TestDelayedRequests(t *testing.T) {
 		"long-copy-error": testLongCopyError, "cpp-keep-alive": testCppKeepAlive, "long-copy-version": testLongCopyVersionHeader,
 		"ffmpeg-upload": testFFmpegUpload, "late-ffmpeg-upload": testLateFFmpegUpload, "cpp-memory-wait": testCppKeepAliveDuringMemoryWait,
 		"overtaken-writes": testOvertakenWrites, "overtaken-bucket-changes": testOvertakenBucketChanges,
+		"long-copy-headers": testLongCopyHeaders, "long-copy-source": testLongCopyOfChangedSource,
 		"recreated-bucket":         testWritesBeforeBucketCreation,
 		"pipelined-ffmpeg-uploads": testPipelinedFFmpegUploads, "reordered-ffmpeg-uploads": testReorderedFFmpegUploads,
 		"persistent-ffmpeg-deletes": testPersistentFFmpegDeletes,

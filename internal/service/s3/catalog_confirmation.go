@@ -6,11 +6,21 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/object"
 )
 
 // confirmationHedgeDelay is the wait for a quorum after which the controllers are asked too.
 const confirmationHedgeDelay = 500 * time.Millisecond
+
+// maxConfirmationScopeCount bounds Handler.entryConfirmations. An eviction only costs a further read.
+const maxConfirmationScopeCount = 4096
+
+// confirmationScope holds the arguments of confirmBucket.
+type confirmationScope struct {
+	tenant catalog.TenantID
+	bucket catalog.BucketID
+}
 
 // isAnsweredFromCatalog reports whether no node or controller checks the catalog revision of o.
 func (o *operation) isAnsweredFromCatalog() bool {
@@ -109,13 +119,18 @@ func (t *target) confirmRefusal(err error) error {
 func (r *requester) confirmDenyingBucket() error { return r.confirmEntry(r.denyingBucket.Load()) }
 
 // confirmEntry fails unless bucket is nil or current. It precedes an answer for which no node has checked the revision.
+// The catalog lease does not suffice, because it outlasts a pause in which a hypervisor has stopped every clock.
 func (r *requester) confirmEntry(bucket *catalog.Bucket) error {
-	if bucket == nil || r.hadCatalogLease {
+	if bucket == nil {
 		return nil
 	}
-	if err := r.confirmCatalog(bucket); err != nil {
+	// Refused requests take no slots and no tokens, so they share their reads.
+	h, scope := r.handler, confirmationScope{dereference(r.credential).Tenant, bucket.ID}
+	confirmations := controlapi.NewCoalescer(0, func() error { return h.confirmBucket(scope.tenant, scope.bucket) })
+	if err := h.entryConfirmations.FindOrAdd(scope, confirmations, 1).Run(); err != nil {
 		return err
 	}
+	r.catalog = h.catalog.Current()
 	quotas := r.exceededQuotas.Load()
 	if findEntry(r.catalog, bucket).Revision != bucket.Revision || quotas != nil && *quotas != listBucketQuotas(r.catalog, bucket) {
 		return errAccessChanged

@@ -24,12 +24,14 @@ type staleCatalog struct {
 	cached atomic.Pointer[catalog.Map]
 	latest Catalog
 	// replacement, if set, is the catalog of the nodes in place of latest.
-	replacement atomic.Pointer[catalog.Map]
+	replacement      atomic.Pointer[catalog.Map]
+	hasStoppedClocks atomic.Bool
 }
 
 func (c *staleCatalog) Current() *catalog.Map { return c.cached.Load() }
 
-func (c *staleCatalog) HoldsCatalogLease() bool { return false }
+// HoldsCatalogLease is true after a pause in which the host's clocks have stopped.
+func (c *staleCatalog) HoldsCatalogLease() bool { return c.hasStoppedClocks.Load() }
 
 func (c *staleCatalog) MeasureBucketAge(id catalog.BucketID) time.Duration {
 	return c.latest.MeasureBucketAge(id)
@@ -143,6 +145,16 @@ func testConfigurationAtStaleGateway(f *fixture) {
 	f.send("DELETE", "", "").expect("204")
 	successor.send("PUT", "", "").expect("200")
 	client.send("GET", "/key", "", expectedOwner).expect("503 ServiceUnavailable")
+}
+
+func testDenialAfterStoppedClocks(f *fixture) {
+	f.putPolicy(`"Effect":"Deny","Action":"s3:GetObject","Resource":"BUCKET/key"`)
+	client := f.withStaleGateway()
+	client.dependencies.Catalog.(*staleCatalog).hasStoppedClocks.Store(true)
+	client.send("GET", "/key", "").expect(denied)
+	f.send("DELETE", "?policy", "").expect("204")
+	client.send("GET", "/key", "").expect("503 ServiceUnavailable")
+	client.send("GET", "/key", "").expect("404 NoSuchKey")
 }
 
 func testDenialAtStaleGateway(f *fixture) {

@@ -61,6 +61,7 @@ func TestGateway(t *testing.T) {
 		"repeated-encryption": testRepeatedEncryptionHeader, "logged-part-copy": testLoggedPartCopy, "stale-logging": testLoggingAtStaleGateway,
 		"upload-details": testUploadDetails, "logging-cycle": testLinkedBucketsThatLogToEachOther,
 		"logged-secrets": testLogHoldsNoSecret, "conditional-absence": testConditionalWriteHidesAbsence,
+		"denying-log-target": testDenyingLogTarget, "computed-session": testComputedSession, "stopped-clocks": testDenialAfterStoppedClocks,
 		"web-identity": testWebIdentity, "tenant-keys": testTenantKeys,
 		"query-encodings": testQueryEncodings, "copy-sources": testCopySources, "part-lists": testPartListForms,
 		"condition-precedence": testConditionPrecedence,

@@ -95,7 +95,8 @@ type Handler struct {
 	unawaitedKeys *lru.Cache[catalog.Key, *unawaitedKey]
 	failures      failureLog
 
-	recentSharings [recentSharingCount]atomic.Pointer[sharing]
+	entryConfirmations *lru.Cache[confirmationScope, *controlapi.Coalescer]
+	recentSharings     [recentSharingCount]atomic.Pointer[sharing]
 }
 
 // NewHandler returns a Handler. The caller must Close it after its last request.
@@ -119,6 +120,7 @@ func NewHandler(dependencies Dependencies) *Handler {
 		failures:   failureLog{logger: cmp.Or(dependencies.Logger, slog.Default()), limiter: rate.Sometimes{Interval: time.Second}},
 	}
 	h.unawaitedKeys = lru.New[catalog.Key, *unawaitedKey](maxUnawaitedKeyCount, nil)
+	h.entryConfirmations = lru.New[confirmationScope, *controlapi.Coalescer](maxConfirmationScopeCount, nil)
 	h.bucketLogs = accesslog.NewDeliverer(h.storeLogObject, h.failures.logger)
 	h.heldLines = accesslog.NewHolder(h.bucketLogs, logResolver{h})
 	return h

@@ -42,6 +42,9 @@ func (r *response) runWithKeepAlive(interval time.Duration, work func()) {
 			}
 			r.headers = r.headers[:headerCount]
 			r.setHeader(versionIDHeader, string(id))
+			if r.copyHeaders != nil {
+				r.copyHeaders.addTo(r)
+			}
 			r.setHeader("Content-Type", "application/xml")
 			r.setHeader("X-Accel-Buffering", "no") // By default nginx would hold the spaces back.
 			r.exchange.StartUnsizedResponse(200, r.headers)

@@ -64,7 +64,7 @@ func (r *requester) checkLoggingGate(feature string) error {
 	return newError(codeNotImplemented, "%s needs cluster version %d.", feature, rpc.GateBucketLogging)
 }
 
-// putBucketLogging does not check the target's policy, which may be set later. Each delivery does.
+// putBucketLogging needs no grant in the target's policy, which may be set later. Each delivery does.
 func (h configurationHandler) putBucketLogging() error {
 	owner := h.target.bucket.Tenant
 	if err := h.requester.checkLoggingGate("PutBucketLogging"); err != nil {
@@ -105,7 +105,24 @@ func (h configurationHandler) checkLogTarget(target *accesslog.Target) error {
 	if err == nil && dereference(configuration.Lock).DefaultMode != object.NoRetention {
 		return newError(codeInvalidLogTarget, "TargetBucket=%q has a default retention.", target.Bucket)
 	}
-	return err
+	return cmp.Or(err, h.checkLogTargetDenial(target, bucket))
+}
+
+// checkLogTargetDenial refuses a target whose policy denies a delivery at this time, because no later grant overrides that.
+func (h configurationHandler) checkLogTargetDenial(target *accesslog.Target, bucket *catalog.Bucket) error {
+	sharing, err := h.requester.handler.getSharing(bucket)
+	if err != nil {
+		return err
+	}
+	write := logWrite{Object: &accesslog.Object{Destination: accesslog.Destination{
+		Target: *target, Region: h.requester.catalog.Region, Tenant: bucket.Tenant, SourceName: h.target.bucket.Name,
+	}}}
+	if sharing.Denies(&access.Request{
+		IsLogDelivery: true, Action: access.PutObject, BucketName: target.Bucket, Key: write.MakeExampleKey(), FindValue: write.findConditionValue,
+	}) {
+		return newError(codeInvalidLogTarget, "The policy of TargetBucket=%q denies s3:PutObject to %s.", target.Bucket, access.LogService)
+	}
+	return nil
 }
 
 // checkLogTargetScope requires that neither the key's scope nor a session policy excludes the log objects. bucket is 0 if the target is

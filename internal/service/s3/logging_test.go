@@ -89,6 +89,23 @@ func testLoggingConfiguration(f *fixture) {
 	checkEqual(f, "TargetBucket", f.send("GET", "?logging", "").expect("200").joinElements("TargetBucket"), "")
 }
 
+func testDenyingLogTarget(f *fixture) {
+	const denyWrites = `"Effect":"Deny","Principal":"*","Action":"s3:PutObject",`
+	const denyOthers = denyWrites + `"Resource":"BUCKET/*","Condition":`
+	target := f.createLogTarget("logs")
+	partitioned := formatLoggingStatus(target.bucket, formatPartitioning("EventTime"))
+	for statement, expected := range map[string]string{
+		denyOthers + `{"NotIpAddress":{"aws:SourceIp":"10.0.0.0/8"}}`:              "400 InvalidTargetBucketForLogging",
+		denyWrites + `"NotResource":"BUCKET/other/*"`:                              "400 InvalidTargetBucketForLogging",
+		denyOthers + `{"Bool":{"aws:PrincipalIsAWSService":false}}`:                "200",
+		denyWrites + `"NotResource":"BUCKET/logs/` + f.key.Tenant.String() + `/*"`: "200",
+	} {
+		target.sendStatements(statement).expect("204")
+		f.send("PUT", "?logging", partitioned).expect(expected)
+	}
+	f.send("PUT", "?logging", disabledLogging).expect("200")
+}
+
 // version3Catalog is the catalog of a cluster that has not finished its upgrade.
 type version3Catalog struct{ Catalog }
 

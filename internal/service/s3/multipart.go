@@ -114,7 +114,7 @@ func (h multipartHandler) uploadPartCopy() (err error) {
 	h.quotas.recordUsage(output.Size)
 	h.response.setObjectSize(output.Size)
 	h.response.setEncryptionHeaders(output.Encryption)
-	h.response.setHeader("x-amz-copy-source-version-id", string(output.SourceVersionID))
+	h.response.setHeader(sourceVersionHeader, string(output.SourceVersionID))
 	writer := s3xml.NewResultWriter("CopyPartResult")
 	addPartContents(writer, &output.PartInfo)
 	return h.response.sendXML(200, writer)

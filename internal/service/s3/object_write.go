@@ -87,7 +87,7 @@ func (h writeHandler) copyObject() (err error) {
 		return err
 	}
 	h.reportVersion(&output.PutOutput)
-	h.response.setHeader("x-amz-copy-source-version-id", string(output.SourceVersionID))
+	h.response.setHeader(sourceVersionHeader, string(output.SourceVersionID))
 	writer := s3xml.NewResultWriter("CopyObjectResult")
 	if h.response.isKeptAlive {
 		// The headers lack the ID before rpc.GateReservedVersionID.

@@ -39,6 +39,8 @@ type response struct {
 	isKeptAlive bool
 	// reserveVersionID, unless it is nil, must succeed before such a response starts.
 	reserveVersionID func() (object.VersionID, bool)
+	// copyHeaders is nil unless the request is a copy.
+	copyHeaders *copyHeaders
 	// The status and the sizes are kept for recordResult.
 	status                int
 	sentBytes, objectSize int64

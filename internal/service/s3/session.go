@@ -106,6 +106,10 @@ func (r *requester) findSession(token string) error {
 	if err := r.findAccessKey(found.parentID); err != nil {
 		return err
 	}
+	// The holder of a secret key can compute its sessions. That of a key with a web identity is never shown.
+	if found.subject != "" && r.credential.WebIdentity == nil {
+		return errInvalidToken
+	}
 	found.deriveSecret(r.secret)
 	r.session = found
 	return nil

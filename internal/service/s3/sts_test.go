@@ -96,6 +96,16 @@ func testSessions(f *fixture) {
 	f.withCredentials(f.assumeRole()).send("DELETE", "?policy", "").expect(denied)
 }
 
+func testComputedSession(f *fixture) {
+	for subject, expected := range map[string]string{"": "200", "someone-else": "400 InvalidToken"} {
+		computed := session{name: "render", subject: subject, expiresAt: time.Now().Add(time.Hour)}
+		computed.issue(&f.key, f.key.Secret)
+		client := f.withKey(catalog.AccessKey{ID: computed.accessKeyID, Secret: computed.secret, Tenant: f.key.Tenant})
+		client.sessionToken = computed.token
+		client.send("PUT", "/key", "content").expect(expected)
+	}
+}
+
 func testSessionPolicy(f *fixture) {
 	f.send("PUT", "/master", "content").expect("200")
 	client := f.withSessionPolicy(

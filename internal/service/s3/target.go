@@ -30,7 +30,11 @@ func (t *target) authorize() (err error) {
 	if t.request.bucketName == "" || action == access.CreateBucket {
 		return t.requester.authorizeTenantAction(action)
 	}
-	if t.bucket, err = t.requester.findBucket(t.request.bucketName, expectedOwnerHeader); err != nil {
+	t.bucket, err = t.requester.findBucket(t.request.bucketName, expectedOwnerHeader)
+	if action == access.DeleteBucket && object.GetCode(err) == object.CodeNoSuchBucket {
+		return cmp.Or(t.requester.confirmDeletion(t.request.bucketName), err)
+	}
+	if err != nil {
 		return err
 	}
 	if err = t.checkBucketAge(); err != nil {

@@ -123,10 +123,13 @@ func (u uploader) admitCopySource(byteRange *object.Range) (source object.CopySo
 			authorizer: sourceAuthorizer, destination: &u.target.authorizer, readAction: access.GetObjectTagging.ForVersion(string(versionID)),
 		}
 	}
-	// This read only sizes the reservation. The copy reads the source again and reports its errors.
+	headers := &copyHeaders{objects: u.objects, target: u.target.makeObjectTarget(), uploadID: u.request.parameter("uploadId")}
+	u.response.copyHeaders, source.OnOpen = headers, headers.setSourceVersion
+	// This read only sizes the reservation, and serves a response that starts early. The copy reads the source again and reports its errors.
 	size, sourcePolicy := int64(object.UnknownSize), bucket.Policy
 	if current, err := u.objects.Head(object.GetInput{Target: source.Target, VersionID: versionID}); err == nil {
 		size, sourcePolicy = current.Size, object.GetContentPolicy(bucket, current.StorageClass)
+		headers.sourceVersion = current.VersionID
 	}
 	if byteRange != nil {
 		size = min(size, byteRange.Last-byteRange.First+1)

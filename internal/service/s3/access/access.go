@@ -99,6 +99,14 @@ func (r *Rules) Allows(request *Request) bool {
 	return isGranted
 }
 
+// Denies reports whether a denial in the policy covers request, so that no grant can permit it.
+func (r *Rules) Denies(request *Request) (isDenied bool) {
+	if r.Policy != nil {
+		_, isDenied = r.Policy.evaluate(request)
+	}
+	return isDenied
+}
+
 func (r *Rules) isGrantedByACL(request *Request) bool {
 	if request.IsUpload {
 		return (request.Action == PutObjectACL || request.Action == PutObjectTagging) && r.isGranted(r.ACL, request, Write)
