@@ -17,6 +17,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Policy conditions did not see what a request does](access/condition-key-values.md)
 - [If-Match disclosed objects to a requester who may not read them](access/conditional-write-disclosure.md)
 - [A running console kept an expired certificate](access/console-certificate-renewal.md)
+- [After stopped clocks, a gateway denied requests by an old catalog](access/denial-under-a-stopped-clock.md)
 - [GetObjectAcl reported grants that were not in effect](access/disabled-acls-were-reported.md)
 - [An SSE-KMS version arrived as SSE-S3 or as plaintext](access/encryption-of-copies.md)
 - [A custom claim replaced `sub` or `aud`](access/exact-claims.md)
@@ -26,6 +27,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The revocation of a root key did not name the keys that it had created](access/keys-of-a-revoked-root-key.md)
 - [A revoked link key still added and deleted versions](access/link-key-at-the-commit.md)
 - [A scoped key created log objects in another bucket](access/log-target-scope.md)
+- [PutBucketLogging accepted a target whose policy denies every delivery](access/log-target-that-denies-deliveries.md)
 - [A cluster that was set up without tokens stored plaintext](access/master-key-without-tokens.md)
 - [The read-only administrator is a role, not a flag](access/observer.md)
 - [Credentials issued without tokens ignored `certificate_lifetime`](access/offline-certificate-lifetime.md)
@@ -40,6 +42,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A spent token added a removed controller again](access/repeated-controller-join.md)
 - [A used token gave a revoked host the credentials of its replacement](access/repeated-join-obtained-other-node.md)
 - [A repeated join permitted the format of an unmounted disk](access/repeated-join-permitted-format.md)
+- [A repeated cancellation or deletion was refused before the first was in force](access/repeated-refusal-was-not-in-force.md)
 - [A policy that required an ACL refused multipart uploads](access/required-acl-refused-multipart-uploads.md)
 - [Not changed: a policy that requires a tag or a lock refuses multipart uploads](access/required-tag-refuses-multipart-uploads.md)
 - [Reinstating a write took a round for each tenant](access/revision-confirmation-per-tenant.md)
@@ -59,6 +62,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A gateway without controllers kept refusing under removed settings](access/stale-refusals.md)
 - [A node exited just after its revocation was canceled](access/stale-revocation-at-follower.md)
 - [STS refused parameters in the query string](access/sts-parameters-in-the-query.md)
+- [The holder of a key could put any subject into the access log](access/subject-of-a-computed-session.md)
 - [Temporary credentials without stored state](access/temporary-credentials.md)
 - [One use of a token admitted several hosts](access/token-reused-by-hosts.md)
 - [Gateways report traffic and key uses to the controllers once a minute](access/traffic-accounting.md)
@@ -85,6 +89,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Deleted buckets used up `tenant-catalog-bytes`](controller/deleted-buckets-fill-catalog.md)
 - [Every encryption key derives from one recovery key](controller/derived-encryption-keys.md)
 - [Device classes](controller/device-classes.md)
+- [A gateway kept a catalog that a restore had discarded](controller/discarded-catalog-of-gateway.md)
 - [A disk that was emptied after a discarded move voted as intact](controller/discarded-disk-losses.md)
 - [Moves that waited for a rebuild order used up the move limits](controller/discarded-moves-used-limits.md)
 - [A restore dropped later buckets for good](controller/dropped-buckets.md)
@@ -93,6 +98,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A node with a failed state directory kept its partitions](controller/failed-state-directory.md)
 - [Faster suspicion, and disks that answer late](controller/failure-detection.md)
 - [Every upload by ffmpeg was discarded](controller/ffmpeg-uploads-discarded.md)
+- [Confirming a restored import that had been finished revived deleted objects](controller/finished-import-after-restore.md)
 - [A forced restore discarded the newest catalog](controller/forced-restore-dropped-catalog.md)
 - [A restore after a fork locked nodes out](controller/fork-restore-locked-out-nodes.md)
 - [After the restore of a fork, emptied former voters voted as intact](controller/forked-disk-losses.md)
@@ -103,13 +109,14 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A stopping leader abandoned a late transfer](controller/late-leadership-transfer.md)
 - [Controllers and nodes wrote their state into a bare mount point](controller/lazily-unmounted-state.md)
 - [A leader that could not write its master key stopped the cluster](controller/leader-that-cannot-store-the-key.md)
+- [After a restore had lost the versioning, a PUT replaced a key's only version](controller/lost-versioning-of-null-version.md)
 - [A random nonce binds certificates and disks to their member](controller/member-nonces.md)
 - [A move let the voters of a discarded placement serve old objects](controller/move-after-discarded-placement.md)
+- [A leader at its previous address counted as working](controller/moved-leader-counted-as-working.md)
 - [Finding nodes that run but cannot be reached](controller/node-reachability.md)
 - [The nodes are witnesses of the controllers' history](controller/nodes-as-witnesses.md)
 - [One missed probe made a voter count as failed](controller/one-missed-probe-counted-as-a-failure.md)
-- [Open: confirming a finished import revives deleted objects](controller/open-confirmed-finished-import.md)
-- [Open: five faults after a restore without the nodes' catalogs](controller/open-unconfirmed-restores.md)
+- [Open: faults after a restore without the nodes' catalogs](controller/open-unconfirmed-restores.md)
 - [Original disks restore no quorum after a restore of the controllers](controller/original-disks-after-restore.md)
 - [A pending bucket creation was never confirmed](controller/pending-creation-was-never-confirmed.md)
 - [Concurrent heartbeats could lower the Raft term](controller/raft-heartbeat-term-race.md)
@@ -179,8 +186,10 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A backlog of listings starved large transfers](gateway/listings-starved-transfers.md)
 - [A DeleteBucket of over 25 s never succeeded](gateway/long-work-counted-as-pause.md)
 - [Thousands of headers made one request expensive](gateway/many-headers.md)
+- [A missed step of reference time hid a later write](gateway/missed-time-step-hid-later-write.md)
 - [nginx repeated a write that a gateway had committed](gateway/nginx-repeated-writes.md)
-- [Open: replicated log buckets still grow without clients](gateway/open-replicated-log-cycles.md)
+- [A gateway that had missed PutBucketLogging omitted refused requests](gateway/outdated-gateway-omitted-log-lines.md)
+- [An overload by fewer than 512 connections was never refused](gateway/overload-by-few-connections.md)
 - [The goodput of an overload, and where a quiet tenant waits](gateway/overload-goodput.md)
 - [Overload: the test bed, the pieces, and what remains](gateway/overload-isolation.md)
 - [An overload of slow nodes, and the tenant of a small read](gateway/overload-of-slow-nodes.md)
@@ -192,6 +201,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A resumed gateway committed requests that their clients had abandoned](gateway/paused-gateway-committed-abandoned-requests.md)
 - [Short pauses of a gateway expired uploads that were still running](gateway/pauses-expired-active-uploads.md)
 - [A write expired behind a long download](gateway/pipelined-write-behind-download.md)
+- [A presigned URL in place of a key was logged with its signature](gateway/presigned-url-as-key-in-logs.md)
 - [Behind nginx, pyarrow could not copy a large object](gateway/proxy-buffered-keep-alive.md)
 - [A PUT that waited for admission committed after its client had left](gateway/put-committed-after-client-left.md)
 - [Writes under a tenant's quota hung for minutes](gateway/quota-hung-writes.md)
@@ -201,6 +211,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An absent key inherits the time of its partition's latest reclaimed tombstone](gateway/reclaimed-tombstone-keeps-arrival.md)
 - [A refused empty PUT made the AWS CLI hang](gateway/refused-empty-put-kept-connection.md)
 - [A replicated bucket that logged to itself grew forever](gateway/replicated-bucket-logs-to-itself.md)
+- [Replicated log buckets grew without clients](gateway/replicated-log-cycles.md)
 - [The memory that a request touches](gateway/request-memory.md)
 - [A tenant exceeded three quarters of a gateway's memory](gateway/share-exceeded-by-one-reservation.md)
 - [Open: a slow download with a large receive buffer is cut off](gateway/slow-download-in-large-steps.md)
@@ -230,6 +241,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Evicting an ended session hid acknowledged keys](listing/eviction-dropped-handover.md)
 - [Pages waited 5 s for a process that had exited](listing/exited-primary.md)
 - [A failed hint let a much later write skip its listing wait](listing/failed-hint-skipped-listing-wait.md)
+- [The first pages after a staggered stop omitted acknowledged writes](listing/first-pages-after-outage.md)
 - [A primary flushes its listing sessions before a move removes it](listing/flush-before-shard-move.md)
 - [A former primary was forgotten before its listing handover](listing/former-primary-forgotten-before-handover.md)
 - [A shard on full disks forgot changes that pages had shown](listing/full-shard-forgot-listed-changes.md)
@@ -300,19 +312,23 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 ## objects
 
 - [A failback reverted a tag edit that only the former primary had made](objects/adoption-of-tags.md)
+- [A source's late clock shortened lifecycle ages](objects/age-under-late-source-clock.md)
 - [A small cold PUT became visible without all data fragments](objects/cold-put-visible-without-data-fragment.md)
 - [COMPLETED ignored later tags and locks](objects/completed-ignored-locks.md)
 - [An import revived a version after a conditional DELETE](objects/conditional-delete-before-import.md)
+- [A failback revived an expired version of a divided history](objects/divided-history-undid-an-expiry.md)
+- [A version that the fourth release had stored twice survived its DELETE](objects/doubled-versions.md)
 - [Deletes never reached the replica, and a switch revived them](objects/dropped-mirrored-deletes.md)
 - [Tagging old versions wrote a quadratic amount of data](objects/edited-page-growth.md)
 - [Tag edits took the space of a version that had failed](objects/edits-took-the-space-of-a-failed-version.md)
 - [An encrypted blob has blocks that are 16 bytes longer](objects/encrypted-blocks.md)
+- [A failback took the fourth release's expiries for deletes](objects/expiries-of-the-fourth-release.md)
 - [A failback trashed a version that the former primary had retagged to keep it](objects/expiry-by-outdated-tags.md)
 - [A failback revived a version that the new primary had tagged for expiry](objects/expiry-by-tags-that-left-the-trash.md)
 - [A dry run canceled a failback in progress](objects/failback-dry-run.md)
 - [A failback hid a newer version below an expiry's marker](objects/failback-expiry-marker.md)
 - [A failback trashed the current version](objects/failback-expiry-of-current-version.md)
-- [A failback keeps the delete marker of an expiry by outdated tags](objects/failback-keeps-marker-of-outdated-tags.md)
+- [A failback kept the delete marker of an expiry by outdated tags](objects/failback-keeps-marker-of-outdated-tags.md)
 - [A failback never ended for a large version below newer ones](objects/failback-large-version.md)
 - [A failback released the hold of the old primary](objects/failback-released-hold.md)
 - [An interrupted failback could not be repeated](objects/failback-repetition.md)
@@ -326,46 +342,52 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An import hung after a short pause](objects/import-short-pause.md)
 - [An import never ended under the source's rate limit](objects/import-under-a-rate-limit.md)
 - [An import remembers deletions, not a position](objects/import-with-history.md)
+- [A late version had no position below many newer ones](objects/insertion-below-pages.md)
 - [A failed PUT was completed after its fragments were gone](objects/late-put-without-blob.md)
 - [A failback reverted the only tag edit after a lock edit at the new primary](objects/lock-edit-is-no-tag-edit.md)
 - [One site's wrong clock ended a retention early at the other](objects/lock-under-foreign-clock.md)
 - [After a restore, records contradicted their bucket's configuration](objects/lost-bucket-configuration.md)
+- [A replica kept a version whose expiry a gap had discarded](objects/lost-expiry-at-the-replica.md)
 - [A lost page of versions could never be removed](objects/lost-pages.md)
 - [The marks of an earlier link kept a new replica empty](objects/marks-of-earlier-link.md)
 - [A lost page blocked the writes to a key with many pages](objects/merge-of-lost-page.md)
 - [A paused node applied mirrored deletes after its permit](objects/mirrored-delete-permit.md)
 - [A failback trashed a version that only the former primary had restored](objects/mirrored-expiry-is-no-delete.md)
+- [A later null version of the source was skipped without a finding](objects/null-version-after-delete.md)
 - [Hashing and caching at the gateway](objects/object-data-path.md)
 - [Deleting a paged version sets a bit](objects/object-page-bitmap.md)
 - [Old versions live in immutable pages](objects/object-version-pages.md)
+- [A half upgraded replica discarded the changes that had failed once](objects/old-gateway-discarded-failed-changes.md)
+- [A primary of the fourth release stalled at an upgraded replica](objects/old-sender-stalled-at-a-marker.md)
 - [One version stopped the replication of its bucket](objects/one-version-stopped-replication.md)
-- [Open: a source's late clock shortens lifecycle ages](objects/open-age-under-late-source-clock.md)
-- [Open: a lost expiry stays at the replica, and another bucket fails a failback](objects/open-lost-expiry-and-barrier.md)
-- [Open: a later null version of the source is skipped without a finding](objects/open-null-version-after-delete.md)
-- [Open: restored versions out of order, and doubled IDs](objects/open-order-of-restored-versions.md)
-- [Open: a time step ends the retention of a paged version from the future](objects/open-retention-of-paged-version.md)
+- [Open: another bucket fails a failback](objects/open-lost-expiry-and-barrier.md)
+- [A restore returned a version below an older one](objects/order-of-restored-versions.md)
 - [Another cluster's clock decided the order of versions](objects/order-without-foreign-clock.md)
 - [Newer versions overtook a failed one for good](objects/overtaken-version-of-a-link.md)
 - [The second message of a long history overtook 2,048 waiting versions](objects/overtaking-across-messages.md)
 - [A PUT counted copies on nodes that had died during its upload](objects/put-counted-lost-copies.md)
 - [Losers of racing conditional writes got 503 instead of 412](objects/racing-conditional-writes.md)
+- [A refused link left the other bucket read-only](objects/refused-link-fenced-the-replica.md)
 - [A refused retention dropped a legal hold at both sites](objects/refused-retention-dropped-hold.md)
-- [A repeated failback reverts the tags of a version that has returned](objects/repeated-failback-reverts-returned-tags.md)
+- [A repeated failback reverted the tags of a version that had returned](objects/repeated-failback-reverts-returned-tags.md)
 - [A large version was downloaded again every 20 s](objects/repeated-large-transfer.md)
 - [A replica served a deleted object once its marker had expired](objects/replica-exposed-locked-version.md)
 - [One restart failed a large PUT after its whole body](objects/restart-failed-large-put.md)
 - [A restored suspension of versioning destroyed null versions](objects/restored-suspension-of-versioning.md)
 - [A time step voided the retention of an open upload, and two restores any retention](objects/retention-across-time-steps.md)
+- [A time step ended the retention of a paged version from the future](objects/retention-of-paged-version.md)
 - [A second site is two imports that never end](objects/second-site.md)
-- [Deletes that arrive one by one all overtake a failed version](objects/single-deletes-overtake-failed-version.md)
+- [Deletes that arrived one by one made a failed version a conflict](objects/single-deletes-overtake-failed-version.md)
 - [A slow PUT got 503 on a busy key](objects/slow-put-below-fence.md)
 - [A small hot PUT counted a replica on a dead node](objects/slow-round-counted-dead-replica.md)
 - [A slow small PUT and a repeated Complete counted lost copies](objects/small-put-counted-lost-replicas.md)
 - [Sparse pages made a key refuse writes](objects/sparse-pages-filled-key.md)
 - [Cold versions in a hot bucket](objects/storage-classes.md)
+- [A failback chose between two sites' tags without a finding](objects/tag-conflicts-in-a-failback.md)
 - [A restore of the trash did not fit replication](objects/trash-restore-at-two-sites.md)
 - [A gateway's crash left a part uncounted](objects/uncounted-part-after-gateway-crash.md)
 - [A failback revived a version that a rule with a tag filter had expired](objects/undone-expiry-needs-the-tags.md)
+- [A restore left an old primary's expiry marker at the replica](objects/undone-marker-of-an-old-primary.md)
 - [A version below the mark's limit counted as deleted](objects/versions-below-mark-limit.md)
 - [A version that failed held back the legal holds of newer ones](objects/waiting-key-skips-holds.md)
 
@@ -410,6 +432,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The memory settings of a gateway were not validated](operations/unvalidated-memory-settings.md)
 - [Leads on quorum verdicts and node starts](operations/verdict-leads.md)
 - [Verification trusted cached bytes](operations/verification-reads-the-disk.md)
+- [`verify` told an observer that every partition was unreadable](operations/verify-of-an-observer.md)
 - [`verify` reported overwritten multipart objects as unavailable](operations/verify-of-replaced-manifests.md)
 - [Verification stalled on a full filesystem](operations/verify-on-full-filesystem.md)
 - [`verify` overwrote a report that appeared while it ran](operations/verify-overwrote-late-report.md)
@@ -488,7 +511,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Retried writes kept a returned disk from recovering](protocol/retried-writes-starved-recovery.md)
 - [Original disks that returned after a start on empty ones restored no quorum](protocol/returned-original-disks.md)
 - [A restricting change settles all earlier proposals before it returns](protocol/settlement-barrier.md)
-- [Open: a silently lost record is replaced while the other primaries are absent](protocol/silent-record-loss-without-other-primaries.md)
+- [A silently lost record was replaced while the other primaries were absent](protocol/silent-record-loss-without-other-primaries.md)
 - [A replica with a silently older record was not outvoted](protocol/silently-older-records.md)
 - [Skipped keys could exceed the size of a reply](protocol/skipped-keys-exceeded-a-reply.md)
 - [A slow device kept coordinating](protocol/slow-device-kept-coordinating.md)
@@ -571,11 +594,13 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 ## repair
 
+- [A cold blob without its anchor and fragments was not counted as lost](repair/blob-without-anchor-was-not-counted.md)
 - [`can-stop` permitted stopping the only holders of objects after `ring abort`](repair/can-stop-after-aborted-move.md)
 - [What a repair costs the clients](repair/client-latency.md)
 - [An overdue comparison was lost with its node](repair/comparison-lost-with-node.md)
 - [A weekly comparison was skipped if no daemon ran in its slot](repair/comparison-slot-without-daemon.md)
 - [Confirmed receipts aged during the wait for a silent holder](repair/confirmations-aged-behind-silent-holder.md)
+- [The copies of a dropped bucket were neither repaired nor moved](repair/copies-of-dropped-bucket.md)
 - [A corrupt copy of a dropped bucket kept the health degraded](repair/corrupt-copy-of-dropped-bucket.md)
 - [A corrupt copy waited for the retry delay of an outage](repair/corrupt-copy-waited-for-retry-delay.md)
 - [Taking over from a silent daemon](repair/daemon-takeover.md)
@@ -588,13 +613,14 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [One key with many versions exceeded a daemon's memory](repair/many-versions-exceeded-daemon-memory.md)
 - [A move skipped blobs whose removed holders were restarting](repair/move-skipped-restarting-holders.md)
 - [Open: a move to three emptied disks stays unavailable](repair/move-to-emptied-disks.md)
+- [`status` had no finding for an omitted recovery key](repair/omitted-recovery-key-was-not-reported.md)
 - [A restarted daemon forgot its overdue comparisons](repair/overdue-comparisons.md)
 - [The return of a rack](repair/rack-outage.md)
 - [A stalled move suspended the repair of its partition](repair/repair-during-moves.md)
 - [Repair behind clients, and slow devices](repair/repair-pacing.md)
 - [What remembers that an object needs repair](repair/repair-progress.md)
 - [A copy that was corrupted again waited for the retry delay of an outage](repair/repeated-corruption-waited.md)
-- [Three wrong reports of `status` that remain open](repair/status-counts-still-wrong.md)
+- [`status` counted the objects of a slow holder as degraded](repair/slow-holder-counted-as-missing-copy.md)
 - [`uninspected_writes` lasted for minutes beside a full device](repair/uninspected-writes-beside-a-full-device.md)
 - [`verify` called a transitioned version deleted](repair/verify-during-transition.md)
 
@@ -604,6 +630,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An upload listing restarted a key after a closed upload](s3/closed-upload-marker.md)
 - [The retry of an interrupted DeleteBucket failed for 2 minutes](s3/delete-bucket-retry.md)
 - [A version listing restarted a key after a deleted null version](s3/deleted-null-marker.md)
+- [Four wrong details of multipart uploads](s3/details-of-multipart-uploads.md)
 - [`mc cp --enc-s3` failed for multipart objects](s3/encryption-headers-of-a-completion.md)
 - [The backlog of an ffmpeg that has exited undoes later writes](s3/ffmpeg-backlog-undoes-later-writes.md)
 - [Behind HAProxy, ffmpeg's exit discards its last segments](s3/ffmpeg-behind-http-proxy.md)
@@ -613,8 +640,11 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [ffmpeg's pipelined uploads undid its DELETEs](s3/ffmpeg-pipelined-upload-undid-delete.md)
 - [The last uploads of ffmpeg's persistent connection were dropped](s3/ffmpeg-pipelined-uploads-dropped.md)
 - [An earlier playlist replaced the final one, and an upload undid a DELETE](s3/ffmpeg-playlist-order.md)
+- [An earlier playlist replaced the final one through another gateway](s3/ffmpeg-playlists-at-different-gateways.md)
+- [An upload by ffmpeg was discarded directly after another client's write](s3/ffmpeg-upload-after-another-write.md)
 - [ffmpeg's uploads could take effect out of order](s3/ffmpeg-uploads-out-of-order.md)
 - [The filename variable of forms was unbounded and incomplete](s3/form-filename.md)
+- [A long copy's response lacked its source version and encryption](s3/headers-of-a-long-copy.md)
 - [Clients could not parse a result that repeated an unusual key](s3/ill-formed-keys-in-results.md)
 - [An interrupted DeleteBucket made objects unreadable for 2 minutes](s3/interrupted-delete-bucket.md)
 - [A copy ignored a source condition that it could not parse](s3/invalid-copy-conditions.md)
@@ -624,7 +654,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Open: a long copy has no version ID header](s3/long-copy-lacks-version-header.md)
 - [A long copy reserves its version ID when its headers leave](s3/long-copy-reserves-version-id.md)
 - [`mc mv` took a failed long copy for a success](s3/mc-took-copy-error-for-success.md)
-- [Open bugs in uploads, bucket logs and the cold ring](s3/open-details-of-uploads-and-logs.md)
+- [Open: an unused cold ring stays](s3/open-details-of-uploads-and-logs.md)
 - [Serving ordinary clients](s3/ordinary-clients.md)
 - [GetObjectAttributes and partNumber numbered parts differently](s3/part-number-gaps.md)
 - [Partly open: the checksum of an empty body in a URL was not verified](s3/presigned-empty-checksum.md)
@@ -660,6 +690,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Full primaries kept their tombstones](storage/full-primaries-kept-tombstones.md)
 - [A damaged disk that hung late in the start blocked its node](storage/hang-in-loss-acknowledgement.md)
 - [After a step back, `headroom` kept a full device from deleting](storage/headroom-after-step-back.md)
+- [`headroom` stayed behind when an index was moved](storage/headroom-stayed-after-index-move.md)
 - [Holes in live blobs were not reported](storage/holes-in-live-blobs-were-not-reported.md)
 - [Three system calls could cost more than their disk](storage/hung-and-interrupted-system-calls.md)
 - [A hung disk kept the other disks from opening](storage/hung-disk-directory-lock.md)
@@ -680,7 +711,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The write-ahead log moves to the index's disk](storage/log-on-flash.md)
 - [The end of the blob migration was not logged](storage/migration-end-was-not-logged.md)
 - [A node exited if all its disks were slow at its start](storage/node-exited-on-slow-disks.md)
-- [Open: an original index directory trusts containers that its image has reused](storage/open-reused-container-ids.md)
+- [An original index directory trusted containers that its image had reused](storage/open-reused-container-ids.md)
 - [Overwrites exhausted the reserve of a shard's full disks](storage/overwrites-exhausted-the-reserve.md)
 - [Parts used up the reserve of a full listing shard](storage/parts-exhaust-reserve.md)
 - [A repaired sector cut the log at the next start](storage/repaired-sector-cut-the-log.md)
@@ -712,6 +743,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 ## testing
 
 - [A second reader found the changed tests of abandoned writes and of three limits as strict](testing/abandoned-write-tests-review.md)
+- [The faults that the fourth release admitted](testing/admitted-faults-of-the-fourth-release.md)
 - [Archives of linked sites](testing/archives-of-linked-sites.md)
 - [An obsolete range must outlive moves, re-proposals and later settlements](testing/barrier-and-backlog-review.md)
 - [`bench` exited with 0 when its bucket was missing](testing/bench-missing-bucket.md)
@@ -720,14 +752,17 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Review of the tests that lost lines after the second release](testing/changed-tests-review.md)
 - [The chaos scenario waited for a node without changes](testing/chaos-waited-for-idle-node.md)
 - [Daemon tests timed out on a deferred checkpoint](testing/checkpoint-timeout-in-daemon-tests.md)
+- [Where the docs of the fourth release promised less, or contradicted each other](testing/contradictions-of-the-fourth-release.md)
 - [Review of the control path and the disk](testing/control-path-review.md)
 - [An independent reading of the data path](testing/data-path-review.md)
 - [Review of the code against the design](testing/design-review.md)
 - [`dev` could not resume on other ports](testing/dev-on-other-ports.md)
 - [`dev` could not resume after `node revoke`](testing/dev-with-revoked-node.md)
 - [An independent test of encryption found two paths to plaintext, and no wrong bytes](testing/encryption-review.md)
+- [Faults that have no fix](testing/faults-without-a-fix.md)
 - [The suites on the fourth release](testing/fourth-release-check.md)
-- [Two storage tests failed now and then](testing/intermittent-storage-tests.md)
+- [Storage tests failed now and then](testing/intermittent-storage-tests.md)
+- [The leads and untested changes of the fourth release](testing/leads-of-the-fourth-release.md)
 - [Running a local cluster as separate processes](testing/local-cluster-processes.md)
 - [Second reading of the reused memory, the storage and the swap of disks](testing/memory-reuse-review.md)
 - [A test gathered the metrics of other tests](testing/metrics-of-parallel-tests.md)
