@@ -61,6 +61,8 @@ type Batch struct {
 	UsesReserve bool
 	// RestoresReads gives a batch with UsesReserve space that deletes cannot take, because an election or a recovery waits for it.
 	RestoresReads bool
+	// FreesNoSpace keeps a batch with UsesReserve and without RestoresReads from the space that deletes and their compactions need last.
+	FreesNoSpace bool
 	// memory is the chunk from which Allocate takes its results.
 	memory []byte
 }

@@ -77,6 +77,9 @@ func (c *committer) commit(batch *Batch, priority Priority, done func(error)) er
 		if batch.RestoresReads {
 			queued.share = electionShare
 		}
+		if batch.FreesNoSpace && !batch.RestoresReads && !c.space.hasSpareReserve(int64(queued.size)) {
+			return ErrNoSpace
+		}
 		if queued.dataBytes > 0 && int64(queued.size) > c.space.getReserveQuota(c.space.measure()) {
 			return ErrNoSpace
 		}

@@ -42,6 +42,15 @@ func (e spaceEstimate) getIndexHeadroomBytes() int64 {
 	return min(2*e.pooledIndexBytes, maxIndexHeadroomBytes)
 }
 
+// hasSpareReserve reports whether a batch of size bytes leaves the reserve file, and some space for compactions. A small index has no
+// headroom file, so it may use a part of the reserve file if another program has filled the filesystem.
+func (s *spaceAccount) hasSpareReserve(size int64) bool {
+	e := s.measure()
+	isIndexSmall := e.pooledIndexBytes+size <= max(e.reserveFileBytes/compactionFloorDivisor, 2*s.options.tuning.reserveStepBytes)
+	return e.getFreeBytes() > 0 || isIndexSmall ||
+		e.compactionBytes-s.countBufferBytes()-size >= min(e.indexReserveBytes/compactionFloorDivisor, e.pooledIndexBytes/2)
+}
+
 // mustYieldToCompaction reports whether batches that use the reserve are refused for now. The reserve alone suffices for a small index.
 func (i *index) mustYieldToCompaction(estimate spaceEstimate) bool {
 	return i.compactionCount.Load() > 0 && i.space.tableBytes.Load() > estimate.indexReserveBytes/2 &&

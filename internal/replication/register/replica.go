@@ -77,6 +77,7 @@ type replica struct {
 	install           *stagedInstall
 	// resolutionBudget is the number of internal proposals that may still set storage.Batch.RestoresReads under the promise.
 	resolutionBudget int
+	copyCredit       copyCredit
 	// highestBallot is the highest ballot that the node has started or heard of.
 	highestBallot version.Ballot
 	// needsCheckpoint is set at a primary on behalf of another replica.
@@ -392,7 +393,7 @@ func (r *replica) prepare(request *prepareRequest, placement ring.Placement) err
 
 // accept stores all proposals of request with their blobs, or none. check runs under the mutex, so
 // that a scan which drains the replica after a catalog change misses no accept that passed it.
-func (r *replica) accept(request *acceptRequest, check func() error, done func(error)) error {
+func (r *replica) accept(request *acceptRequest, isPrimary bool, check func() error, done func(error)) error {
 	batch := newAcceptBatch(request)
 	for _, p := range request.Proposals {
 		for _, inline := range p.Blobs {
@@ -417,11 +418,13 @@ func (r *replica) accept(request *acceptRequest, check func() error, done func(e
 	r.chargeResolutionLocked(batch, request)
 	r.progress.recordAccept(request)
 	r.raiseSettledRevisionLocked(request.SettledRevision)
+	batch.FreesNoSpace = len(request.Proposals) > 0
 	for _, p := range request.Proposals {
 		held, heldBlob, err := r.readHeadLocked(p.Key)
 		if err != nil {
 			return err
 		}
+		batch.FreesNoSpace = batch.FreesNoSpace && isSpareTombstone(p, held, isPrimary)
 		if held.Version == p.Record.Version {
 			continue
 		}
@@ -444,7 +447,7 @@ func (r *replica) accept(request *acceptRequest, check func() error, done func(e
 // storeCopies stores chosen records. It ignores the promise and the seal, but respects the floor.
 //
 // A batch of tombstones uses the reserve, as their deletes do: no tombstone is reclaimed before the checkpoint that needs these copies.
-// Live records must not, because the other voters can accept any number of them while this device is full.
+// Live records use it only within the copyCredit.
 func (r *replica) storeCopies(entries []Entry, isPrimary bool) error {
 	return r.update(func(batch *replicaBatch) error {
 		for _, entry := range entries {
@@ -455,7 +458,8 @@ func (r *replica) storeCopies(entries []Entry, isPrimary bool) error {
 			case !held.Less(copied):
 			case r.state.Markers.Floor.Less(copied):
 				r.putRecordLocked(batch, entry.Key, held, entry.Record)
-				batch.UsesReserve = batch.UsesReserve && (entry.Record.State.IsTombstone || r.isRecovering.Load())
+				batch.UsesReserve = batch.UsesReserve && (entry.Record.State.IsTombstone || r.isRecovering.Load() || r.copyCredit.chargeCopy(entry))
+				batch.FreesNoSpace = batch.FreesNoSpace || held.IsZero() || !entry.Record.State.IsTombstone
 			case isPrimary && r.state.Markers.CompleteThrough.Less(copied):
 				return rpc.Errorf(rpc.CodeConflict, "partition=%v version=%v is not above floor=%v", r.partition, copied, r.state.Markers.Floor)
 			}

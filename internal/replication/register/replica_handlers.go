@@ -133,7 +133,7 @@ func (s *Server) queueAccept(caller rpc.Peer, request *acceptRequest, done func(
 	if err := d.device.checkAcceptCount(acceptCount); err != nil {
 		return err
 	}
-	return d.acceptAndSample(request, func() error { return checkAccesses(s.environment.Maps.Current(), route, request) }, done)
+	return d.acceptAndSample(request, d.isPrimary(), func() error { return checkAccesses(s.environment.Maps.Current(), route, request) }, done)
 }
 
 // checkAccesses refuses proposals that predate a restricting change of the catalog.
@@ -248,7 +248,7 @@ func (s *Server) checkEntries(caller rpc.Peer, route catalog.Route, entries []En
 func (s *Server) handleCopy(caller rpc.Peer, request *copyRequest) (*rpc.Empty, error) {
 	d, err := s.checkEntries(caller, request.Header.Route, request.Entries)
 	if err == nil {
-		err = d.device.runCopy(d.device.copyPermits, func() error { return d.storeCopies(request.Entries, d.isPrimary()) })
+		err = d.device.runCopy(d.device.copyPermits, func() error { return d.storeCopiesWithCredit(request.Entries, d.isPrimary()) })
 	}
 	return &rpc.Empty{}, err
 }

@@ -29,7 +29,7 @@ func TestQueuedAcceptRetainsItsPayload(t *testing.T) {
 		request := &acceptRequest{
 			Header: makeBallotHeader(1), Proposals: []proposal{{Key: testKey, Record: record}}, Payload: rpc.Payload{Owner: newTestBuffer()},
 		}
-		RequireCode(t, d.getReplica(testPlacement.Partition).accept(request, func() error { return nil }, func(error) {}), 0)
+		RequireCode(t, d.getReplica(testPlacement.Partition).accept(request, true, func() error { return nil }, func(error) {}), 0)
 		request.Owner.Release()
 		return request.Payload
 	}

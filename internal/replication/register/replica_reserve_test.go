@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/storage"
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 // deleteDuringCompaction deletes key while device 3 refuses the batches that use its reserve.
@@ -53,20 +55,82 @@ func TestCopiesOfLiveRecordsLeaveTheReserve(t *testing.T) {
 	c.requireNoError(c.takeCheckpoint())
 }
 
-func TestFullPrimaryReclaimsTombstonesAfterMissedLiveRecord(t *testing.T) {
-	const deletedKeyCount = 100
-	c := newScriptedCluster(t, swapMachine{})
+const deletedKeyCount = 100
+
+// deleteOnFullPrimary leaves device 3 full, with deletedKeyCount tombstones above the checkpoint and without missedCount live records.
+func (c *scriptedCluster) deleteOnFullPrimary(missedCount int) {
 	for index := range deletedKeyCount {
 		c.writeValue(makeOutageKey(index), 1)
 	}
 	c.Node(3).Store.SetFull(true)
-	c.writeValue(firstKey, 1)
+	for index := range missedCount {
+		c.writeValue(makeOutageKey(deletedKeyCount+index), 1)
+	}
 	for index := range deletedKeyCount {
 		c.writeValue(makeOutageKey(index), 0)
 	}
-	checkpointErr := c.takeCheckpoint()
+}
+
+func TestFullPrimaryReclaimsTombstonesAfterMissedLiveRecord(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.deleteOnFullPrimary(10)
+	c.requireNoError(c.takeCheckpoint())
 	plan, err := c.Node(3).Server.PlanRecordRemoval(3, hotPartition)
-	c.requireNoError(err)
-	testutil.ExpectFailure(t, "a full primary that has missed a live record keeps the tombstones of that partition",
-		plan == nil && isFullDeviceError(checkpointErr))
+	if err != nil || plan == nil || len(plan.Keys()) != deletedKeyCount {
+		t.Fatalf("plan=%+v error=%v, expected %d tombstones", plan, err, deletedKeyCount)
+	}
+	c.requireNoError(c.executeRemoval(plan))
+}
+
+// Each failed checkpoint counts the credit again, as a restart does.
+func TestTombstonesPayOnceForCopiesOfLiveRecords(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.deleteOnFullPrimary(0)
+	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		return 0, method.Name == "register.mark_repaired"
+	}
+	const roundCount, keysPerRound = 5, 15
+	for round := range roundCount {
+		for index := range keysPerRound {
+			c.writeValue(makeOutageKey(deletedKeyCount+round*keysPerRound+index), 1)
+		}
+		err := c.takeCheckpoint()
+		if err == nil || round == 0 && isFullDeviceError(err) || round == roundCount-1 && !isFullDeviceError(err) {
+			t.Fatalf("round=%d error=%v, expected that the device stores the first copies and refuses the last", round, err)
+		}
+		c.World.RunFor(10 * time.Second)
+	}
+}
+
+func (c *scriptedCluster) holdsRecord(node ring.NodeID, key catalog.Key) bool {
+	iterator := testutil.MustSucceed(c.Node(node).Store.NewIterator([]byte{storage.PrefixRecord}, []byte{storage.PrefixRecord + 1}))
+	defer iterator.Close()
+	for isValid := iterator.SeekGE(nil); isValid; isValid = iterator.Next() {
+		if strings.HasSuffix(string(iterator.Key()), string(key)) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestTombstonesOfMissedRecordsLeaveEndOfReserve(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	c.requireNoError(c.takeCheckpoint())
+	c.Node(3).Store.LowerReserve()
+	c.writeValue(secondKey, 1)
+	c.writeValue(secondKey, 0)
+	absentKey := makeOutageKey(0)
+	c.writeValue(absentKey, 0)
+	c.World.RunFor(time.Second)
+	if err := c.takeCheckpoint(); !isFullDeviceError(err) || c.holdsRecord(3, secondKey) || c.holdsRecord(3, absentKey) {
+		t.Errorf("error=%v, expected that the device refuses the tombstones and their copies", err)
+	}
+	// This delete needs a handoff, which has never stored the key either.
+	for node := ring.NodeID(1); node <= 5; node++ {
+		c.Node(node).Store.LowerReserve()
+	}
+	c.Node(2).Store.SetOutOfSpace(true)
+	c.Node(5).Store.SetOutOfSpace(true)
+	c.writeValue(firstKey, 0)
 }

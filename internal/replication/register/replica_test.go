@@ -68,7 +68,7 @@ func (r testReplica) activateIncarnation(incarnation catalog.Incarnation) error 
 func (r testReplica) acceptVersion(v version.Version) error {
 	done := make(chan error, 1)
 	request := &acceptRequest{Header: header{Ballot: v.Ballot}, Proposals: []proposal{{Key: testKey, Record: makeEntries(v)[0].Record}}}
-	if err := r.accept(request, func() error { return nil }, func(err error) { done <- err }); err != nil {
+	if err := r.accept(request, true, func() error { return nil }, func(err error) { done <- err }); err != nil {
 		return err
 	}
 	return <-done
@@ -285,7 +285,7 @@ func TestQueuedPredecessorIsRetained(t *testing.T) {
 	for _, sequence := range []uint64{2, 3} {
 		p := proposal{Key: testKey, Record: makeEntries(makeVersion(1, sequence))[0].Record, Predecessor: new(makeVersion(1, sequence-1))}
 		request := &acceptRequest{Header: makeBallotHeader(1), Proposals: []proposal{p}}
-		RequireCode(t, r.accept(request, func() error { return nil }, func(err error) { done <- err }), 0)
+		RequireCode(t, r.accept(request, true, func() error { return nil }, func(err error) { done <- err }), 0)
 	}
 	RequireCode(t, <-done, 0)
 	RequireCode(t, <-done, 0)

@@ -62,12 +62,12 @@ func (d *slownessDetector) updateScore(hasReadBacklog bool) {
 }
 
 // acceptAndSample is replica.accept, of which it times one call in each monitorInterval.
-func (r *replica) acceptAndSample(request *acceptRequest, check func() error, done func(error)) error {
+func (r *replica) acceptAndSample(request *acceptRequest, isPrimary bool, check func() error, done func(error)) error {
 	finishSample := r.device.slowness.beginSample(r.device.runtime)
 	if finishSample == nil {
-		return r.accept(request, check, done)
+		return r.accept(request, isPrimary, check, done)
 	}
-	err := r.accept(request, check, func(err error) {
+	err := r.accept(request, isPrimary, check, func(err error) {
 		finishSample()
 		done(err)
 	})

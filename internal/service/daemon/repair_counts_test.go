@@ -70,23 +70,18 @@ func TestObjectWithASlowHolderIsNotCountedAsDegraded(t *testing.T) {
 		return 0, to == slowPeer && (method.Name == "blob.inventory" || method.Name == "blob.put_copies")
 	}
 	c.requestSurveys()
-	describeStatus := func() controlapi.Statistics {
-		status := controlapi.Status{Statistics: c.sumStatistics()}
-		c.surveys.AddToStatus(c.Map(), &status)
-		return status.Statistics
-	}
 	for second := range 120 {
 		c.World.RunFor(time.Second)
-		if statistics := describeStatus(); statistics.DegradedObjectCount > 0 || statistics.ScanningPartitionCount == 0 {
+		if statistics := c.sumStatistics(); statistics.DegradedObjectCount > 0 || statistics.ScanningPartitionCount == 0 {
 			t.Fatalf("second=%d statistics=%+v, expected an unconfirmed partition and no degraded object", second, statistics)
 		}
 	}
-	if gauges := c.sumStatistics(); gauges.ScanningPartitionCount != 1 {
+	if gauges := c.servers[c.getNodeID(0)].Statistics(); gauges.ScanningPartitionCount != 1 {
 		t.Errorf("gauges=%+v, expected that the node counts the unconfirmed partition", gauges)
 	}
 	c.Network.Intercept = nil
 	c.World.RunFor(3 * time.Minute)
-	if statistics := describeStatus(); statistics != (controlapi.Statistics{}) {
+	if statistics := c.sumStatistics(); statistics != (controlapi.Statistics{}) {
 		t.Errorf("statistics=%+v after the holder has answered, expected no counts", statistics)
 	}
 }

@@ -43,6 +43,8 @@ type Store struct {
 	queue        []queuedBatch
 	isCommitting bool
 	isFull       bool
+	// isReserveLow refuses the batches with storage.Batch.FreesNoSpace.
+	isReserveLow bool
 	// isReserveExhausted leaves only the share of storage.Batch.RestoresReads.
 	isReserveExhausted bool
 	// isReadShareExhausted leaves no space at all.
@@ -98,6 +100,13 @@ func (s *Store) ExhaustReserve() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isFull, s.isReserveExhausted = true, true
+}
+
+// LowerReserve makes the Store full, and makes it refuse every further batch with FreesNoSpace and without RestoresReads.
+func (s *Store) LowerReserve() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isFull, s.isReserveLow = true, true
 }
 
 // SetOutOfSpace selects whether every batch that is not empty is refused with storage.ErrNoSpace.
@@ -186,6 +195,7 @@ func (s *Store) Commit(batch *storage.Batch, done func(error)) error {
 	}
 	s.mutex.Lock()
 	usesReserve := batch.UsesReserve && (batch.RestoresReads && !s.isReadShareExhausted || !s.isReserveExhausted)
+	usesReserve = usesReserve && (batch.RestoresReads || !batch.FreesNoSpace || !s.isReserveLow)
 	err := s.checkWritableLocked(usesReserve || len(batch.Operations) == 0)
 	if err == nil && s.isCompacting && batch.UsesReserve && !batch.RestoresReads && len(batch.Operations) > 0 {
 		err = storage.ErrCompacting

@@ -8,6 +8,7 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/testing/testutil"
 )
 
 func TestStatusEstimatesTheObjectsThatRepairHasNotReached(t *testing.T) {
@@ -65,4 +66,15 @@ func TestStatusEstimatesTheObjectsThatRepairHasNotReached(t *testing.T) {
 			t.Errorf("%s: degraded_count=%d is_estimated=%t, expected %d", c.name, count, isEstimated, c.expectedCount)
 		}
 	}
+}
+
+// The report of a bucket has no count of its cold-class objects. Here all have that class, and so a fragment on each of the 12 nodes.
+func TestEstimateOfDegradedColdClassObjects(t *testing.T) {
+	const objectCount = 1200
+	s := New()
+	s.current = catalogtest.SetNodeDown(catalogtest.NewMap(catalogtest.Options{NodeCount: 12, PartitionCount: 16}), 1, true)
+	s.persistent.BucketVolumes[catalogtest.HotBucket] = volume{ObjectCount: objectCount}
+	var status controlapi.Status
+	s.AddEvidence(&status)
+	testutil.ExpectFailure(t, "the estimate counts cold-class objects as replicated", status.Statistics.DegradedObjectCount < objectCount/2)
 }
