@@ -15,3 +15,13 @@ With 1 million objects, the first `status` that showed the node down printed 407
 it fell from 363,797 to 6,555 in 22 s.
 
 The buckets count versions, and repair counts keys, so subtracting the repaired objects may never reach 0. The estimate therefore ends when the scans do.
+
+**Open: cold-class objects count as replicated.** A listing shard sums their bytes, but not their number. A model considered these, and built none:
+
+| Option | Verdict |
+|---|---|
+| The share of cold-class bytes | Ten large cold objects beside a million small hot ones would make the estimate four times too high. |
+| The anchors that each cold survey has counted | Up to a week old, and 0 in a new cluster. |
+| A count in each shard | Exact, but it changes the stored sums, and every existing shard needs a recount. |
+
+`TestEstimateOfDegradedColdClassObjects` is an expected failure.

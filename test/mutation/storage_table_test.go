@@ -56,6 +56,7 @@ var storageGroups = []mutationGroup{
 			"!os.SameFile(pinned, current)", "pinned == nil && current == nil"},
 		{"directory-check-precedes-change", "storage", "runPinnedCall", "class == writeCall", "false"},
 		{"cancelled-compaction-is-discarded", "storage", "runWrite", "f.cancelErr = errCompactionLacksSpace", ""},
+		{"spare-batch-leaves-reserve-file", "storage", "hasSpareReserve", "e.getFreeBytes() > 0", "true"},
 		{"index-keeps-headroom", "storage", "estimateIndexSpaceLocked", " - estimate.getIndexHeadroomBytes()", ""},
 		{"deletes-yield-to-compaction", "storage", "mustYieldToCompaction", "i.compactionCount.Load() > 0", "false"},
 		{"full-device-compacts-index", "storage", "startMaintenance", "d.workers.Go(d.flusher.runReclamation)", ""},
