@@ -7,3 +7,6 @@ No fix was built. Skipping the flush can omit acknowledged writes from a listing
 a move may keep no primary.
 
 **Test.** `TestMoveOffDevicesWithoutReserve` expects the failure, and shows that the move ends once there is space.
+
+A second model considered two more options, and built neither. The flush could use the space that is kept for elections, but a session may hold 16 MiB of updates, and that share has 2 MiB.
+The new coordinator could wait for the feeds, as after an outage, but that wait is in one node's memory, and every later coordinator would have to know that the flush was skipped.

@@ -126,11 +126,21 @@ func TestTombstonesOfMissedRecordsLeaveEndOfReserve(t *testing.T) {
 	if err := c.takeCheckpoint(); !isFullDeviceError(err) || c.holdsRecord(3, secondKey) || c.holdsRecord(3, absentKey) {
 		t.Errorf("error=%v, expected that the device refuses the tombstones and their copies", err)
 	}
-	// This delete needs a handoff, which has never stored the key either.
+}
+
+func TestHandoffAtEndOfReserveAcceptsDeleteOfRecord(t *testing.T) {
+	// The first proposals of a ballot may use the space that is kept for reads.
+	const keyCount = 16
+	c := newScriptedCluster(t, swapMachine{})
+	for index := range keyCount {
+		c.writeValue(makeOutageKey(index), 1)
+	}
+	c.requireNoError(c.takeCheckpoint())
 	for node := ring.NodeID(1); node <= 5; node++ {
 		c.Node(node).Store.LowerReserve()
 	}
-	c.Node(2).Store.SetOutOfSpace(true)
-	c.Node(5).Store.SetOutOfSpace(true)
-	c.writeValue(firstKey, 0)
+	c.Node(3).Store.SetOutOfSpace(true)
+	for index := range keyCount {
+		c.writeValue(makeOutageKey(index), 0)
+	}
 }
