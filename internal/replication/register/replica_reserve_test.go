@@ -129,7 +129,6 @@ func TestTombstonesOfMissedRecordsLeaveEndOfReserve(t *testing.T) {
 }
 
 func TestHandoffAtEndOfReserveAcceptsDeleteOfRecord(t *testing.T) {
-	// The first proposals of a ballot may use the space that is kept for reads.
 	const keyCount = 16
 	c := newScriptedCluster(t, swapMachine{})
 	for index := range keyCount {
