@@ -36,14 +36,14 @@ and the journal of cluster version 5, by reading. Rows that described one fault 
 | The same for an expiry, a null version, or over 256 deletes | Fixed | [Entry](../objects/lost-expiry-at-the-replica.md). Beyond 256 removals the version is reported, and the entry shows why. |
 | A delete with a governance bypass, or before the release of a hold, never arrives | Fixed | [It stays queued](../objects/dropped-mirrored-deletes.md), so a version with another store's ID needs no second DELETE either. |
 | With skewed clocks, an import revives a deleted null version | Fixed | [Entry](../objects/import-null-version-clocks.md) |
-| It skips a newer one without a finding | Open | `TestNullVersionWrittenAfterDeleteIsReported` |
+| It skips a newer one without a finding | Fixed | [Entry](../objects/null-version-after-delete.md) |
 | A migration keeps what the source has deleted, and succeeds | Fixed | [Entry](../objects/import-exit-status.md) |
 | The old primary takes writes after a failover | No fix | [Argument](faults-without-a-fix.md) |
 | The failback cannot adopt a version below about 100 newer ones | Fixed | [Entry](../objects/insertion-below-pages.md) |
 | The failback replaces acknowledged locks and tags | Fixed | [Locks](../objects/failback-released-hold.md), [tags](../objects/adoption-of-tags.md) |
 | The same if both sites have edited the tags | Fixed | [It is a conflict](../objects/tag-conflicts-in-a-failback.md). |
 | A restore drops later buckets for good | Fixed | [Entry](../controller/dropped-buckets.md) |
-| Their copies are not repaired or moved | Open | `TestCopiesOfDroppedBucketAreRepairedAndMoved` |
+| Their copies are not repaired or moved | Fixed | [Entry](../repair/copies-of-dropped-bucket.md) |
 | A move after a restore by the second release lets former voters serve | No fix | [It left no evidence](../controller/restore-below-version-3.md) |
 | After a rollback that no node can show, a bucket ID repeats once in 8 million | No fix | [The rollback is invisible](faults-without-a-fix.md), and [IDs have 64 bits](../controller/random-ids-above-restore-gap.md) |
 | `status` claims a zone or site that recent cold objects need | Fixed | [Entry](../operations/site-verdict-of-recent-objects.md) |

@@ -1,13 +1,14 @@
 # Promises that changed at cluster version 5
 
 A model that wrote none of the fixes compared the docs with the promises of 98c747e1, the fourth release. It read the docs and the journal, and tested none of these changes.
+A second model, which wrote none of the docs, repeated the comparison after the later fixes. It wrote the fixes for repeated changes, long copies, denials and log targets itself.
 The table has each documented promise that a fix has weakened or changed. Purely stronger ones are omitted, and the [README](../../README.md#known-issues) lists the bugs that still break one.
 
 | Fourth release | Now | Reason |
 |---|---|---|
 | An overtaken write succeeds before the next overwrite, as a noncurrent version if the bucket has versioning | Once a bucket has had versioning, it gets `SlowDown` | [That version became current](../gateway/overtaken-version-became-current.md) when a client deleted all that it knew |
 | A delayed write is refused only if its key has a later one, or its partition has reclaimed a later tombstone | Also if it predates its gateway's knowledge of the bucket by 600 ms, or if the time is uncertain | It undid later writes in [a recreated bucket](../gateway/delayed-write-in-recreated-bucket.md), after [a time step](../gateway/time-step-hid-later-write.md) and with [an old clock sample](../gateway/clock-sample-of-any-age.md) |
-| An upload by ffmpeg takes effect although its connection is closed | It is discarded if its successor is ready, if ffmpeg has deleted its key since, or within about 25 ms after another client's PUT or DELETE. ffmpeg does not notice | [An earlier playlist replaced the final one](../s3/ffmpeg-playlist-order.md), [an upload undid a DELETE](../s3/ffmpeg-pipelined-upload-undid-delete.md), and the kernel's times are that coarse |
+| An upload by ffmpeg takes effect although its connection is closed | It is discarded if its successor is ready, also at another gateway, or if ffmpeg or another client has replaced or deleted its key since. ffmpeg does not notice | [An earlier playlist replaced the final one](../s3/ffmpeg-playlist-order.md), and [an upload undid a DELETE](../s3/ffmpeg-pipelined-upload-undid-delete.md) |
 | A closed connection cancels every DELETE | Not that of ffmpeg | [It never awaits the response](../gateway/ffmpeg-deletes-had-no-effect.md) |
 | CompleteMultipartUpload reports an error by its status | After 1.5 s, the SDK for C++ gets a 200 without the version's headers, and an error closes the connection | [That SDK gives up after 3 s of silence](../gateway/completion-silent-during-repair.md) |
 | DeleteObjects attempts every key | After 20 s and one 503, the remaining keys get `SlowDown`. A gateway runs 4 large ones of a tenant at a time | [They stopped the other tenants](../gateway/bulk-deletes-stopped-other-tenants.md) |
@@ -17,9 +18,9 @@ The table has each documented promise that a fix has weakened or changed. Purely
 | While Vault is down, only requests that need an uncached key get 503 | Every SSE-KMS write does | [Writes under a deleted key were unreadable](../access/write-under-deleted-vault-key.md) |
 | Forwarded addresses from outside `trusted_proxies` are ignored | They make the address unknown, so every `Deny` on it applies, and no `Allow` | [Address conditions failed open](../access/unknown-client-address.md) |
 | After a revocation, a write that it forbids has taken effect or never does. Only `partition rebuild` completes an undecided one | `device declare-lost` completes it too, and says so | [A saved object answered 503 permanently](../protocol/lineage-of-a-reproposal.md) |
-| A bucket log has the request's URI and referer, without a presigned signature or token | Only listed parameters keep their values, and a referer loses its query | [Logs held secrets](../access/secrets-in-bucket-logs.md) |
-| A gateway writes a log object 5 s after its first line | The line of a replica's read of a log object waits for the next one, and a crash can lose it | [A replicated bucket grew every 5 s](../gateway/replicated-bucket-logs-to-itself.md) |
-| PutBucketLogging needs a target of the same tenant | The key's scope must include it too | [A scoped key wrote outside its scope](../access/log-target-scope.md) |
+| A bucket log has the request's URI and referer, without a presigned signature or token | Only listed parameters keep their values, a referer loses its query, and both logs cut a key that looks like a presigned URL | [Logs held secrets](../access/secrets-in-bucket-logs.md), [also in keys](../gateway/presigned-url-as-key-in-logs.md) |
+| A gateway writes a log object 5 s after its first line | The lines that the replication of log objects causes wait for any other line, and a crash can lose them | [A replicated bucket grew every 5 s](../gateway/replicated-bucket-logs-to-itself.md), and [so did two that log to each other](../gateway/replicated-log-cycles.md) |
+| PutBucketLogging needs a target of the same tenant | The key's scope must include it too, and its policy must not deny the delivery | [A scoped key wrote outside its scope](../access/log-target-scope.md), and [no log ever arrived](../access/log-target-that-denies-deliveries.md) |
 | Downloads are billed as far as they were transferred | The last, failed write of up to 1 MiB is not billed | [Unsent bytes were billed](../gateway/unsent-bytes-were-billed.md) |
 | The backlog of a target ends at `--max-backlog` | It can exceed that by 4,096 events | [A full backlog never drained](../events/full-backlog-never-drains.md) |
 | An expiration `Date` applies from that date of cluster time | Time gaps since the rule was set delay it, or for an older rule those since the bucket's creation | [A time step expired objects early](../removals/expiration-date-after-time-step.md), also [under older rules](../removals/expiration-date-of-older-rule.md) |
@@ -34,11 +35,11 @@ The table has each documented promise that a fix has weakened or changed. Purely
 | An import or link stores each version under the bucket's encryption | Weaker encryption needs `--allow-weaker-encryption` | [Copies silently lost their encryption](../access/encryption-of-copies.md) |
 | The source's permissions are tested first, and no version fails for them later | A version whose tags or lock a policy hides fails | [It arrived without its lock](../objects/import-of-hidden-locks.md) |
 | Sites of cluster version 4 or later replicate | A primary at version 5 waits for its replica's upgrade, and a failback needs 5 at both | [An older replica discards failed changes](../objects/one-version-stopped-replication.md) |
-| While a mirrored delete waits, later changes wait with it | Other keys continue, and so do up to 8 newer versions of a failed one | [One version stopped its bucket](../objects/one-version-stopped-replication.md), and [more would leave it no position](../objects/overtaken-version-of-a-link.md) |
+| While a mirrored delete waits, later changes wait with it | Other keys and newer versions continue, so a replica can have a version without an older one | [One version stopped its bucket](../objects/one-version-stopped-replication.md), and [a late one now has a position](../objects/insertion-below-pages.md) |
 | A version that is locked at the replica stays | Only until its lock ends. The delete stays queued, and raises `target_behind` | [A switch revived such versions](../objects/dropped-mirrored-deletes.md) |
 | No backfill brings a version back to a site that has deleted it | A failback can undo the expiries of either site. Deletes of clients stay | An expiry at one site [hid](../objects/failback-expiry-marker.md) or [removed](../objects/failback-expiry-of-current-version.md) a version that was current at the other |
 | A link's marks block every version that the bucket has deleted | Those of an earlier link are void | [A new link never received those versions](../objects/marks-of-earlier-link.md) |
-| In a failback, the new primary's tags and locks win | Locks merge, so a hold that only one site has released returns. Tags that only the old site has edited win | A failback [released a hold](../objects/failback-released-hold.md) and [reverted tags](../objects/adoption-of-tags.md) |
+| In a failback, the new primary's tags and locks win | Locks merge, so a hold that only one site has released returns. Tags that only the old site has edited win, and those that both may have edited fail the command | A failback [released a hold](../objects/failback-released-hold.md), [reverted tags](../objects/adoption-of-tags.md) and [chose without a finding](../objects/tag-conflicts-in-a-failback.md) |
 | Tags and locks do not change `x-amz-replication-status` | It returns to `PENDING` | [`COMPLETED` ignored a missing lock](../objects/completed-ignored-locks.md) |
 | A failback ends only for a failed version, and otherwise waits | It also fails for any difference, and after a minute without progress | It [revived versions](../objects/dropped-mirrored-deletes.md), or [could leave both sites read-only](../objects/failback-unbounded-wait.md) |
 | `failover` and `trash restore` return mirrored deletes | Without a tripped breaker or paused removals, those of clients need `--undelete` | [A restore revived what clients had deleted](../objects/trash-restore-at-two-sites.md) |
@@ -49,3 +50,32 @@ The table has each documented promise that a fix has weakened or changed. Purely
 | `node recover-index` finishes for every device of format 5 | With unidentified copies it needs `--discard-unidentified` | [It dropped the copies of earlier releases](../storage/index-recovery-dropped-upgraded-copies.md) |
 | A change of classes is refused only if a ring's own objects do not fit | The other ring and the trash count too | [It overfilled the devices](../operations/class-change-overfills-devices.md) |
 | `cluster init` without a master key creates an unencrypted cluster | It fails | [New clusters were silently unencrypted](../access/master-key-without-tokens.md) |
+| With any two nodes down, the others read and write | A conditional write gets `SlowDown` if both are primaries of its hot partition, and the blobs of its failed writes stay meanwhile | [It could replace a silently lost record](../protocol/silent-record-loss-without-other-primaries.md) |
+| After a power loss, starting every process suffices | Pages can get 503 for a minute while another partition lacks a quorum | [The first pages omitted writes](../listing/first-pages-after-outage.md) |
+| A long copy fails only if its key or the versioning changes | Also if its source is no longer the version that its headers name | [It lacked that header](../s3/headers-of-a-long-copy.md) |
+| DeleteBucket of a deleted bucket gets 404, and `purge cancel` without an order fails | The first gets 503 until the deletion is in force, and the second succeeds and says so | [A repetition could not tell whether the first was in force](../access/repeated-refusal-was-not-in-force.md) |
+| A node with its lease refuses a request from its catalog alone | It asks a quorum or the controllers, and answers 503 without both | [Stopped clocks prolong the lease](../access/denial-under-a-stopped-clock.md) |
+| A rate limit counts every request, whoever sends it | Only authorized ones | [Other tenants used up the owner's rate](../access/charge-after-the-grant.md) |
+| Fewer than 512 waiting requests are not refused | They are once each takes over 5 s | [Such an overload never got 503](../gateway/overload-by-few-connections.md) |
+| A request between processes waits until its deadline | A lagging device refuses most of them at once, and its partitions move slowly | [A slow node ran out of memory](../protocol/slow-node-collected-expired-requests.md) |
+| A stopping gateway delivers its log lines, or logs their loss | Not those that wait for a confirmation of its catalog. A log can include a request from just before it was enabled | [Such lines were omitted](../gateway/outdated-gateway-omitted-log-lines.md) |
+| A gateway believes only `X-Forwarded-For` and `X-Forwarded-Proto` | Also a trusted peer's header of the PROXY protocol | [ffmpeg lost segments behind an HTTP proxy](../s3/ffmpeg-behind-http-proxy.md) |
+| `degraded_objects` counts each copy that repair has not found | One on a slow device counts once that answers or is down | [A healthy cluster had degraded objects](../repair/slow-holder-counted-as-missing-copy.md) |
+| An old image of an index directory opens, and reports lost data | It is refused if it would cut later segments | [It overwrote the original's copies](../storage/open-reused-container-ids.md) |
+| A start that lacks `hole-sequence` reports every hole in a live blob | Those at its start or of 68 KiB. The audit finds the others | [A sparse copy makes shorter holes in intact blobs](../storage/holes-in-live-blobs-were-not-reported.md) |
+| `trash restore` returns each version to its position | What a bucket had trashed before it became a replica needs `--undelete` | [Its position is unknown](../objects/order-of-restored-versions.md) |
+| After `finish`, lifecycle rules apply to the old dates | A late clock of the source delays them by its offset | [It shortened ages](../objects/age-under-late-source-clock.md) |
+| A failed controller can be removed at once | After 3 s without an answer | [One missed probe counted as a failure](../controller/one-missed-probe-counted-as-a-failure.md) |
+
+The docs of the fourth release also promised more than its code did. These promises are weaker, and the behavior is unchanged or better.
+
+| Fourth release | Now | Reason |
+|---|---|---|
+| A restore keeps every acknowledged change | Only one with the nodes' catalogs | [No copy of the others is left](faults-without-a-fix.md) |
+| A partition waits for absent voters if most have lost power | Whenever it lacks a trusted quorum | [One disk image suffices to lose a write](../protocol/trusted-quorum.md) |
+| There are bounds on every queue from gateway to disk | The docs name each bounded queue | [A slow node's were unbounded](../protocol/slow-node-collected-expired-requests.md) |
+| A quota sees other gateways' writes within 2 s | After a fault, once the listings have converged | Usage comes from the listing index |
+| A slow receiver or replica delays no write | Until its backlog has filled the disks | A backlog without a limit needs space |
+| `removals log` shows each removal, and only one package removes data | Except for mirrored deletes | They repeat a client's DELETE or a logged expiry of the other site, under [the same permit](../objects/mirrored-delete-permit.md), and `trash list` shows them |
+| An unreadable block costs an index recovery only the copies in it | A small copy of an earlier release also needs the block with its header | [That release wrote no labels](../storage/index-recovery-dropped-whole-frame.md) |
+| Until the activation a process can go back | Not a controller to the third release, after a leader of the fourth has refused a rate limit | [That entry forks the catalog](../controller/refused-commands-in-the-log.md) |
