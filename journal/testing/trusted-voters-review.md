@@ -28,4 +28,4 @@ The chosen rule costs this: nodes that were stopped during a restore wait for ab
 | `TestDeclaredDeviceBehindANetworkCutIsFenced` | As strict. It waits only for its own fault, and still accepts no answer. |
 
 The one read that the last test saw answered did not recur in 6 runs. A voter with the declaration refuses every request from an earlier revision, and a later request
-names an incarnation that the declared process refuses. So a late SIGSTOP is the likely cause, but that is not proven.
+names an incarnation that the declared process refuses. So a late SIGSTOP is the likely cause, which [an experiment](read-through-declared-device.md) has since reproduced.

@@ -6,10 +6,11 @@ import (
 	"ringstore/internal/domain/object/machine"
 )
 
-// findSourceVersion returns the imported version of inline and pages that stores id as its Source.ID, or nil.
+// findSourceVersion returns the imported version of inline and pages that stores id as its Source.ID, or the relocated copy
+// with that ID, or nil.
 func (h *objectRequest) findSourceVersion(inline []machine.Descriptor, pages []machine.PageRef, id VersionID) (*machine.Descriptor, error) {
 	hasID := func(version machine.Descriptor) bool {
-		return version.Attributes.Source != nil && version.Attributes.Source.ID == id
+		return version.Attributes.Source != nil && version.Attributes.Source.ID == id || version.ReservedTimestamp != 0 && version.FormatID() == id
 	}
 	for versions := inline; ; pages = pages[1:] {
 		if index := slices.IndexFunc(versions, hasID); index >= 0 {

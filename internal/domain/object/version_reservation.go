@@ -8,8 +8,8 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// VersionReservation fixes the version ID of a Copy before its commit, for a response whose headers cannot wait. The copy
-// then gets CodeSlowDown if its key has received a newer version. It is safe for concurrent use.
+// VersionReservation fixes the version ID of a Copy before its commit, for a response whose headers cannot wait. Before
+// rpc.GateRelocatedCopy, the copy then gets CodeSlowDown if its key has received a newer version. It is safe for concurrent use.
 type VersionReservation struct {
 	mutex sync.Mutex
 	// selector is nil until ReserveVersionID has succeeded.
@@ -38,7 +38,7 @@ func (s *Service) ReserveVersionID(input *CopyInput) (id VersionID, isReserved b
 	}
 	if value.InferVersioning(h.configuration) == VersioningEnabled {
 		startedAt := input.Reservation.startedAt.Load()
-		isBusy = startedAt != 0 && value.LastTimestamp > startedAt
+		isBusy = startedAt != 0 && value.LastTimestamp > startedAt && !s.maps.Current().ClusterVersion.Permits(rpc.GateRelocatedCopy)
 		selector = &machine.Selector{Timestamp: max(s.estimateTimestamp(), value.LastTimestamp+1), Nonce: uint32(s.runtime.Uint64())}
 		id = machine.FormatVersionID(selector.Timestamp, selector.Nonce)
 	}

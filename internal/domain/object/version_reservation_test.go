@@ -1,10 +1,12 @@
 package object
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
@@ -23,7 +25,7 @@ func TestCopyHasReservedVersionIDOrFails(t *testing.T) {
 			{func() { f.putObject(f.makeData(100)) }, ""},
 			{func() { f.updateBucket(setVersioning(VersioningEnabled)) }, CodeSlowDown},
 			{func() {}, ""},
-			{func() { f.putObject(f.makeData(100)) }, CodeSlowDown},
+			{func() { f.putObject(f.makeData(100)) }, ""},
 			{func() { f.updateBucket(setVersioning(VersioningSuspended)) }, CodeSlowDown},
 		} {
 			input := f.makeReservedCopy()
@@ -67,7 +69,13 @@ func TestReservedVersionKeepsOrderOfCommits(t *testing.T) {
 }
 
 func TestLongCopyOntoKeyThatReceivesVersions(t *testing.T) {
+	checkLongCopyOntoBusyKey(t, rpc.ClusterVersion4)
+	checkLongCopyOntoBusyKey(t, rpc.ClusterVersion5)
+}
+
+func checkLongCopyOntoBusyKey(t *testing.T, clusterVersion rpc.ClusterVersion) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		f.publishClusterVersion(clusterVersion)
 		f.updateBucket(setVersioning(VersioningEnabled))
 		input := CopyInput{Target: f.target, Source: CopySource{Target: f.target}, Reservation: &VersionReservation{}}
 		input.Source.Name = "source"
@@ -89,20 +97,68 @@ func TestLongCopyOntoKeyThatReceivesVersions(t *testing.T) {
 		f.putObject(f.makeData(100))
 		client.Process.Resume()
 		finished.Wait(f.runtime, time.Time{})
-		if versionCount := len(f.readValue().Versions); id != "" || !isReserved || versionCount != 3 {
-			t.Errorf("reserved_id=%q is_reserved=%t version_count=%d, expected no ID and 3 versions", id, isReserved, versionCount)
+		versions, expectedID := f.listVersions(), VersionID("")
+		if clusterVersion.Permits(rpc.GateRelocatedCopy) {
+			expectedID = versions[0].VersionID
+		}
+		if id != expectedID || !isReserved || len(versions) != 3 {
+			t.Errorf("reserved_id=%q is_reserved=%t version_count=%d, expected id=%q and 3 versions", id, isReserved, len(versions), expectedID)
 		}
 	})
 }
 
-func TestLongCopyOntoKeyThatChangesAfterReservation(t *testing.T) {
-	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
-		f.updateBucket(setVersioning(VersioningEnabled))
-		input := f.makeReservedCopy()
-		f.gateway.ReserveVersionID(&input)
-		f.runtime.Sleep(time.Second)
-		f.putObject(f.makeData(100))
-		_, err := f.gateway.Copy(input)
-		testutil.ExpectFailure(t, "a long copy is refused if its key receives a version after the headers", GetCode(err) == CodeSlowDown)
+// copyAfterOtherWrite returns the model of a new key whose current version is a copy that has reserved its ID before the previous one.
+func (f *fixture) copyAfterOtherWrite(expected Code) []modelVersion {
+	f.updateBucket(setVersioning(VersioningEnabled))
+	data := f.makeData(100)
+	first := f.putObject(data).VersionID
+	input := CopyInput{Target: f.target, Source: CopySource{Target: f.target, VersionID: first}, Reservation: &VersionReservation{}}
+	id, _ := f.gateway.ReserveVersionID(&input)
+	f.runtime.Sleep(time.Second)
+	other := modelVersion{data: f.makeData(100)}
+	other.id = f.putObject(other.data).VersionID
+	output, err := f.gateway.Copy(input)
+	checkCode(f.t, err, expected)
+	if err == nil {
+		checkEqual(f.t, "version_id", output.VersionID, id)
+	}
+	return []modelVersion{{id: id, data: data}, other, {id: first, data: data}}
+}
+
+func TestLongCopyIsRefusedAfterOtherWriteBeforeItsGate(t *testing.T) {
+	runWithBothPolicies(t, func(_ *testing.T, f *fixture) {
+		f.publishClusterVersion(rpc.ClusterVersion4)
+		f.copyAfterOtherWrite(CodeSlowDown)
 	})
+}
+
+func TestLongCopyOntoKeyThatChangesAfterReservation(t *testing.T) {
+	for _, newerCount := range []int{0, 40} {
+		runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+			model := f.copyAfterOtherWrite("")
+			copied := model[0]
+			for range newerCount {
+				model = slices.Insert(model, 0, modelVersion{id: f.putObject(copied.data).VersionID, data: copied.data})
+			}
+			f.checkModel(model)
+			f.checkContents(GetInput{VersionID: copied.id}, copied.data)
+			model[newerCount].tags = []Tag{{Key: "reel", Value: "7"}}
+			testutil.MustSucceed(f.gateway.PutTags(f.target, copied.id, model[newerCount].tags))
+
+			f.updateBucket(setState(catalog.BucketPurging))
+			f.executeRemovals()
+			f.updateBucket(setState(catalog.BucketActive))
+			f.checkRestore(false, restoreCounts{restored: len(model)})
+			f.checkModel(model)
+
+			firstPage := testutil.MustSucceed(f.gateway.ListVersions(f.target, "", newerCount+1))
+			deletions := f.makeDeletions(firstPage.Versions)
+			f.gateway.DeleteMany(deletions)
+			checkEqual(t, "deleted version", deletions[newerCount].Output, DeleteOutput{VersionID: copied.id})
+			f.checkHead(copied.id, CodeNoSuchVersion)
+			f.checkModel(model[newerCount+1:])
+			nextPage := testutil.MustSucceed(f.gateway.ListVersions(f.target, firstPage.FormatMarker(newerCount), 10))
+			checkEqual(t, "version_count after the marker of the deleted copy", len(nextPage.Versions), 2)
+		})
+	}
 }

@@ -158,7 +158,7 @@ func (s *Service) listVersions(target Target, marker VersionID, maxCount int, wi
 	list := VersionList{IsTruncated: len(versions) > maxCount, RecordVersion: value.RecordVersion, markers: map[int]VersionID{}}
 	for index := range min(len(versions), maxCount) {
 		list.Versions = append(list.Versions, versions[index].MakeInfo())
-		if version := &versions[index]; version.IsNull || version.Attributes.Source != nil {
+		if version := &versions[index]; version.IsNull || version.Attributes.Source != nil || version.ReservedTimestamp != 0 {
 			list.markers[index] = machine.FormatVersionID(version.Timestamp, version.Nonce)
 		}
 	}

@@ -131,6 +131,9 @@ const (
 	// GateOutageBarrier makes the pages of a listing shard wait for the feeds of all partitions after most of its voters have restarted.
 	GateOutageBarrier = Gate(ClusterVersion5)
 
+	// GateRelocatedCopy lets a long copy keep the version ID that it has announced, although its key has received a newer one.
+	GateRelocatedCopy = Gate(ClusterVersion5)
+
 	// GateTenantPurgeCancellation lets the cancellation for a tenant end the orders of its buckets, although the tenant has none.
 	GateTenantPurgeCancellation = Gate(ClusterVersion5)
 

@@ -190,6 +190,7 @@ func (u *update) putVersion() error {
 	if err := cmp.Or(u.checkReservedID(u.command.Put.Reserved), u.command.Put.Source.check(u)); err != nil {
 		return err
 	}
+	previousTimestamp := u.value.LastTimestamp
 	if err := u.addVersion(version); err != nil {
 		return err
 	}
@@ -197,7 +198,7 @@ func (u *update) putVersion() error {
 	if retention := &added.Attributes.Lock.Retention; retention.Mode == NoRetention && !added.IsDeleteMarker {
 		*retention = u.configuration.Lock.makeDefaultRetention(ConvertTimestamp(added.Timestamp))
 	}
-	u.assignReservedID(added, u.command.Put.Reserved)
+	u.assignReservedID(added, u.command.Put.Reserved, previousTimestamp)
 	added.startLockBy(lockedAt)
 	if link := u.configuration.Link; link != nil {
 		u.openImportMark().QueuedFor = link.CreatedAt

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"slices"
@@ -88,7 +89,7 @@ func (d *Descriptor) ModifiedAt() time.Time {
 	if source := d.Attributes.Source; source != nil {
 		return time.UnixMilli(source.ModifiedAt)
 	}
-	return ConvertTimestamp(d.Timestamp)
+	return ConvertTimestamp(cmp.Or(d.ReservedTimestamp, d.Timestamp))
 }
 
 func (d *Descriptor) FormatID() VersionID {
@@ -98,7 +99,7 @@ func (d *Descriptor) FormatID() VersionID {
 	if source := d.Attributes.Source; source != nil && source.ID != "" {
 		return source.ID
 	}
-	return FormatVersionID(d.Timestamp, d.Nonce)
+	return FormatVersionID(cmp.Or(d.ReservedTimestamp, d.Timestamp), d.Nonce)
 }
 
 func (d *Descriptor) FormatETag() string {

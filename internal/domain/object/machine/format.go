@@ -91,6 +91,9 @@ type Descriptor struct {
 	// AgeOffset is the number of seconds by which the source's dates of an imported version, or of its successor, overstate their
 	// ages. It needs rpc.GateAgeOffset.
 	AgeOffset uint32
+	// ReservedTimestamp, unless it is 0, replaces Timestamp in the ID and the date of a long copy that has announced them before
+	// another version was added. It needs rpc.GateRelocatedCopy.
+	ReservedTimestamp int64
 }
 
 // markerOrigin states how a delete marker was added.

@@ -18,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendInt64(o, z.Timestamp)
 	o = msgp.AppendUint32(o, z.Nonce)
 	o = msgp.AppendBool(o, z.IsNull)
@@ -64,6 +64,7 @@ func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.ClusterTimeAge)
 	o = msgp.AppendUint8(o, uint8(z.MarkerOrigin))
 	o = msgp.AppendUint32(o, z.AgeOffset)
+	o = msgp.AppendInt64(o, z.ReservedTimestamp)
 	return
 }
 
@@ -251,6 +252,14 @@ func (z *Descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReservedTimestamp, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReservedTimestamp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -271,7 +280,7 @@ func (z *Descriptor) Msgsize() (s int) {
 	} else {
 		s += z.Upload.Msgsize()
 	}
-	s += z.Attributes.Msgsize() + msgp.Int64Size + msgp.Int64Size + z.TrashedBy.Msgsize() + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint32Size
+	s += z.Attributes.Msgsize() + msgp.Int64Size + msgp.Int64Size + z.TrashedBy.Msgsize() + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint32Size + msgp.Int64Size
 	return
 }
 

@@ -52,6 +52,10 @@ func trimDescriptor(version *Descriptor, tuple []msgp.Raw) []msgp.Raw {
 	}
 	tuple[attributesFieldIndex] = appendArray(nil, fields)
 	removeZeroFields(&tuple[attributesFieldIndex], attributes.Source == nil, !attributes.StorageClass.IsCold(), len(attributes.Envelope) == 0)
+	if version.ReservedTimestamp != 0 {
+		return tuple
+	}
+	tuple = tuple[:len(tuple)-1]
 	if version.AgeOffset != 0 {
 		return tuple
 	}
