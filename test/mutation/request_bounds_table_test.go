@@ -17,6 +17,9 @@ var requestBoundGroups = []mutationGroup{
 	{[]string{"internal/service/s3/admission"}, []mutation{
 		{"late-results-start-refusals", "service/s3/admission", "finishClaim", "s.recordLatency(entry, now)", ""},
 	}},
+	{[]string{"internal/service/daemon"}, []mutation{
+		{"slow-holder-limits-retry-delay", "service/daemon", "limitDelayAfterTimeout", "min(entry.retryCount, maxSlowRetryCount)", "entry.retryCount + 0"},
+	}},
 	{[]string{"internal/cluster/ratelimit"}, []mutation{
 		{"bandwidth-debt-is-bounded", "cluster/ratelimit", "reserveBytes", "!runtime.Now().Before(opensAt)", "true"},
 	}},

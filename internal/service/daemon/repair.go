@@ -79,6 +79,7 @@ func (r *repairRole) makeFilteringRepairer(
 		if err := cmp.Or(err, r.inspector.RepairUnanchoredBlobs(objects, limiter)); err != nil {
 			r.options.Logger.Info("repair is incomplete and will be repeated", "partition", placement.Partition, "error", err)
 		}
+		r.limitDelayAfterTimeout(placement, objects, err)
 		repairedCopyCounter.WithLabelValues(r.policy.String()).Add(float64(copyCount))
 		if len(objects) == 1 && objects[0].IsPartial {
 			// The last part has the health of the whole object.

@@ -174,7 +174,8 @@ func targetCurrentList(placement ring.Placement) ring.Placement {
 }
 
 // repairPage scans one page, or retries the incomplete objects.
-func (j *scansJob) repairPage(m *catalog.Map, placement ring.Placement) error {
+func (j *scansJob) repairPage(m *catalog.Map, placement ring.Placement) (err error) {
+	defer func() { j.limitDelayAfterTimeout(placement, nil, err) }()
 	repairObjects := j.makeRepairer(placement, j.faults.needsHandoffs(placement), j.pacer.SelectLimiter(isUrgent(m, placement)))
 	cursor, keys := j.backlog.beginAttempt(placement.Partition, j.digestAvailability(m, placement))
 	placement = targetCurrentList(placement)
