@@ -1,0 +1,24 @@
+# 48 nodes under load, of which three are slow
+
+**Question.** Does the failure on [240 machines](240-full-nodes.md) recur? A model ran 48 nodes on one host, with 500,000 objects, 30% of them cold, in 1,024 partitions of each ring.
+
+SIGSTOP and SIGCONT limited three nodes to 2% or 3% of a core. A watchdog, not a cgroup, would have killed a node above 512 MiB. `ringstore bench` sent 300 operations a second for 240 s to the other gateways,
+and one connection used each slow node's gateway. Two other nodes were destroyed after 20 s and removed, and four got twice their weight. The host's 32 cores had a load of 100 to 290 from other work. Each row is one run.
+
+| Build | Share | 503s of 72,000 | Slowest answer | Peak of a node | `ok` while the nodes were slow |
+|---|---|---|---|---|---|
+| Separate request queues | 3% | 13 | 35 s | 362 MiB | Not after 11 minutes, nor 3 minutes after the limit was lifted |
+| The same | 3% | 16 | 28 s | 320 MiB | After 314 s |
+| [Shared limits](../protocol/slow-node-collected-expired-requests.md) | 2% | 91 | 33 s | 332 MiB | No: 82 moves remained after 14 minutes. It was `ok` 80 s after the limit was lifted |
+| The same | 3% | 31 | 29 s | 329 MiB | Not after 8 minutes, although all moves had ended, nor 3 minutes after the limit was lifted |
+
+No process died, no answer was wrong, and the memory of the slow nodes levelled off below 320 MiB. In the first run all three logged that they offer their partitions to other primaries.
+Their own gateways answered within 39 s, except that one request at 2% had no answer within 60 s. The written keys were read back after all runs but the first.
+
+**A second cause** of the missing `ok` was [the delay between repairs](../repair/long-retry-delay-after-slow-holder.md).
+
+**Still open.** At 2% the moves almost stopped, and a few partitions with two slow voters and a destroyed one answered 503 at times. A slow node got about 200 requests a second
+and 16 ms of processor time, most of which went into receiving, refusing and probes. No test shows this, because the simulation models neither processor time nor the request queues.
+
+**Failed attempt.** While a queue lagged, it started its newest request first, and a quarter as many scans, inventories and puts. On 14 nodes, 94 partitions moved in the last minute instead of 83,
+which is within the spread of earlier runs. It was not tried on 48 nodes, and not kept.
