@@ -191,11 +191,14 @@ func (m *historyModel) replaceLink() {
 	replica := 1 - m.primary
 	m.changeMode(replica, modePrimary)
 	for _, name := range m.sites.names {
-		for _, info := range m.listVersions(replica, name) {
-			m.runRequest(func() error {
-				_, err := m.objects.Delete(object.DeleteInput{Target: m.makeTarget(replica, name), VersionID: info.VersionID})
-				return err
-			})
+		// A rule can add a marker after the listing, and `replication link` refuses a replica that is not empty.
+		for versions := m.listVersions(replica, name); len(versions) > 0 && m.violation == nil; versions = m.listVersions(replica, name) {
+			for _, info := range versions {
+				m.runRequest(func() error {
+					_, err := m.objects.Delete(object.DeleteInput{Target: m.makeTarget(replica, name), VersionID: info.VersionID})
+					return err
+				})
+			}
 		}
 	}
 	m.applyChange(controlapi.AdminChange{ChangeImport: &controlapi.ImportChange{Bucket: m.sites.buckets[replica], Finishes: true}})
