@@ -34,7 +34,9 @@ var replicationGroups = []mutationGroup{
 		{"edit-event-fences-older-reads", "domain/importer", "applyKeyChanges", "return t.key.UpdateVersion(version, source)",
 			"if source.Attributes.Lock == t.key.FindVersion(version).Lock && len(source.Attributes.Tags) == 0 {\nreturn nil\n}\n" +
 				"return t.key.UpdateVersion(version, source)"},
-		{"feed-barrier-waits-for-events", "replication/register", "handleFlushFeed", "c.waitUntilFed()", "nil"},
+		{"feed-barrier-waits-for-events", "replication/register", "handleFlushFeed", "c.waitUntilFed(request.Target)", "nil"},
+		{"feed-barrier-waits-for-its-target", "domain/stream", "waitUntilQueued", "e.partition == partition", "e == nil"},
+		{"barrier-of-one-target-trims-no-outbox", "replication/register", "raiseFedThrough", "target != allTargets", "false"},
 		{"feed-barrier-confirms-ballot", "replication/register", "handleFlushFeed", "c.confirmBallot()", "error(nil)"},
 		{"gap-starts-backfill", "service/controller/state", "startBackfill", "bucket == nil", "true"},
 	}},
@@ -43,7 +45,7 @@ var replicationGroups = []mutationGroup{
 	}},
 	{[]string{"internal/domain/importer"}, []mutation{
 		{"mirrored-delete-needs-live-permit", "domain/importer", "reserveVersion", " || !now.Before(b.deadline)", ""},
-		{"divided-history-names-later-write", "domain/importer", "divideKeys", "head.LaterWrite = key.Versions[index : index+1]", ""},
+		{"divided-history-names-later-write", "domain/importer", "divideKeys", "head.LaterWrite = later[index : index+1]", ""},
 		{"link-write-needs-current-policy", "domain/importer", "Authorize", "bucket.Revision > a.request.BucketRevision", "false"},
 		{"link-write-needs-active-tenant", "domain/importer", "Authorize", "m.FindTenant(bucket.Tenant).IsSuspended", "false"},
 	}},

@@ -21,7 +21,8 @@ func (h *history) observeEvaluation(o *operation, input register.Input) {
 	for _, other := range h.operations[o.key] {
 		if other.added.id == o.versionID {
 			lockTime := now - input.Map.TimeGaps.SumSince(time.UnixMilli(other.evaluatedAt)).Milliseconds()
-			o.lockTime = min(cmp.Or(o.lockTime, lockTime), lockTime)
+			// A retention also lasts until the controllers' clocks, which can go back, have reached its date.
+			o.lockTime = min(cmp.Or(o.lockTime, lockTime), lockTime, input.ReferenceTime.UnixMilli())
 		}
 	}
 }

@@ -33,16 +33,29 @@ func TestFeedBarrierIgnoresEventsOfOtherBuckets(t *testing.T) {
 	s.waitForSite(1)
 	s.changeMode(0, modeFenced)
 	s.changeMode(1, modePrimary)
-	flushFeeds := func() error {
-		return s.flushFeeds(s.newClients(s.admin).records.NewFeedBarrier(s.getMap().FindBucket(s.sites.buckets[0]).Policy))
+	flushFeeds := func(site int) error {
+		barrier := s.newClients(s.admin).records.NewFeedBarrier(s.getMap().FindBucket(s.sites.buckets[site]).Policy)
+		barrier.Target = s.getImport(site).Link.Target
+		return s.flushFeeds(barrier)
 	}
-	testutil.RequireNoError(t, flushFeeds())
 	s.s.dropRequests("stream.append")
-	s.writeVersion(s.putVersion, 1, "")
+	deleted := s.writeVersion(s.putVersion, 1, "")
 	s.world.RunFor(time.Minute)
-	testutil.ExpectFailure(t, "an unqueued event of another bucket fails the barrier of a failback", flushFeeds() != nil)
+	s.runUntil(time.Minute, func() error { return flushFeeds(0) })
+	if flushFeeds(1) == nil {
+		t.Fatal("the barrier of site=1 has passed, expected it to wait for its event")
+	}
+	// That write repeats the outbox, from which the next coordinator takes the first event.
+	s.removeVersion(1, deleted)
+	for _, h := range s.hosts {
+		h.killNode()
+		h.startNode()
+	}
 	s.s.dropRequests()
-	s.runUntil(5*time.Minute, flushFeeds)
+	s.runUntil(5*time.Minute, func() error { return flushFeeds(1) })
+	if status, err := s.fetchLinkStatus(1); err != nil || status.EventCount < 2 {
+		t.Fatalf("status=%+v error=%v, expected the events of both writes", status, err)
+	}
 }
 
 // The replica was emptied for the new link, so no record relates the arriving versions to the unreplicated one in its trash.

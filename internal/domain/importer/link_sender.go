@@ -18,6 +18,8 @@ const (
 	maxChangedKeyConcurrency = 320
 	// maxMessageVersionCount keeps a message with the longest IDs and ETags within the size of a request.
 	maxMessageVersionCount = 2048
+	// repeatedVersionCount is the overlap of the parts of a divided history. The receiver positions a version by its listed neighbors.
+	repeatedVersionCount = 64
 )
 
 // Peer is the bucket at the other site of a catalog.Link.
@@ -199,9 +201,10 @@ func divideKeys(keys []KeyChanges) (messages [][]KeyChanges) {
 		}
 		for len(key.Versions) > freeCount {
 			head := key
-			head.Versions, head.Deleted, key.Versions = key.Versions[:freeCount], nil, key.Versions[freeCount:]
-			if index := slices.IndexFunc(key.Versions, func(version object.SourceVersion) bool { return !version.IsExpiry }); index >= 0 {
-				head.LaterWrite = key.Versions[index : index+1]
+			later := key.Versions[freeCount:]
+			head.Versions, head.Deleted, key.Versions = key.Versions[:freeCount], nil, key.Versions[freeCount-repeatedVersionCount:]
+			if index := slices.IndexFunc(later, func(version object.SourceVersion) bool { return !version.IsExpiry }); index >= 0 {
+				head.LaterWrite = later[index : index+1]
 			}
 			messages = append(messages, []KeyChanges{head})
 		}

@@ -15,8 +15,9 @@ func TestOnlyHistoryAboveOneMessageIsDivided(t *testing.T) {
 	for _, key := range slices.Concat(messages...) {
 		versionCounts, laterCounts = append(versionCounts, len(key.Versions)), append(laterCounts, len(key.LaterWrite))
 	}
-	if len(messages) != 4 || !slices.Equal(versionCounts, []int{maxMessageVersionCount - 1, 2, maxMessageVersionCount, 2}) ||
-		!slices.Equal(laterCounts, []int{0, 0, 1, 0}) || messages[2][0].LaterWrite[0].ID != "current" {
+	expectedCounts := []int{maxMessageVersionCount - 1, 2, maxMessageVersionCount, repeatedVersionCount + 2}
+	if len(messages) != 4 || !slices.Equal(versionCounts, expectedCounts) || !slices.Equal(laterCounts, []int{0, 0, 1, 0}) ||
+		messages[2][0].LaterWrite[0].ID != "current" {
 		t.Fatalf("message_count=%d version_counts=%v later_counts=%v, expected a division of only the last key", len(messages), versionCounts, laterCounts)
 	}
 }

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -87,4 +88,18 @@ func TestMirroredDeletionOfNullVersionIgnoresDates(t *testing.T) {
 		f.checkHistory()
 		f.importHistory(CodeImportDeleted, version)
 	})
+}
+
+func TestMirroredDeletionProvesClientDeleteOnlyFromClusterVersion5(t *testing.T) {
+	for _, version := range []rpc.ClusterVersion{rpc.ClusterVersion4, rpc.ClusterVersion5} {
+		link := &catalog.Link{}
+		f := newMachineFixture(t, setVersioning(VersioningEnabled), func(bucket *catalog.Bucket) {
+			bucket.Import = &catalog.Import{Run: importRun, Link: link}
+		})
+		f.input.Map.ClusterVersion = version
+		mirror := machine.MakeMirroredDeletion(machine.ImportCondition{Run: importRun}, "removed", 1000, nil)
+		f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{Selector: absentSelector, Mirror: mirror}}, "")
+		failure, _ := errors.AsType[*Error](new(f.decodeValue()).ExplainAbsence(link, "removed", absentSelector))
+		checkEqual(t, "has_deleted_at", failure.DeletedAt != 0, version == rpc.ClusterVersion5)
+	}
 }

@@ -38,13 +38,17 @@ func (j jointFeed) PublishRecord(partition ring.PartitionID, entry register.Entr
 	j.Feed.PublishRecord(partition, entry, since, done)
 }
 
-// WaitUntilFed waits for the index first, because its reads publish events.
 func (j jointFeed) WaitUntilFed(partition ring.PartitionID, deadline time.Time) (isFed, hasDropped bool) {
+	return j.WaitUntilTargetFed(partition, 0, deadline)
+}
+
+// WaitUntilTargetFed waits for the index first, because its reads publish events. A target of 0 stands for all.
+func (j jointFeed) WaitUntilTargetFed(partition ring.PartitionID, target catalog.TargetID, deadline time.Time) (isFed, hasDropped bool) {
 	isFed, hasDropped = j.Feed.WaitUntilFed(partition, deadline)
 	if !isFed {
 		return false, hasDropped
 	}
-	isQueued, hasDroppedEvents := j.feeder.waitUntilQueued(partition, deadline)
+	isQueued, hasDroppedEvents := j.feeder.waitUntilQueued(partition, target, deadline)
 	return isQueued, hasDropped || hasDroppedEvents
 }
 

@@ -38,6 +38,8 @@ type pendingEvent struct {
 
 // queueWaiter is a call of waitUntilQueued.
 type queueWaiter struct {
+	// target is 0 if the call waits for all.
+	target         catalog.TargetID
 	sequence       uint64
 	remainingCount int
 	isQueued       sched.Event
@@ -215,7 +217,7 @@ func (f *Feeder) finishBatch(target catalog.TargetID, batch []*pendingEvent) {
 		origin := f.sources[e.partition]
 		origin.pendingCount--
 		for _, waiter := range origin.waiters {
-			if e.sequence <= waiter.sequence {
+			if e.sequence <= waiter.sequence && (waiter.target == 0 || waiter.target == target) {
 				waiter.remainingCount--
 			}
 			if waiter.remainingCount == 0 {
@@ -239,16 +241,24 @@ func (f *Feeder) advanceKeyLocked(key catalog.Key) {
 	}
 }
 
-// waitUntilQueued is register.Feed.WaitUntilFed for the events.
-func (f *Feeder) waitUntilQueued(partition ring.PartitionID, deadline time.Time) (isQueued, hasDropped bool) {
+// waitUntilQueued is register.TargetFeed.WaitUntilTargetFed for the events.
+func (f *Feeder) waitUntilQueued(partition ring.PartitionID, target catalog.TargetID, deadline time.Time) (isQueued, hasDropped bool) {
 	f.mutex.Lock()
 	origin := f.sources[partition]
 	if origin == nil {
 		f.mutex.Unlock()
 		return true, false
 	}
-	waiter := &queueWaiter{sequence: f.sequence, remainingCount: origin.pendingCount}
-	isQueued, hasDropped = origin.pendingCount == 0, origin.hasDropped
+	waiter := &queueWaiter{target: target, sequence: f.sequence, remainingCount: origin.pendingCount}
+	if target != 0 && origin.pendingCount > 0 {
+		waiter.remainingCount = 0
+		for _, e := range f.targets[target] {
+			if e.partition == partition {
+				waiter.remainingCount++
+			}
+		}
+	}
+	isQueued, hasDropped = waiter.remainingCount == 0, origin.hasDropped
 	origin.hasDropped, origin.waiters = false, append(origin.waiters, waiter)
 	f.mutex.Unlock()
 

@@ -143,7 +143,7 @@ func (s *Server) handleCheckpoint(caller rpc.Peer, request *sealRequest) (*rpc.E
 func (c *coordinator) takeCheckpoint(through version.Version, generation Generation) error {
 	s, primaries := c.server, c.placement.Primaries()
 	c.changeCount.Store(0)
-	if err := c.waitUntilFed(); err != nil {
+	if err := c.waitUntilFed(allTargets); err != nil {
 		return err
 	}
 	seals, err := callDevices(c, sealMethod, primaries, func(h header) *sealRequest {

@@ -42,7 +42,7 @@ func (c *coordinator) scheduleFeedCheck(proposalCount int) {
 	c.server.environment.Runtime.Go(func() {
 		defer c.isCheckingFeed.Store(false)
 		// Later proposals or the checkpoint repeat a failed attempt.
-		_ = c.waitUntilFed()
+		_ = c.waitUntilFed(allTargets)
 	})
 }
 
@@ -57,8 +57,8 @@ func (s *Server) feedDroppedChanges(m *catalog.Map) {
 }
 
 // waitUntilFed succeeds once the listing index holds every change that was chosen before the call, and
-// the local change index is final and durable through those changes.
-func (c *coordinator) waitUntilFed() error {
+// the local change index is final and durable through those changes. It also waits for their events for target.
+func (c *coordinator) waitUntilFed(target catalog.TargetID) error {
 	r := c.replica
 	through, err := c.settleChanges()
 	if err != nil {
@@ -68,19 +68,19 @@ func (c *coordinator) waitUntilFed() error {
 		return c.makeUnfedError()
 	}
 	defer r.feedLock.Release(1)
-	if isFed, _ := c.waitForPublished(); !isFed {
+	if isFed, _ := c.waitForPublished(target); !isFed {
 		return c.makeUnfedError()
 	}
-	if err := c.feedChanges(versionSpan{c.getFedThrough(), version.Min(through, r.droppedThrough)}); err != nil {
+	if err := c.feedChanges(versionSpan{c.getFedThrough(), version.Min(through, r.droppedThrough)}, target); err != nil {
 		return err
 	}
-	c.raiseFedThrough(through)
+	c.raiseFedThrough(through, target)
 	return nil
 }
 
 // feedChanges feeds the local changes in span again, and raises progress.FedThrough after each page. A page waits for a commit of
 // the listing index, so pages grow until the Feed drops a change.
-func (c *coordinator) feedChanges(span versionSpan) error {
+func (c *coordinator) feedChanges(span versionSpan, target catalog.TargetID) error {
 	for pageSize := MaxBatchSize; span.After.Less(span.Through); {
 		page, err := c.replica.listChanges(span.After, span.Through, pageSize)
 		if err != nil {
@@ -91,7 +91,7 @@ func (c *coordinator) feedChanges(span versionSpan) error {
 			return err
 		}
 		c.server.feed.PublishKeys(c.placement.Partition, slices.Sorted(slices.Values(listKeys(page.Changes))))
-		switch isFed, hasDropped := c.waitForPublished(); {
+		switch isFed, hasDropped := c.waitForPublished(target); {
 		case !isFed || hasDropped && pageSize == MaxBatchSize:
 			return c.makeUnfedError()
 		case hasDropped:
@@ -101,15 +101,20 @@ func (c *coordinator) feedChanges(span versionSpan) error {
 		default:
 			span.After = span.Through
 		}
-		c.raiseFedThrough(span.After)
+		c.raiseFedThrough(span.After, target)
 	}
 	return nil
 }
 
 // waitForPublished is Feed.WaitUntilFed, and maintains droppedThrough. The caller holds feedLock.
-func (c *coordinator) waitForPublished() (isFed, hasDropped bool) {
+func (c *coordinator) waitForPublished(target catalog.TargetID) (isFed, hasDropped bool) {
 	s, r := c.server, c.replica
-	isFed, hasDropped = s.feed.WaitUntilFed(r.partition, s.environment.Runtime.Now().Add(callTimeout))
+	deadline := s.environment.Runtime.Now().Add(callTimeout)
+	if feed, hasTargets := s.feed.(TargetFeed); hasTargets {
+		isFed, hasDropped = feed.WaitUntilTargetFed(r.partition, target, deadline)
+	} else {
+		isFed, hasDropped = s.feed.WaitUntilFed(r.partition, deadline)
+	}
 	if hasDropped {
 		through := version.Version{Ballot: r.findHighestBallot(), Sequence: s.sequence.Load()}
 		r.mutex.Lock()
@@ -130,7 +135,11 @@ func (c *coordinator) hasDroppedChange() bool {
 	return r.progress.FedThrough.Less(r.droppedThrough)
 }
 
-func (c *coordinator) raiseFedThrough(through version.Version) {
+// raiseFedThrough follows a wait for the events of target. Unless that covers all, the outboxes must keep the others.
+func (c *coordinator) raiseFedThrough(through version.Version, target catalog.TargetID) {
+	if target != allTargets {
+		return
+	}
 	r := c.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

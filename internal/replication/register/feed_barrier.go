@@ -3,6 +3,7 @@ package register
 import (
 	"fmt"
 	"sync"
+	"time"
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
@@ -17,11 +18,23 @@ const (
 )
 
 // flushFeedMethod needs rpc.GateReplication, and from a node rpc.GateOutageBarrier.
-var flushFeedMethod = rpc.NewMethod[header, rpc.Empty](rpc.RegisterMethods+42, "register.flush_feed", rpc.RoleAdmin|rpc.RoleNode)
+var flushFeedMethod = rpc.NewMethod[flushFeedRequest, rpc.Empty](rpc.RegisterMethods+42, "register.flush_feed", rpc.RoleAdmin|rpc.RoleNode)
+
+// allTargets is the zero catalog.TargetID, which no target has.
+const allTargets catalog.TargetID = 0
+
+// TargetFeed is a Feed that also queues events.
+type TargetFeed interface {
+	// WaitUntilTargetFed is Feed.WaitUntilFed without the wait for the events of other targets.
+	WaitUntilTargetFed(partition ring.PartitionID, target catalog.TargetID, deadline time.Time) (isFed, hasDropped bool)
+}
 
 // FeedBarrier proves that every record of one ring that was chosen before its first Flush is in the listing index, and that the events
 // of those records are in their queues. It is not safe for concurrent use.
 type FeedBarrier struct {
+	// Target, unless it is allTargets, limits that to the events of one queue. It may be set before the first Flush.
+	Target catalog.TargetID
+
 	client    *Client
 	policy    ring.Policy
 	isFlushed map[ring.PartitionID]bool
@@ -50,8 +63,8 @@ func (b *FeedBarrier) flushPartitions(isSelected func(ring.PartitionID) bool) er
 	var mutex sync.Mutex
 	return sched.TryEach(b.client.environment.Runtime, len(pending), feedBarrierConcurrency, func(index int) error {
 		partition := pending[index].Partition
-		if _, err := callPlacement(b.client, flushFeedMethod, pending[index], flushFeedTimeout, func(route catalog.Route) *header {
-			return &header{Route: route}
+		if _, err := callPlacement(b.client, flushFeedMethod, pending[index], flushFeedTimeout, func(route catalog.Route) *flushFeedRequest {
+			return &flushFeedRequest{Route: route, Target: b.Target}
 		}); err != nil {
 			return fmt.Errorf("partition=%v may have unqueued events: %w", partition, err)
 		}
@@ -62,7 +75,7 @@ func (b *FeedBarrier) flushPartitions(isSelected func(ring.PartitionID) bool) er
 	})
 }
 
-func (s *Server) handleFlushFeed(caller rpc.Peer, request *header) (*rpc.Empty, error) {
+func (s *Server) handleFlushFeed(caller rpc.Peer, request *flushFeedRequest) (*rpc.Empty, error) {
 	c, err := s.findCoordinator(caller, request.Route)
 	if err != nil {
 		return nil, err
@@ -71,5 +84,5 @@ func (s *Server) handleFlushFeed(caller rpc.Peer, request *header) (*rpc.Empty, 
 	if err := c.confirmBallot(); err != nil {
 		return nil, err
 	}
-	return &rpc.Empty{}, c.waitUntilFed()
+	return &rpc.Empty{}, c.waitUntilFed(request.Target)
 }

@@ -87,6 +87,7 @@ func (s *Site) WaitUntilQueued(ctx context.Context) error {
 		return err
 	}
 	barrier := register.NewClient(connection.Environment, blob.NewClient(connection.Environment)).NewFeedBarrier(s.Bucket.Policy)
+	barrier.Target = s.Bucket.Import.Link.Target
 	_, err = s.waitUnlessStalled(ctx, func(described *Link, detector *stallDetector) (bool, error) {
 		err := barrier.Flush()
 		if err == nil {

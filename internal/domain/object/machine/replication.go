@@ -65,9 +65,12 @@ func (u *update) mirrorDeletion() error {
 	}
 	mark := u.value.ImportMark
 	entry := mirror.Removed
-	entry.Cause, entry.IsMirrored = removedByClient, true
+	entry.IsMirrored = true
 	if mirror.IsExpiry {
 		entry.Cause = removedByOtherSiteExpiry
+	} else if m.ClusterVersion.Permits(rpc.GateSiteHistories) {
+		// An issuer of an earlier release sets no IsExpiry.
+		entry.Cause = removedByClient
 	}
 	mark.addRemoved(entry)
 	if mirror.IsNull {
