@@ -8,6 +8,8 @@
 
 **Fix.** The reader of a key completes those entries from the trash, unless a client has deleted the version since. If the trash no longer reaches back that far, the old site's current version is a conflict.
 
+Before cluster version 5, a mirrored removal gets no client as its cause, because a node of that release does not state an expiry.
+
 **Rejected.** Sending such expiries as deletes, as that release did, would trash the new primary's current version.
 
 **Cost.** A key with such an entry has its trash read with each change. Without the trash, a failback can need `--accept-differences`.

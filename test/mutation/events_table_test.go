@@ -6,7 +6,7 @@ var eventGroups = []mutationGroup{
 		{"shared-proposal-has-distinct-sequencers", "domain/event", "AppendChange", "index++", "index += 0"},
 		{"outbox-stays-until-fed", "replication/register", "getTrimmedContents", " && !c.getFedThrough().Less(contents.Version)", ""},
 		{"fed-outbox-is-trimmed", "domain/stream", "TrimOutbox", "if isFed {", "if false {"},
-		{"checkpoint-waits-for-events", "domain/stream", "WaitUntilFed", "return isQueued,", "return isQueued || true,"},
+		{"checkpoint-waits-for-events", "domain/stream", "WaitUntilTargetFed", "return isQueued,", "return isQueued || true,"},
 		{"dropped-events-are-fed-again", "domain/stream", "publishOutbox", "hasDropped = true", "hasDropped = false"},
 		{"new-coordinator-feeds-events", "domain/stream", "ReadBatch", "err == nil &&", "false &&"},
 		{"events-outlive-their-bucket", "domain/listing", "discardChangesLocked", "len(m.Targets) > 0", "false"},

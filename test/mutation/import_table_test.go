@@ -56,7 +56,7 @@ var importGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/s3source"}, []mutation{
 		{"source-version-keeps-its-etag", "service/s3source", "getHeaders", "etag == version.ETag", "true"},
-		{"plain-404-is-no-deletion", "service/s3source", "classifyError", "isDeleteMarkerResponse(err)", "status == http.StatusNotFound"},
+		{"plain-404-is-no-deletion", "service/s3source", "classifyError", ", isDeleteMarkerResponse(err):", ", status == http.StatusNotFound:"},
 		{"only-linked-bucket-proves-deletion", "service/s3source", "classifyError", "identityErr != nil", "identityErr != nil && false"},
 		{"link-lists-only-its-bucket", "service/s3source", "checkIdentity", "string(identity) != s.identity", "identity == nil"},
 		{"other-document-is-refused", "service/s3source", "Do", "!strings.HasSuffix(c.document.XMLName.Local, c.rootSuffix)",

@@ -31,6 +31,10 @@ var siteHistoryGroups = []mutationGroup{
 		{"restore-skips-earlier-copy", "domain/object/machine", "noteImportedVersion", "condition.TrashedTimestamp != 0", "false"},
 		{"restore-doubles-no-version", "domain/object/machine", "planBelow", "case isOutdated[index]:", "case isOutdated[index] && false:"},
 		{"restore-skips-unordered-trash", "domain/object/machine", "planBelow", " || p.Link.IsTrashUnordered(version.TrashedAt)", ""},
+		{"retagged-expiry-is-a-conflict", "domain/object", "CheckRetaggedExpiries", "stored != nil && ", "stored != nil && false && "},
+		{"restored-marker-is-read-at-primary", "domain/importer", "planVersion", "version.IsDeleteMarker && ", "false && "},
+		{"mirrored-expiry-outlasts-return", "domain/object/machine", "noteImportedVersion", " && removed.Cause != removedByOtherSiteExpiry", ""},
+		{"marker-waits-for-absent-version", "domain/object", "CheckDeletionOrder", "index < len(history)-1", "false"},
 		{"restored-version-has-failed", "domain/object/machine", "appendVersion", "p.Link != nil", "false"},
 	}},
 	{[]string{"internal/domain/object"}, []mutation{

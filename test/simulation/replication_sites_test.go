@@ -147,6 +147,8 @@ func (s siteClient) OpenVersion(name string, version object.SourceVersion) (*obj
 		return nil, nil, s.crossNetwork(&importer.DeletedError{Time: failure.DeletedAt, IsExpiry: failure.IsExpired})
 	} else if object.GetCode(err) == object.CodeNoSuchVersion {
 		return nil, nil, s.crossNetwork(importer.ErrVanished)
+	} else if object.GetCode(err) == object.CodeMethodNotAllowed {
+		return nil, nil, s.crossNetwork(importer.ErrDeleteMarker)
 	} else if err != nil {
 		return nil, nil, errSourceUnavailable
 	} else if err := s.readErrors[version.ID]; err != nil {

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -191,5 +192,31 @@ func TestRepeatedAdoptionKeepsTagsOfReturnedVersion(t *testing.T) {
 	for range 2 {
 		s.requireConflictCount(0)
 		s.requireClassTag(1, id, "keep")
+	}
+}
+
+func TestFailbackReportsVersionThatTheFormerPrimaryHasRetaggedAndExpired(t *testing.T) {
+	for _, isAccepted := range []bool{false, true} {
+		t.Run(fmt.Sprint(isAccepted), func(t *testing.T) {
+			s := newHistoryScenario(t)
+			id, current := s.addVersion(0), s.addVersion(0)
+			s.waitForSite(1)
+			s.failOver()
+			s.setClassTag(0, id, "withdrawn")
+			s.expireAt(0, 0, 1, current)
+			s.adoptVersions()
+			s.world.RunFor(time.Minute)
+			if status, err := s.fetchLinkStatus(0); err != nil || status.Deferred == nil || !strings.Contains(status.LastError, string(id)) {
+				t.Fatalf("status=%+v error=%v, expected a deferred conflict of version_id=%s", status, err, id)
+			}
+			if isAccepted {
+				s.acceptDifferences()
+				s.waitForBothSites(id, current)
+				return
+			}
+			s.deleteWrite(1, siteKey, id)
+			s.failBack()
+			s.waitForBothSites(current)
+		})
 	}
 }

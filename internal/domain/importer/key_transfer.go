@@ -146,7 +146,7 @@ func (t *keyTransfer) finishKey() error {
 		t.noteExtraVersions(t.key.ListOtherVersions(t.history))
 	}
 	if !t.bucket.Import.IsDryRun {
-		t.key.AbortStaleUploads()
+		return t.key.FinishWrites()
 	}
 	return nil
 }
@@ -157,7 +157,7 @@ func (t *keyTransfer) importVersion(index int) error {
 		return t.compareVersion(version, stored)
 	}
 	err := t.copyVersion(index, t.bucket.Import.IsDryRun)
-	if object.GetCode(err) == object.CodeImportDeleted && t.bucket.Import.IsReplica() {
+	if object.GetCode(err) == object.CodeImportDeleted && t.bucket.Import.IsReplica() || errors.Is(err, errMissing) && t.key.IsRestoredAtPrimary(version) {
 		return t.classifyDeletedVersion(version, err)
 	}
 	if object.GetCode(err) == object.CodeImportDeleted && version.ID == object.NullVersion {
@@ -167,6 +167,12 @@ func (t *keyTransfer) importVersion(index int) error {
 }
 
 func (t *keyTransfer) planVersion(index int) (object.PendingVersion, error) {
+	if version := t.history[index]; version.IsDeleteMarker && t.key.IsRestoredAtPrimary(version) {
+		// The transfer of any other version is such a read.
+		if _, err := t.source.ReadMetadata(t.name, version); !errors.Is(err, ErrDeleteMarker) {
+			return object.PendingVersion{}, cmp.Or(err, errDifferent)
+		}
+	}
 	if !t.key.NeedsSourceTags(t.history[index]) {
 		return t.key.PlanVersion(t.history, index)
 	}

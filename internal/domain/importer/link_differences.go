@@ -99,7 +99,7 @@ func (w *worker) reportExtraVersions() error {
 	return nil
 }
 
-// classifyDeletedVersion replaces cause, the CodeImportDeleted of a listed version at a replica. No client of a replica deletes, so the
+// classifyDeletedVersion replaces cause, the refusal of a listed version that a replica has removed. No client of a replica deletes, so the
 // primary has deleted the version since the listing, or the sites differ.
 func (t *keyTransfer) classifyDeletedVersion(version object.SourceVersion, cause error) error {
 	history, err := t.listHistory(t.name)
@@ -108,6 +108,8 @@ func (t *keyTransfer) classifyDeletedVersion(version object.SourceVersion, cause
 		return err
 	case !slices.ContainsFunc(history, func(listed object.SourceVersion) bool { return listed.ID == version.ID }):
 		return ErrVanished
+	case errors.Is(cause, errMissing):
+		return cause
 	}
 	return fmt.Errorf("%w: %s: delete it at the primary too, or restore the trash here", errMissing, cause.Error())
 }

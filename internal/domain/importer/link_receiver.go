@@ -160,11 +160,14 @@ func (t *keyTransfer) applyKeyChanges(keyIndex int, changes *KeyChanges) (lacksM
 		}
 	}
 	t.attemptCount = changesAttemptCount
-	// A later message or run aborts the uploads if the key cannot be read now.
-	_ = t.retryStep(func() error {
-		t.key.AbortStaleUploads()
-		return nil
+	var id object.VersionID
+	err := t.retryStep(func() (err error) {
+		id, err = t.key.CheckRetaggedExpiries(changes.RetaggedExpiries)
+		return cmp.Or(t.key.FinishWrites(), err)
 	})
+	if err != nil {
+		t.reportFailedVersion(keyIndex, id, err)
+	}
 	return lacksMarker
 }
 

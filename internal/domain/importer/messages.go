@@ -73,6 +73,8 @@ type KeyChanges struct {
 	ExpiredWrite uint64
 	// PendingEdits is object.History.PendingEdits, and adds to Edited.
 	PendingEdits []machine.PendingEdit
+	// RetaggedExpiries is object.History.RetaggedExpiries.
+	RetaggedExpiries []uint64
 	// LaterWrite holds the first PUT or DELETE of a client in the later messages of a divided history, if any. No element of Versions
 	// is then current.
 	LaterWrite []machine.SourceVersion

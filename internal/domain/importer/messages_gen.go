@@ -409,8 +409,8 @@ func (z *Finding) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *KeyChanges) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendBytes(o, z.Sequencer)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
@@ -442,11 +442,15 @@ func (z *KeyChanges) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RetaggedExpiries)))
+	for za0005 := range z.RetaggedExpiries {
+		o = msgp.AppendUint64(o, z.RetaggedExpiries[za0005])
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.LaterWrite)))
-	for za0005 := range z.LaterWrite {
-		o, err = z.LaterWrite[za0005].MarshalMsg(o)
+	for za0006 := range z.LaterWrite {
+		o, err = z.LaterWrite[za0006].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "LaterWrite", za0005)
+			err = msgp.WrapError(err, "LaterWrite", za0006)
 			return
 		}
 	}
@@ -647,22 +651,47 @@ func (z *KeyChanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0010 uint32
 		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LaterWrite")
+			err = msgp.WrapError(err, "RetaggedExpiries")
 			return
 		}
 		if zb0010 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.LaterWrite) >= int(zb0010) {
-			z.LaterWrite = (z.LaterWrite)[:zb0010]
+		if cap(z.RetaggedExpiries) >= int(zb0010) {
+			z.RetaggedExpiries = (z.RetaggedExpiries)[:zb0010]
 		} else {
-			z.LaterWrite = make([]machine.SourceVersion, zb0010)
+			z.RetaggedExpiries = make([]uint64, zb0010)
 		}
-		for za0005 := range z.LaterWrite {
-			bts, err = z.LaterWrite[za0005].UnmarshalMsg(bts)
+		for za0005 := range z.RetaggedExpiries {
+			z.RetaggedExpiries[za0005], bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "LaterWrite", za0005)
+				err = msgp.WrapError(err, "RetaggedExpiries", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LaterWrite")
+			return
+		}
+		if zb0011 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.LaterWrite) >= int(zb0011) {
+			z.LaterWrite = (z.LaterWrite)[:zb0011]
+		} else {
+			z.LaterWrite = make([]machine.SourceVersion, zb0011)
+		}
+		for za0006 := range z.LaterWrite {
+			bts, err = z.LaterWrite[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LaterWrite", za0006)
 				return
 			}
 		}
@@ -699,9 +728,9 @@ func (z *KeyChanges) Msgsize() (s int) {
 	for za0004 := range z.PendingEdits {
 		s += z.PendingEdits[za0004].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize
-	for za0005 := range z.LaterWrite {
-		s += z.LaterWrite[za0005].Msgsize()
+	s += msgp.ArrayHeaderSize + (len(z.RetaggedExpiries) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0006 := range z.LaterWrite {
+		s += z.LaterWrite[za0006].Msgsize()
 	}
 	return
 }

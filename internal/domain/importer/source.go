@@ -6,6 +6,7 @@ package importer
 
 import (
 	"errors"
+	"fmt"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
@@ -14,6 +15,8 @@ import (
 var (
 	// ErrVanished means that the source has deleted or replaced a version since it listed it.
 	ErrVanished = errors.New("the source has deleted or replaced the version")
+	// ErrDeleteMarker is the ErrVanished of a version that the source has, and that is a delete marker.
+	ErrDeleteMarker = fmt.Errorf("%w, or it is a delete marker", ErrVanished)
 	// ErrUnreadable means that no request of an import can read a version, such as one under a customer's key.
 	ErrUnreadable = errors.New("the source does not return the version")
 	// ErrSourceReplaced means that the address of a catalog.Link serves a bucket other than the linked one.
@@ -37,7 +40,7 @@ func (*DeletedError) Unwrap() error { return ErrVanished }
 type Source interface {
 	// ListVersions returns the page that follows marker, of the keys with prefix.
 	ListVersions(prefix string, marker Marker) (Page, error)
-	// ReadMetadata returns the Attributes and the Checksum of a version that is not a delete marker.
+	// ReadMetadata returns the Attributes and the Checksum of a version, or ErrDeleteMarker.
 	ReadMetadata(name string, version object.SourceVersion) (*object.SourceContents, error)
 	// OpenVersion returns its whole contents. The caller calls release when it has read them.
 	OpenVersion(name string, version object.SourceVersion) (contents *object.SourceContents, release func(), err error)

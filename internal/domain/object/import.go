@@ -59,6 +59,8 @@ type KeyImport struct {
 	imported map[uint64]*machine.Descriptor
 	// versions holds all versions of the key, oldest first.
 	versions []*machine.Descriptor
+	// hasAddedNoncurrent means that PutVersion has stored a version below another.
+	hasAddedNoncurrent bool
 }
 
 // runAuthorizer makes the writes of a run subject to restricting changes of the bucket, like those of a client.
@@ -247,6 +249,7 @@ func (k *KeyImport) PutVersion(pending PendingVersion, contents *SourceContents)
 			k.removeDescriptor(k.findNullDescriptor())
 		}
 		k.addDescriptor(&put.Version)
+		k.hasAddedNoncurrent = k.hasAddedNoncurrent || k.versions[len(k.versions)-1] != &put.Version
 	}
 	return err
 }

@@ -46,7 +46,7 @@ func (k *KeyImport) PlanVersionWithMetadata(history []SourceVersion, index int, 
 		pending.condition.TrashedTimestamp = gap.trashed.Timestamp
 	}
 	hasExpired, isPrimary := k.value.HasOnlyLocalExpiry(digest), h.configuration.Link != nil && h.configuration.Link.IsPrimary
-	pending.condition.UndoesExpiry = hasExpired && h.bucket.Import.IsReplica()
+	pending.condition.UndoesExpiry = hasExpired && h.bucket.Import.IsReplica() || k.IsRestoredAtPrimary(pending.listed)
 	if hasExpired && isPrimary {
 		if err := k.planExpiredVersion(&pending, history, index, gap, source); err != nil {
 			return pending, err
@@ -67,6 +67,12 @@ func (k *KeyImport) PlanVersionWithMetadata(history []SourceVersion, index int, 
 		return pending, machine.NewError(CodeImportConflict, "the version would become current, although a write here has replaced it and expired")
 	}
 	return pending, positionErr
+}
+
+// IsRestoredAtPrimary reports whether this replica lacks version only because the primary has expired it. A read of version at the
+// primary then proves a restore of the trash, and must lie between OpenImport and PutVersion.
+func (k *KeyImport) IsRestoredAtPrimary(version SourceVersion) bool {
+	return k.request.bucket.Import.IsReplica() && k.value.HasOnlyMirroredExpiry(new(version.MakeDescriptor()).ComputeSourceDigest())
 }
 
 // positionGap is the interval (lower, upper) between two adjacent versions of a key. Those in the trash count, because a restore

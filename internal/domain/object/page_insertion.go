@@ -7,6 +7,25 @@ import (
 	"ringstore/internal/replication/blob"
 )
 
+// FinishWrites follows the last PutVersion. It moves the inserted versions to their pages, because a rule that keeps a number of
+// versions cannot count those above one that lies within a page.
+func (k *KeyImport) FinishWrites() error {
+	k.AbortStaleUploads()
+	if !k.hasAddedNoncurrent && !k.value.HasInsertedVersion() {
+		return nil
+	}
+	for range machine.MaxPageCount {
+		value, err := k.request.readValue()
+		if err != nil || !value.HasInsertedVersion() {
+			return err
+		}
+		if err := k.request.spillInsertedVersions(&value); err != nil {
+			return err
+		}
+	}
+	return machine.NewError(CodeSlowDown, "the pages of the key changed during each of %d attempts", machine.MaxPageCount)
+}
+
 // spillInsertedVersions moves the oldest version of the record to a page, with those that belong in the same one. It requires
 // machine.Value.HasInsertedVersion.
 func (h *objectRequest) spillInsertedVersions(value *machine.Value) error {

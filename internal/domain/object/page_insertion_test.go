@@ -152,3 +152,23 @@ func TestInsertionsInterleaveWithEditsAndDeletes(t *testing.T) {
 		}
 	})
 }
+
+func TestFinishedImportLeavesNoVersionWithinAPage(t *testing.T) {
+	for _, isReopened := range []bool{false, true} {
+		t.Run(fmt.Sprint(isReopened), func(t *testing.T) {
+			runWithImport(t, VersioningEnabled, func(f *fixture) {
+				history := makeDatedHistory(21)
+				f.importHistory("", slices.Concat(history[:2], history[3:])...)
+				k := f.openImport()
+				checkCode(t, putSourceVersion(k, history, 2), "")
+				checkEqual(t, "has_inserted_version", new(f.readValue()).HasInsertedVersion(), true)
+				if isReopened {
+					k = f.openImport()
+				}
+				checkCode(t, k.FinishWrites(), "")
+				checkEqual(t, "has_inserted_version", new(f.readValue()).HasInsertedVersion(), false)
+				f.checkHistory(history...)
+			})
+		})
+	}
+}

@@ -16,6 +16,8 @@ type History struct {
 	ExpiredWrite uint64
 	// PendingEdits holds the changes of tags and locks that the other site has not confirmed, oldest first.
 	PendingEdits []machine.PendingEdit
+	// RetaggedExpiries is machine.Value.ListRetaggedExpiries without the versions that have returned.
+	RetaggedExpiries []uint64
 	// newest is the Timestamp of the last version or of ExpiredWrite, and mark that of the record.
 	newest int64
 	mark   *machine.ImportMark
@@ -52,6 +54,9 @@ func (s *Service) ReadHistory(key catalog.Key) (history History, _ error) {
 			ETag: version.FormatETag(), IsExpiry: version.IsExpiryMarker(),
 		})
 	}
+	history.RetaggedExpiries = slices.DeleteFunc(value.ListRetaggedExpiries(), func(digest uint64) bool {
+		return slices.ContainsFunc(versions, func(version machine.Descriptor) bool { return version.ComputeSourceDigest() == digest })
+	})
 	history.newest, history.mark = writtenAt, value.ImportMark
 	if value.ImportMark != nil {
 		history.PendingEdits = value.ImportMark.PendingEdits
@@ -130,8 +135,11 @@ func (k *KeyImport) CheckDeletionOrder(deletion SiteDeletion, history []SourceVe
 	}
 	if target.IsDeleteMarker && count > 1 {
 		exposedID := k.versions[count-2].FormatID()
-		if !slices.ContainsFunc(history, func(version SourceVersion) bool { return version.ID == exposedID }) {
+		switch index := slices.IndexFunc(history, func(version SourceVersion) bool { return version.ID == exposedID }); {
+		case index < 0:
 			return machine.NewError(CodeImportConflict, "the delete marker hides version_id=%s, which the primary has removed", exposedID)
+		case index < len(history)-1 && k.findDescriptor(history[len(history)-1]) == nil:
+			return machine.NewError(CodeImportConflict, "the delete marker hides version_id=%s until a newer one has arrived", exposedID)
 		}
 	}
 	if deletion.IsExpiry && !target.IsDeleteMarker && len(history) > 0 {

@@ -56,6 +56,9 @@ func (s *Source) classifyError(err error) error {
 				return identityErr
 			}
 		}
+		if isDeleteMarkerResponse(err) {
+			return fmt.Errorf("%w: %w", importer.ErrDeleteMarker, err)
+		}
 		if deletedAt, parseErr := strconv.ParseInt(findErrorHeader(err, gateway.DeletedAtHeader), 10, 64); parseErr == nil {
 			return &importer.DeletedError{Time: deletedAt}
 		}

@@ -152,7 +152,7 @@ type ImportCondition struct {
 	UnreadFrom int64
 	// IsExpiry is SourceVersion.IsExpiry.
 	IsExpiry bool
-	// UndoesExpiry permits a version that a lifecycle rule of this site has removed.
+	// UndoesExpiry permits a version that a lifecycle rule has removed.
 	UndoesExpiry bool
 	// TrashedTimestamp, unless it is 0, is that of an earlier copy of the version in the trash.
 	TrashedTimestamp int64
@@ -181,8 +181,8 @@ func (v *Value) CheckImport(version *Descriptor, undoesExpiry bool) error {
 	}
 	switch isRemoved := mark.hasRemoved(digest); {
 	case !guard.RemembersDeletions:
-	// The issuer has found the cause of an unknown removal in the trash.
-	case mark.hasDeleted(digest) && (!undoesExpiry || mark.findUnknownRemoval(digest) == nil):
+	// The issuer has found the cause of an unknown removal in the trash, or has read a version that the primary has restored.
+	case mark.hasDeleted(digest) && (!undoesExpiry || mark.findUnknownRemoval(digest) == nil && !v.HasOnlyMirroredExpiry(digest)):
 		return NewError(CodeImportDeleted, "a client has deleted the version")
 	case isRemoved && !undoesExpiry:
 		return NewError(CodeImportDeleted, "a lifecycle rule has removed the version")

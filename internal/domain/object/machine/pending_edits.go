@@ -38,6 +38,20 @@ func HasPendingEdit(edits []PendingEdit, version *Descriptor) bool {
 	return slices.ContainsFunc(edits, func(edit PendingEdit) bool { return edit.Digest == 0 || edit.Digest == version.ComputeSourceDigest() })
 }
 
+// ListRetaggedExpiries returns the source digests of the versions that a rule here has removed after an unconfirmed change of their tags.
+func (v *Value) ListRetaggedExpiries() (digests []uint64) {
+	if v.ImportMark == nil {
+		return nil
+	}
+	edits := selectTagEdits(v.ImportMark.PendingEdits)
+	for _, write := range v.ListExpiredWrites() {
+		if slices.ContainsFunc(edits, func(edit PendingEdit) bool { return edit.Digest == 0 || edit.Digest == write.Digest }) {
+			digests = append(digests, write.Digest)
+		}
+	}
+	return digests
+}
+
 // acknowledgeEdits drops the pending edits up to editCount. It accepts a nil mark.
 func (mark *ImportMark) acknowledgeEdits(editCount uint64) {
 	if mark != nil {

@@ -36,7 +36,10 @@ func (u *update) noteImportedVersion(version *Descriptor) {
 		mark.RelocationCount++
 	}
 	digest := version.ComputeSourceDigest()
-	mark.Removed = slices.DeleteFunc(mark.Removed, func(removed removedSource) bool { return removed.Digest == digest })
+	// The entry of a mirrored expiry stays, so that a repeated message does not apply it again.
+	mark.Removed = slices.DeleteFunc(mark.Removed, func(removed removedSource) bool {
+		return removed.Digest == digest && removed.Cause != removedByOtherSiteExpiry
+	})
 	if condition.TrashedTimestamp != 0 {
 		// A restore must not return the earlier copy after a client has deleted this one.
 		u.value.AddDeletedTimestamp(condition.TrashedTimestamp)
