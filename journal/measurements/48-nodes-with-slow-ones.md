@@ -11,13 +11,14 @@ and one connection used each slow node's gateway. Two other nodes were destroyed
 | The same | 3% | 16 | 28 s | 320 MiB | After 314 s |
 | [Shared limits](../protocol/slow-node-collected-expired-requests.md) | 2% | 91 | 33 s | 332 MiB | No: 82 moves remained after 14 minutes. It was `ok` 80 s after the limit was lifted |
 | The same | 3% | 31 | 29 s | 329 MiB | Not after 8 minutes, although all moves had ended, nor 3 minutes after the limit was lifted |
+| Also shorter delays of repair | 3% | 59 | 42 s | Below 512 MiB | No: 2 moves and 63 unconfirmed partitions remained after 10 minutes. The host's load reached 396 |
 
 No process died, no answer was wrong, and the memory of the slow nodes levelled off below 320 MiB. In the first run all three logged that they offer their partitions to other primaries.
-Their own gateways answered within 39 s, except that one request at 2% had no answer within 60 s. The written keys were read back after all runs but the first.
+Their own gateways answered within 39 s, except that one request at 2% had no answer within 60 s. The written keys were read back after the second to fourth run. The other figures of this paragraph also omit the last.
 
 **A second cause** of the missing `ok` was [the delay between repairs](../repair/long-retry-delay-after-slow-holder.md).
 
-**Still open.** At 2% the moves almost stopped, and a few partitions with two slow voters and a destroyed one answered 503 at times. A slow node got about 200 requests a second
+**Still open.** Only one run of five was `ok` while the nodes were slow, and it preceded both fixes. The host's load varied too much to show whether they slow a move. At 2% the moves almost stopped, and a few partitions with two slow voters and a destroyed one answered 503 at times. A slow node got about 200 requests a second
 and 16 ms of processor time, most of which went into receiving, refusing and probes. No test shows this, because the simulation models neither processor time nor the request queues.
 
 **Failed attempt.** While a queue lagged, it started its newest request first, and a quarter as many scans, inventories and puts. On 14 nodes, 94 partitions moved in the last minute instead of 83,
