@@ -58,11 +58,11 @@ and the journal of cluster version 5, by reading. Rows that described one fault 
 | The first page after such a pause waits 5 s | Limit | It is late, not wrong. [A shorter wait omits writes](../listing/exited-primary.md). |
 | Below cluster version 4, a page omits a write after a shard's move | No fix | [Entry](../protocol/version-3-losses-have-no-fix.md) |
 | `status` counts degraded objects beside a slow node | Fixed | [Entry](../repair/slow-holder-counted-as-missing-copy.md) |
-| Its estimate counts transitioned objects as replicated | Open | The README has it |
+| Its estimate counts transitioned objects as replicated | Open | `TestEstimateOfDegradedColdClassObjects` |
 | It omits a cold blob that has lost its anchor and fragments | Fixed | [Entry](../repair/blob-without-anchor-was-not-counted.md) |
 | A quota is checked against a usage that lacks a suspected primary's updates | Limit | Quotas are soft, and follow the listings after a fault. |
 | A replica holds another value under the same record version | Limit | Checksums exclude that for a disk, so it takes a node that lies. The weekly comparison corrects it. |
-| A long copy to a busy key lacks its version ID, or fails | Open | `TestLongCopyOntoKeyThatChangesAfterReservation` |
+| A long copy to a busy key lacks its version ID, or fails | Fixed | [Entry](../s3/long-copy-keeps-id-on-busy-key.md) |
 | Every long copy lacks its source's version and its encryption | Fixed | [Entry](../s3/headers-of-a-long-copy.md) |
 | It lacks `x-amz-expiration` | Limit | The headers precede the commit that fixes the date, and HEAD returns it. |
 | A presigned URL with the JavaScript SDK's default checksum accepts any body | No fix | [The URL is the same](../s3/presigned-empty-checksum.md) with and without a body. |
@@ -114,6 +114,7 @@ and the journal of cluster version 5, by reading. Rows that described one fault 
 |---|---|---|
 | A slow node collects seals, accepts and scans until its memory is exhausted | Fixed | [Entry](../protocol/slow-node-collected-expired-requests.md). It was not repeated on 240 machines. |
 | It still admits a whole burst | Fixed | The same entry: the queues of a device share their limits. |
+| The cluster does not return to `ok` while it is slow | Open | [It recurred on 48 nodes](../measurements/48-nodes-with-slow-ones.md). It has no test, because the simulation models no processor time. |
 | A slow node keeps coordinating | Fixed | [Entry](../protocol/slow-device-kept-coordinating.md). It still receives its copies. |
 | A key whose first write failed twice answers 503 for good | Fixed | [Entry](../protocol/lineage-of-a-reproposal.md) |
 | So does a saved object after the loss of two nodes | Fixed | The same entry |
@@ -128,7 +129,7 @@ and the journal of cluster version 5, by reading. Rows that described one fault 
 | A process that was off while all controller addresses changed needs an edit | Limit | It knows no address that answers. [The edit](../controller/edit-before-the-first-use.md) now always applies. |
 | A waiting delete at the replica stops all later changes | Fixed | [Entry](../objects/one-version-stopped-replication.md) |
 | A failback leaves both sites read-only without end | Fixed | [Entry](../objects/failback-unbounded-wait.md) |
-| Another bucket's events fail it | Open | `TestFeedBarrierIgnoresEventsOfOtherBuckets` |
+| Another bucket's events fail it | Fixed | [Entry](../objects/other-bucket-failed-a-failback.md) |
 | A canceled purge has ended a link or import | Limit | `status` reports it, and no version is lost. |
 | Deletes get 503 during an index compaction | Fixed | [Entry](../storage/deletes-refused-during-index-compaction.md) |
 | Tombstones exhaust the reserve | Fixed | [Entry](../storage/tombstones-exhausted-the-reserve.md) |
@@ -153,7 +154,7 @@ and the journal of cluster version 5, by reading. Rows that described one fault 
 | A restore postpones the weekly comparison | Open | `TestOverdueComparisonSurvivesRestoreOfControllers` |
 | One slow transfer delays a bucket's replication | Open | `TestSlowTransferDelaysOtherKeys` |
 | The docs claim a bound on every queue, and omit that nodes ran out of memory | Fixed | The claim is gone, and the README's limits name both results of that run. |
-| The brief's load was never served without errors, the largest run never returned to `ok`, and only the first release ran on 1,000 nodes | Limit | No answer was wrong. The target stays unproven, as the README says. |
+| The brief's load was never served without errors, and only the first release ran on 1,000 nodes | Limit | No answer was wrong. The target stays unproven, as the README says. |
 | `paused-transition` timed out with 24 devices, and lost its flag | Refuted | [The scenario's own delay](../performance/many-devices.md#the-scenarios) caused it. The flag is back, and one run has passed. |
 | An overtaken write gets `SlowDown` without an overload | Limit | It has no effect, and the SDKs retry. |
 | A lost disk takes its removal log with it | Limit | The command says how far back the log is complete. |

@@ -40,7 +40,7 @@ those notes with today's docs and code. The classes are those of [the admitted f
 | A request is refused after 5 s for slots, and a gateway closes idle or stalled connections | Limit | Those are refusals under overload, without effect. |
 | One reservation may exceed a tenant's share of memory | Limit | It runs alone. [Uploads](../gateway/uploads-exceeded-their-reservation.md) now stay within theirs. |
 | An overtaken write, a late bucket change or a half-closed write is refused | Limit | None has an effect. |
-| A long copy fails if its key receives another version | Open | Admitted |
+| A long copy fails if its key receives another version | Fixed | [Entry](../s3/long-copy-keeps-id-on-busy-key.md) |
 | The presigned checksum, `--exact-timestamps` and slow downloads left the known issues | No fix | Admitted. The README names them again. |
 | ffmpeg's HLS output does not work with defaults | Fixed | Admitted, with what remains |
 | A waiting write cancels DeleteBucket, so an empty bucket gets 409 | Limit | The bucket was about to get an object, and a repetition succeeds otherwise. |

@@ -16,7 +16,7 @@ read the code and the journal, and reproduced none of them.
 | A filesystem without holes keeps its space | Fixed | [Entry](../storage/empty-containers-kept-disk-full.md) |
 | Sparse containers are never merged | Limit | Their holes take no space. No aged filesystem was measured. |
 | Degraded objects before any load on 240 nodes, and a first survey of over 6 minutes | Lead | [Slow holders](../repair/slow-holder-counted-as-missing-copy.md) would explain the count. The run was not repeated. |
-| Repair and moves never end on a device with a permanent backlog | Fixed | [They stopped on a slow node](../protocol/slow-node-collected-expired-requests.md), and now proceed. |
+| Repair and moves never end on a device with a permanent backlog | Open | [With 2% of a core they almost stop](../measurements/48-nodes-with-slow-ones.md), although [the backlog](../protocol/slow-node-collected-expired-requests.md) is now bounded. |
 | The errors of the 240-node run and of its rehearsals were attributed only by inference | Lead | They need those machines. |
 | No move ended in 140 s on 14 machines with uncached objects | Lead | It may be the slow node's backlog. |
 | A commit that lacks file descriptors keeps a device's reads paused | Lead | |
@@ -28,7 +28,7 @@ read the code and the journal, and reproduced none of them.
 | The last moves of a drain took 20 s, and first probes had no answer | Lead | [Not reproduced](unexplained-observations.md) |
 | One cold rebuild ran at half the rate | Lead | Seen once. |
 | A split waits for minutes for the erasure of an abandoned target | Lead | [Not reproduced](unexplained-observations.md) |
-| A device that was declared lost answered one read | Lead | Seen once, probably before its pause signal. |
+| A device that was declared lost answered one read | Refuted | [Other voters had not yet stopped](read-through-declared-device.md). |
 | No test reaches the check that keeps the events of a late minority proposal | Lead | [Four attempts failed](../events/outbox-and-queues.md). |
 | One 503 with one node paused, and one refused removal after disks were emptied | Lead | Each was seen once. |
 | Stale listings during rolling upgrades | Lead | They converged. [An orderly stop](../listing/orderly-stop-omitted-writes.md) could omit writes, which would explain them. |

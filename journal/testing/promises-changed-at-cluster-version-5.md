@@ -65,6 +65,10 @@ The table has each documented promise that a fix has weakened or changed. Purely
 | A start that lacks `hole-sequence` reports every hole in a live blob | Those at its start or of 68 KiB. The audit finds the others | [A sparse copy makes shorter holes in intact blobs](../storage/holes-in-live-blobs-were-not-reported.md) |
 | `trash restore` returns each version to its position | What a bucket had trashed before it became a replica needs `--undelete` | [Its position is unknown](../objects/order-of-restored-versions.md) |
 | After `finish`, lifecycle rules apply to the old dates | A late clock of the source delays them by its offset | [It shortened ages](../objects/age-under-late-source-clock.md) |
+| `LastModified` rises with the order of a key's versions | A long copy can be current above versions with later dates | [It failed on a busy key](../s3/long-copy-keeps-id-on-busy-key.md) |
+| Deletes work on a full device | That of an absent key gets `SlowDown` near the end of the reserve | [Such tombstones kept the device full](../storage/foreign-tombstones-exhausted-the-reserve.md) |
+| A restore of the trash is not replicated, and no backfill returns a removed version | A backfill fetches an expired version that the primary has restored | [The replica served an older one](../objects/restored-version-never-replicated.md) |
+| A removed delete marker goes at the replica too | It stays until the version below it has arrived | [The replica served an overwritten version](../objects/removed-marker-exposed-overwritten-version.md) |
 | A failed controller can be removed at once | After 3 s without an answer | [One missed probe counted as a failure](../controller/one-missed-probe-counted-as-a-failure.md) |
 
 The docs of the fourth release also promised more than its code did. These promises are weaker, and the behavior is unchanged or better.
