@@ -11,10 +11,10 @@ and one connection used each slow node's gateway. Two other nodes were destroyed
 | The same | 3% | 16 | 28 s | 320 MiB | After 314 s |
 | [Shared limits](../protocol/slow-node-collected-expired-requests.md) | 2% | 91 | 33 s | 332 MiB | No: 82 moves remained after 14 minutes. It was `ok` 80 s after the limit was lifted |
 | The same | 3% | 31 | 29 s | 329 MiB | Not after 8 minutes, although all moves had ended, nor 3 minutes after the limit was lifted |
-| Also shorter delays of repair | 3% | 59 | 42 s | Below 512 MiB | No: 2 moves and 63 unconfirmed partitions remained after 10 minutes. The host's load reached 396 |
+| Also shorter delays of repair | 3% | 59 | 42 s | 344 MiB | No: 2 moves and 63 unconfirmed partitions remained after 10 minutes. It was `ok` 38 s after the limit was lifted. The host's load reached 396 |
 
 No process died, no answer was wrong, and the memory of the slow nodes levelled off below 320 MiB. In the first run all three logged that they offer their partitions to other primaries.
-Their own gateways answered within 39 s, except that one request at 2% had no answer within 60 s. The written keys were read back after the second to fourth run. The other figures of this paragraph also omit the last.
+Their own gateways answered within 42 s, except that one request at 2% had no answer within 60 s. The written keys were read back after all runs but the first.
 
 **A second cause** of the missing `ok` was [the delay between repairs](../repair/long-retry-delay-after-slow-holder.md).
 
