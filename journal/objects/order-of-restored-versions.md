@@ -9,6 +9,8 @@ In the fifth, an expired version returned, and was compared with other trash ent
 
 **Fix.** A link records that its site began as the replica, and a restore there takes the earlier trash only with `--undelete`. A returning version takes its order from its own copy in the trash.
 
+**Failed attempt.** The controllers first derived that field themselves, so the log of a stored cluster replayed to another catalog. The command now states it.
+
 **Rejected.** Ordering by date. A failback puts the old site's later writes below the new primary's, so dates are wrong even without a clock offset.
 
 **Cost.** Those versions need the flag, and then lie in the order of their dates. A link from before cluster version 5 lacks the field, which matters until its earlier trash has expired.

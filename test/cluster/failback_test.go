@@ -65,6 +65,9 @@ func (s *linkedSite) linkAfterRefusal() {
 	s.requireRoles("", "")
 	changeTarget("remove", name, "--yes")
 	s.requireCommand("link", s.listLinkFlags()...)
+	if s.openSite().Bucket.Import.Link.BeganAsReplica || !s.peer.openSite().Bucket.Import.Link.BeganAsReplica {
+		s.t.Fatal("began_as_replica is wrong, expected it only at the other site")
+	}
 }
 
 // runCommand runs `ringstore replication VERB` for linkedBucket.

@@ -35,6 +35,8 @@ var siteHistoryGroups = []mutationGroup{
 		{"restored-marker-is-read-at-primary", "domain/importer", "planVersion", "version.IsDeleteMarker && ", "false && "},
 		{"mirrored-expiry-outlasts-return", "domain/object/machine", "noteImportedVersion", " && removed.Cause != removedByOtherSiteExpiry", ""},
 		{"marker-waits-for-absent-version", "domain/object", "CheckDeletionOrder", "index < len(history)-1", "false"},
+		{"mirrored-expiry-is-never-current", "domain/object/machine", "mirrorDeletion", "target.version.NoncurrentSince == 0", "false"},
+		{"deletions-wait-for-failed-marker", "domain/importer", "handleApplyChanges", "if lacksMarker {", "if lacksMarker && false {"},
 		{"restored-version-has-failed", "domain/object/machine", "appendVersion", "p.Link != nil", "false"},
 	}},
 	{[]string{"internal/domain/object"}, []mutation{

@@ -206,7 +206,8 @@ func (m *historyModel) replaceLink() {
 	for _, site := range []int{replica, m.primary} {
 		m.applyChange(controlapi.AdminChange{ChangeImport: &controlapi.ImportChange{Bucket: m.sites.buckets[site], Start: &catalog.Import{
 			SourceBucket: fmt.Sprint("site-", 1-site), Concurrency: 16, Credential: &catalog.AccessKey{}, IsPaused: true,
-			Link: &catalog.Link{ID: fmt.Sprint("link-", m.linkCount), TimestampParity: int64(site), IsPrimary: site == m.primary},
+			Link: &catalog.Link{ID: fmt.Sprint("link-", m.linkCount), TimestampParity: int64(site), IsPrimary: site == m.primary,
+				BeganAsReplica: site == replica},
 		}}})
 	}
 	m.changeMode(replica, modeReplica)

@@ -1,6 +1,12 @@
 package simulation
 
-import "testing"
+import (
+	"testing"
+
+	"ringstore/internal/domain/importer"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/testing/testutil"
+)
 
 func TestReplicaFetchesWhatThePrimaryHasRestored(t *testing.T) {
 	s := newHistoryScenario(t)
@@ -44,4 +50,41 @@ func TestReplicaKeepsMarkerUntilTheVersionBelowItHasArrived(t *testing.T) {
 	s.waitForVersions(1, overwritten, marker)
 	s.site.denyVersions()
 	s.waitForBothSites(overwritten, denied)
+}
+
+func TestRestoreRevivesNoVersionWhoseMarkerHasNeverArrived(t *testing.T) {
+	s := newHistoryScenario(t)
+	id := s.addVersion(0)
+	s.waitForSite(1)
+	s.sites.isCut = true
+	marker := s.addWrite(s.putMarker, 0, siteKey)
+	s.expireAt(0, 1, 1)
+	s.sites.isCut = false
+	s.waitForSite(1)
+	s.restoreTrash(0)
+	s.restoreTrash(1)
+	s.waitForVersions(1)
+	s.changeMode(1, modeReplica)
+	s.waitForBothSites(id, marker)
+}
+
+func TestDeletionsWaitForMarkerThatHasFailed(t *testing.T) {
+	s := newHistoryScenario(t)
+	s.addWrite(s.putMarker, 0, siteKey)
+	deleted, current := s.addVersion(0), s.addVersion(0)
+	s.waitForSite(1)
+	s.site.s.dropRequests("stream.append")
+	marker := s.listVersions(0, siteKey)[2].VersionID
+	// The replica must read a marker that it knows as expired, and the cut fails that read.
+	send := func(key importer.KeyChanges) {
+		changes := importer.Changes{Link: "link", Protocol: importer.Protocol1, Keys: []importer.KeyChanges{key}}
+		s.runRequest(func() error {
+			return s.repeatMessage(siteMessage{s.sites.buckets[1], testutil.MustSucceed(changes.MarshalMsg(nil))})
+		})
+	}
+	listed := object.SourceVersion{ID: marker, IsDeleteMarker: true, ModifiedAt: s.listVersions(0, siteKey)[2].LastModified.UnixMilli()}
+	send(importer.KeyChanges{Name: siteKey, Deleted: []importer.Deletion{{ID: marker, Time: 1, IsExpiry: true}}})
+	s.sites.isCut = true
+	send(importer.KeyChanges{Name: siteKey, Versions: []object.SourceVersion{listed}, Deleted: []importer.Deletion{{ID: deleted, Time: 1}}})
+	s.waitForVersions(1, deleted, current)
 }

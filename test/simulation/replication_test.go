@@ -51,6 +51,8 @@ type siteModel struct {
 	// isPresent is false for a version that a site has listed, and later not.
 	isPresent [2]map[object.VersionID]bool
 	keyByID   map[object.VersionID]string
+	// retagged holds, for each site and key, the versions whose tags a client has tried to change.
+	retagged [2]map[string][]object.VersionID
 }
 
 func newSiteModel(c *cluster, keyCount int, documents map[string][]byte) *siteModel {
@@ -65,6 +67,7 @@ func newSiteModel(c *cluster, keyCount int, documents map[string][]byte) *siteMo
 	m := &siteModel{
 		gateway: c.startGateway(func(*gateway) {}), written: map[object.VersionID]string{}, isDeleted: map[object.VersionID]bool{},
 		isPresent: [2]map[object.VersionID]bool{{}, {}}, keyByID: map[object.VersionID]string{},
+		retagged: [2]map[string][]object.VersionID{{}, {}},
 	}
 	m.objects = c.newUnobservedObjects(m.clients)
 	m.linkSite(0, "link")
@@ -75,7 +78,7 @@ func newSiteModel(c *cluster, keyCount int, documents map[string][]byte) *siteMo
 func (m *siteModel) linkSite(site int, id string) {
 	m.applyChange(controlapi.AdminChange{ChangeImport: &controlapi.ImportChange{Bucket: m.sites.buckets[site], Start: &catalog.Import{
 		SourceBucket: fmt.Sprint("site-", 1-site), Concurrency: 16, Credential: &catalog.AccessKey{}, IsPaused: site == 0,
-		Link: &catalog.Link{ID: id, TimestampParity: int64(site), IsPrimary: site == 0},
+		Link: &catalog.Link{ID: id, TimestampParity: int64(site), IsPrimary: site == 0, BeganAsReplica: site == 1},
 	}}})
 }
 
@@ -180,7 +183,11 @@ func (m *siteModel) runRandomAction() {
 		_ = m.deleteVersion(site, name, sim.DrawElement(m.world, versions...).VersionID)
 	case action < 22 && len(versions) > 0:
 		tags := []object.Tag{{Key: "parity", Value: fmt.Sprint(action % 2)}}
-		_, _ = m.objects.PutTags(m.makeTarget(site, name), sim.DrawElement(m.world, versions...).VersionID, tags)
+		id := sim.DrawElement(m.world, versions...).VersionID
+		if !slices.Contains(m.retagged[site][name], id) {
+			m.retagged[site][name] = append(m.retagged[site][name], id)
+		}
+		_, _ = m.objects.PutTags(m.makeTarget(site, name), id, tags)
 	case action < 28:
 		_, _ = m.putMarker(site, name)
 	default:
@@ -196,11 +203,24 @@ func (m *siteModel) runTaskUntil(check func() error) {
 }
 
 // waitForSite waits until the run of site is done, and the other site has delivered its changes.
-func (m *siteModel) waitForSite(site int) { m.waitForSiteExcept(site, "") }
+func (m *siteModel) waitForSite(site int) {
+	m.waitForSiteExcept(site, func(string) bool { return false })
+}
 
-// waitForSiteExcept also accepts deferred changes whose causes all contain acceptedCause, unless that is empty.
-func (m *siteModel) waitForSiteExcept(site int, acceptedCause string) {
-	isRefused := func(cause string) bool { return acceptedCause == "" || !strings.Contains(cause, acceptedCause) }
+// isExpectedTagConflict reports whether cause is a conflict of tags that both sites have edited. Over 16 edits stand for the whole key.
+func (m *siteModel) isExpectedTagConflict(cause string) bool {
+	var name string
+	var id object.VersionID
+	_, err := fmt.Sscanf(cause, "key=%q version_id=%24s", &name, &id)
+	isEdited := func(site int) bool {
+		return slices.Contains(m.retagged[site][name], id) || len(m.retagged[site][name]) > 16
+	}
+	return err == nil && strings.Contains(cause, "both sites may have changed the tags") && isEdited(0) && isEdited(1)
+}
+
+// waitForSiteExcept also accepts deferred changes if isAccepted holds for all their causes.
+func (m *siteModel) waitForSiteExcept(site int, isAccepted func(cause string) bool) {
+	isRefused := func(cause string) bool { return !isAccepted(cause) }
 	(&importModel{gateway: m.gateway, bucket: m.sites.buckets[site]}).waitForRun()
 	m.world.RunFor(10 * time.Second)
 	m.runUntil(importTimeout, func() error {
@@ -219,7 +239,7 @@ func (m *siteModel) waitForSiteExcept(site int, acceptedCause string) {
 func (m *siteModel) rejoinSite() {
 	m.changeMode(0, modeFenced)
 	m.changeMode(1, modeAdopting)
-	m.waitForSiteExcept(1, "both sites may have changed the tags")
+	m.waitForSiteExcept(1, m.isExpectedTagConflict)
 	m.changeMode(1, modePrimary)
 	m.changeMode(0, modeReplica)
 }

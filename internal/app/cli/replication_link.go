@@ -144,6 +144,7 @@ func (f *linkFlags) linkSites(in *invocation) error {
 	}
 	parity := cmp.Or(f.primary.Bucket.Import.FindLink(), &catalog.Link{}).TimestampParity
 	change := f.makeChange(&f.primary, catalog.Link{ID: id, TimestampParity: 1 - parity})
+	change.Start.Link.BeganAsReplica = f.replica.Map.ClusterVersion.Permits(rpc.GateSiteHistories)
 	// A site in the middle of a failback may have changes of its own, and stays fenced.
 	startsBackfill := f.replica.isEmpty || f.replica.Role() == admin.RoleReplica
 	change.Start.IsPaused = f.replica.Role() != admin.RoleReplica

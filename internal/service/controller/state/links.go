@@ -45,7 +45,7 @@ func (t *transaction) linkBucket(bucket *catalog.Bucket, change *controlapi.Impo
 	delta := t.editCatalog()
 	link.Target, link.CreatedAt = catalog.TargetID(delta.Revision), t.persistent.ClusterTime
 	if t.current.ClusterVersion.Permits(rpc.GateSiteHistories) {
-		link.MarkID, link.BeganAsReplica = delta.Revision, !link.IsPrimary
+		link.MarkID = delta.Revision
 	}
 	if existing.IsOpen() && existing.Link.ID == link.ID {
 		link.CreatedAt, link.MarkID, link.BeganAsReplica = existing.Link.CreatedAt, existing.Link.MarkID, existing.Link.BeganAsReplica
