@@ -316,6 +316,7 @@ func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *b
 	}
 	isKept := m.keepsFencedBlob && errors.Is(err, register.ErrBlobFenced)
 	if upload != nil && len(upload.Receipts) > 0 && hasNoEffect(encoded, err) && !isKept {
+		write.IsUnconfirmed = err != nil && m.command.HasClientConditions()
 		h.records.Abandon(write)
 	}
 	return encoded, err

@@ -89,7 +89,7 @@ func (c *Client) sendAbandoned(write Write) error {
 		return err
 	}
 	_, err = callPlacement(c, abandonMethod, placement, callTimeout, func(route catalog.Route) *abandonRequest {
-		return &abandonRequest{Route: route, Key: write.Key, ID: write.ID, Origin: write.Origin}
+		return &abandonRequest{Route: route, Key: write.Key, ID: write.ID, Origin: write.Origin, IsUnconfirmed: write.IsUnconfirmed}
 	})
 	return err
 }
@@ -132,8 +132,7 @@ func (s *Server) abandonWrite(caller rpc.Peer, request *abandonRequest, retire f
 func (c *coordinator) recordAbandoned(key catalog.Key, request *abandonRequest) (isAbandoned bool, err error) {
 	environment := c.server.environment
 	err = c.withKeysLocked([]catalog.Key{key}, environment.Runtime.Now().Add(callTimeout), func() error {
-		// This proposal would replace the record that the refusal of a conditional write has protected.
-		views, err := c.loadForUpdate(key, true)
+		views, err := c.loadForUpdate(key, request.IsUnconfirmed)
 		if err != nil {
 			return err
 		}

@@ -16,4 +16,6 @@ type abandonRequest struct {
 	Key    catalog.Key
 	ID     blob.ID
 	Origin blob.Origin
+	// IsUnconfirmed is that of the Write.
+	IsUnconfirmed bool
 }

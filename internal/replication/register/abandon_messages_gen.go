@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *abandonRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -31,6 +31,7 @@ func (z *abandonRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Origin")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsUnconfirmed)
 	return
 }
 
@@ -75,6 +76,14 @@ func (z *abandonRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUnconfirmed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnconfirmed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -89,6 +98,6 @@ func (z *abandonRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *abandonRequest) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Key.Msgsize() + z.ID.Msgsize() + z.Origin.Msgsize()
+	s = 1 + z.Route.Msgsize() + z.Key.Msgsize() + z.ID.Msgsize() + z.Origin.Msgsize() + msgp.BoolSize
 	return
 }

@@ -122,6 +122,9 @@ type Write struct {
 	ID blob.ID
 	// Origin is for the upload of that blob.
 	Origin blob.Origin
+	// IsUnconfirmed is set for the Abandon of a conditional write that Commit has refused. It then needs a second primary too,
+	// because its proposal would replace the record that the refusal has protected.
+	IsUnconfirmed bool
 }
 
 // Change is the contents of a Write.

@@ -71,7 +71,10 @@ func (c *coordinator) confirmOnQuorum(
 func (c *coordinator) fetchWithAccess(request readRequest, needsSecondPrimary bool) (quorum.Votes[*readReply], error) {
 	r := newBallotRound(c, fetchMethod, nil)
 	if needsSecondPrimary {
-		r.IsSufficient = c.hasSecondPrimary
+		if err := c.checkSecondPrimary(); err != nil {
+			return nil, err
+		}
+		r.IsSufficient = func(replies quorum.Votes[*readReply]) bool { return c.hasSecondPrimary(replies.Contains) }
 	}
 	r.Check = func(m *catalog.Map) error {
 		return checkAccess(m, m.MakeRoute(c.placement, c.ballot.Device), request.Keys[0], request.Access)
@@ -82,14 +85,23 @@ func (c *coordinator) fetchWithAccess(request readRequest, needsSecondPrimary bo
 	})
 }
 
-// hasSecondPrimary reports whether replies has a primary besides the coordinator, or all of those are declared lost.
-func (c *coordinator) hasSecondPrimary(replies quorum.Votes[*readReply]) bool {
+// checkSecondPrimary fails at once if no second primary is reachable, so that no other write of the key waits for one or fails with it.
+func (c *coordinator) checkSecondPrimary() error {
+	environment := c.server.environment
+	if c.hasSecondPrimary(func(device ring.DeviceID) bool { return environment.IsReachable(environment.Maps.Current(), device) }) {
+		return nil
+	}
+	return rpc.Errorf(rpc.CodeUnreachable, "a conditional write needs a second primary of partition=%v", c.placement.Partition)
+}
+
+// hasSecondPrimary reports whether isMember holds for a primary besides the coordinator, or all of those are declared lost.
+func (c *coordinator) hasSecondPrimary(isMember func(ring.DeviceID) bool) bool {
 	m := c.server.environment.Maps.Current()
 	others := slices.DeleteFunc(slices.Clone(c.placement.Primaries()), func(device ring.DeviceID) bool {
 		entry := m.FindDevice(device)
 		return device == c.ballot.Device || entry == nil || entry.IsDeclaredLost
 	})
-	return len(others) == 0 || slices.ContainsFunc(others, replies.Contains)
+	return len(others) == 0 || slices.ContainsFunc(others, isMember)
 }
 
 // loadForUpdate is loadChosen for one key whose record a node is about to replace, in a proposal that has no Checkpoint.

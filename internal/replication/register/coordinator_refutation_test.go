@@ -164,21 +164,53 @@ func TestCreationAfterSilentRecordLossWithoutOtherPrimaries(t *testing.T) {
 	}
 }
 
-func TestGarbageCollectionReplacesNoSilentlyLostRecord(t *testing.T) {
+// The other primaries are silent, but not known to be down.
+func TestCreationAfterSilentRecordLossWaitsForSlowPrimaries(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.loseCheckpointedRecord()
+	c.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		return 0, (to == rpc.NodePeer(2) || to == rpc.NodePeer(3)) && (method.Name == "register.accept" || method.Name == "register.fetch")
+	}
+	c.requireCode(c.runOperation(operation{isWrite: true, isConditional: true, value: 3}), rpc.CodeUnavailable)
+	c.Network.Intercept = nil
+	c.requireValue(firstKey, 2)
+}
+
+func TestAbandonedCreationReplacesNoSilentlyLostRecord(t *testing.T) {
 	value := runWithoutOtherPrimaries(t, func(c *scriptedCluster) {
-		write, node := c.beginWrite(firstKey), &c.Node(4).Client
+		write := c.beginWrite(firstKey)
+		write.IsUnconfirmed = true
 		c.Node(1).Server.RegisterAbandonment(c.Node(1).Mux, func(ring.PartitionID, blob.Name, blob.Class) {})
 		c.gateway.Process.Go(func() { c.gateway.Records.Abandon(write) })
 		c.World.RunFor(10 * time.Second)
 		if c.countRequests("register.abandon_write") == 0 {
 			t.Error("the gateway has not abandoned its write")
 		}
-		if c.runTask(node, func() error { _, err := node.Records.RaiseFence(firstKey, write.Origin); return err }) == nil {
-			t.Error("the fence was raised without a second primary")
-		}
 	})
 	if value != 2 {
 		t.Errorf("value=%d, expected 2", value)
+	}
+}
+
+func TestOtherUpdatesNeitherNeedNorAwaitSecondPrimary(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	c.writeValue(secondKey, 1)
+	c.requireNoError(c.takeCheckpoint())
+	c.omitNodes(2, 3)
+	c.World.RunFor(time.Second)
+	write, node := c.beginWrite(secondKey), &c.Node(4).Client
+	c.requireNoError(c.runTask(node, func() error { _, err := node.Records.RaiseFence(secondKey, write.Origin); return err }))
+	for range 4 {
+		c.gateway.Process.Go(func() {
+			_, _ = executeOperation(c.gateway, firstKey, operation{isWrite: true, isConditional: true, expected: 1, value: 2})
+		})
+	}
+	c.World.RunFor(time.Second)
+	startedAt := c.World.Now()
+	c.writeValue(firstKey, 3)
+	if duration := c.World.Now().Sub(startedAt); duration > 500*time.Millisecond {
+		t.Errorf("the write without a condition took duration=%v", duration)
 	}
 }
 

@@ -140,8 +140,9 @@ type draft struct {
 	mayLackWrites bool
 	// ignoresArrivals means that the draft is discarded unless an overwrite follows its overtaken updates.
 	ignoresArrivals bool
-	// isConditional means that a command with Outcome.IsConditional has changed record.
-	isConditional bool
+	// mayBeOutdated is rules.MayBeOutdated for the record that the draft replaces. needsSecondPrimary means that a command with
+	// Outcome.IsConditional has changed such a record.
+	mayBeOutdated, needsSecondPrimary bool
 
 	retired         []blob.ID
 	retiresUnlisted bool
@@ -152,7 +153,8 @@ type draft struct {
 func (c *coordinator) newDraft(key catalog.Key, current view) *draft {
 	d := &draft{
 		record: c.getTrimmedContents(key, current), hasIntent: current.record.IsIntent(), mayLackWrites: c.mayLackWrites(),
-		version: version.Version{Ballot: c.ballot, Sequence: c.server.sequence.Add(1)},
+		version:       version.Version{Ballot: c.ballot, Sequence: c.server.sequence.Add(1)},
+		mayBeOutdated: rules.MayBeOutdated(current.toHeldVersion()),
 	}
 	d.record.Attached, d.record.Revision, d.record.Stage, d.record.History = nil, 0, 0, d.record.History.Clone()
 	d.record.ContentVersion = nil
@@ -175,10 +177,9 @@ func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
 		return
 	}
 	var restored *view
-	needsSecondPrimary := d.isConditional && rules.MayBeOutdated(current.toHeldVersion())
-	since, isConfirmed := s.environment.Runtime.Now(), needsSecondPrimary || c.needsConfirmation(d)
+	since, isConfirmed := s.environment.Runtime.Now(), d.needsSecondPrimary || c.needsConfirmation(d)
 	if isConfirmed {
-		restored, err = c.confirmOnQuorum(key, current, d.accesses, needsSecondPrimary)
+		restored, err = c.confirmOnQuorum(key, current, d.accesses, d.needsSecondPrimary)
 	}
 	switch {
 	case err != nil:
@@ -325,6 +326,12 @@ func (c *coordinator) applyCommand(d *draft, input Input, update *queuedUpdate) 
 	if needsIndexSpace && !update.isInternal() && update.RetryBound.IsZero() && c.server.feed.IsShardFull(input.Key) {
 		return rpc.Errorf(rpc.CodeOverloaded, "the listing index has no space for key=%v", input.Key)
 	}
+	needsSecondPrimary := outcome.IsConditional && d.mayBeOutdated
+	if needsSecondPrimary {
+		if err := c.checkSecondPrimary(); err != nil {
+			return err
+		}
+	}
 	if update.isInternal() {
 		if err := d.addInternalChange(input.Map); err != nil {
 			return err
@@ -335,7 +342,7 @@ func (c *coordinator) applyCommand(d *draft, input Input, update *queuedUpdate) 
 	}
 	d.record.State, d.record.WrittenAt, d.isRequired = *outcome.Next, max(input.ReferenceTime.UnixMilli(), input.ClusterTime.UnixMilli()), true
 	d.deadline = min(cmp.Or(d.deadline, update.Deadline), update.Deadline)
-	d.isConditional = d.isConditional || outcome.IsConditional
+	d.needsSecondPrimary = d.needsSecondPrimary || needsSecondPrimary
 	if update.Inline != nil {
 		d.inlineUpdates = append(d.inlineUpdates, update)
 	}
@@ -369,7 +376,7 @@ func (s *Server) handleRaiseFence(caller rpc.Peer, request *fenceRequest) (*fenc
 	}
 	reply := &fenceReply{}
 	return reply, c.withKeysLocked([]catalog.Key{request.Key}, s.environment.Runtime.Now().Add(callTimeout), func() error {
-		views, err := c.loadForUpdate(request.Key, true)
+		views, err := c.loadForUpdate(request.Key, false)
 		if err != nil {
 			return err
 		}

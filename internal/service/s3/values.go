@@ -164,6 +164,7 @@ func (r *requester) parseWriteConditions() (object.WriteConditions, error) {
 		}
 	}
 	conditions := object.WriteConditions{IfMatch: r.request.header("if-match"), IfNoneMatch: r.request.header("if-none-match")}
+	conditions.IsExplicit = conditions != object.WriteConditions{}
 	if conditions.IfNoneMatch != "" && conditions.IfNoneMatch != "*" {
 		// Any other value overwrites, and yet satisfies a policy that requires the header.
 		return conditions, newError(codeNotImplemented, "If-None-Match is %.64q, and a write implements only *.", conditions.IfNoneMatch)

@@ -16,6 +16,8 @@ type WriteConditions struct {
 	IfMatch     string
 	IfNoneMatch string
 	Access      *AccessCondition
+	// IsExplicit means that a client has sent a condition. A gateway adds others for its logs and for append-only keys.
+	IsExplicit bool
 }
 
 // DeleteConditions holds conditions on the version to delete. Zero fields are absent.
@@ -86,9 +88,9 @@ func (c *WriteConditions) Check(current *Descriptor) error {
 
 func (c *DeleteConditions) isEmpty() bool { return *c == DeleteConditions{} }
 
-// hasConditions reports whether c is a PUT, copy, completion or DELETE with a conditional header.
-func (c *Command) hasConditions() bool {
-	return c.Put != nil && c.Put.Conditions != WriteConditions{} || c.Delete != nil && !c.Delete.Conditions.isEmpty()
+// HasClientConditions reports whether c is a PUT, copy, completion or DELETE whose client has sent a condition.
+func (c *Command) HasClientConditions() bool {
+	return c.Put != nil && c.Put.Conditions.IsExplicit || c.Delete != nil && !c.Delete.Conditions.isEmpty()
 }
 
 func (c *DeleteConditions) Check(target *Descriptor) error {

@@ -252,8 +252,8 @@ func (z *DeleteConditions) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteConditions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.IfMatch)
 	o = msgp.AppendString(o, z.IfNoneMatch)
 	if z.Access == nil {
@@ -271,6 +271,7 @@ func (z *WriteConditions) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 	}
+	o = msgp.AppendBool(o, z.IsExplicit)
 	return
 }
 
@@ -347,6 +348,14 @@ func (z *WriteConditions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsExplicit, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsExplicit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -372,5 +381,6 @@ func (z *WriteConditions) Msgsize() (s int) {
 			s += z.Access.Authorized.Msgsize()
 		}
 	}
+	s += msgp.BoolSize
 	return
 }

@@ -96,7 +96,7 @@ func (m *Machine) Apply(input register.Input) (register.Outcome, error) {
 	return register.Outcome{
 		Next: next, Result: Encode(&u.result), Retired: u.retired, RetiresUnlisted: u.retiresUnlisted, FreesSpace: u.freesSpace,
 		IsRedundantDelete: next == nil && u.command.Delete != nil, NeedsIndexSpace: u.needsIndexSpace(),
-		KeepsHistory: u.configuration.Versioning != Unversioned, IsConditional: u.command.hasConditions(),
+		KeepsHistory: u.configuration.Versioning != Unversioned, IsConditional: u.command.HasClientConditions(),
 	}, nil
 }
 
