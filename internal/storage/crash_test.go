@@ -114,6 +114,10 @@ func TestCommitAfterRecoveryIsDurable(t *testing.T) {
 }
 
 func TestPowerLossAtEveryCallOfRecovery(t *testing.T) {
+	verifyPowerLossDuringRecovery(t, verifyRecovery)
+}
+
+func verifyPowerLossDuringRecovery(t *testing.T, runRecovery func(*faultFS, *atomic.Uint64) error) {
 	const stride = 11
 	points := recordWorkload(t)
 	runCases(t, len(points)/stride, func(i int) error {
@@ -121,7 +125,7 @@ func TestPowerLossAtEveryCallOfRecovery(t *testing.T) {
 		if i%2 == 0 {
 			point = point.losePower(selectRandomly(i))
 		}
-		recoveryPoints, err := point.recordCrashPoints(verifyRecovery)
+		recoveryPoints, err := point.recordCrashPoints(runRecovery)
 		for j := 0; j < len(recoveryPoints) && err == nil; j++ {
 			err = recoveryPoints[j].losePower(selectRandomly(j)).verifyRestarts(1)
 		}

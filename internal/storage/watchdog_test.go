@@ -88,7 +88,11 @@ func newHangFixture(t *testing.T, stallTimeout time.Duration) *hangFixture {
 	filesystem.resumeCalls = sync.OnceFunc(func() { close(filesystem.resumed) })
 	device := testutil.MustSucceed(Open(Options{Directory: t.TempDir(), AllowEmpty: true, PermitsFormat5: permitFormat5}))
 	testutil.RequireNoError(t, errors.Join(putBlob(device, "stored", storedBlob), device.log.writeBehind(), device.Close()))
-	device = testutil.MustSucceed(Open(Options{Directory: device.options.Directory, FS: filesystem, StallTimeout: stallTimeout}))
+	device = testutil.MustSucceed(Open(Options{
+		Directory: device.options.Directory, FS: filesystem, StallTimeout: stallTimeout,
+		// A delay of the real disk must not count as the injected stall.
+		MustWait: func() bool { return filesystem.hungCount.Load() == 0 },
+	}))
 	t.Cleanup(func() {
 		filesystem.resumeCalls()
 		_ = device.Close()

@@ -107,8 +107,12 @@ func waitUntil(description string, condition func() bool) error {
 }
 
 // runWorkload formats a device, commits workloadBatches and waits for compaction.
-func runWorkload(filesystem *faultFS, acknowledgedCount *atomic.Uint64) (err error) {
-	device, err := Open(buildFaultOptions(filesystem))
+func runWorkload(filesystem *faultFS, acknowledgedCount *atomic.Uint64) error {
+	return runWorkloadWithOptions(buildFaultOptions(filesystem), acknowledgedCount)
+}
+
+func runWorkloadWithOptions(options Options, acknowledgedCount *atomic.Uint64) (err error) {
+	device, err := Open(options)
 	if err != nil {
 		return err
 	}
@@ -120,7 +124,7 @@ func runWorkload(filesystem *faultFS, acknowledgedCount *atomic.Uint64) (err err
 		acknowledgedCount.Add(1)
 	}
 	return waitUntil("the first segment is removed", func() bool {
-		_, err := filesystem.Stat(firstSegmentPath)
+		_, err := options.FS.Stat(firstSegmentPath)
 		return err != nil || device.Status().IsOffline
 	})
 }
@@ -148,7 +152,11 @@ func readContents(device *Device) (contents, error) {
 // acknowledgedCount batches. It raises acknowledgedCount to the length of that prefix, because
 // state that was visible must stay.
 func verifyRecovery(filesystem *faultFS, acknowledgedCount *atomic.Uint64) error {
-	device, err := Open(buildFaultOptions(filesystem))
+	return verifyRecoveryWithOptions(buildFaultOptions(filesystem), acknowledgedCount)
+}
+
+func verifyRecoveryWithOptions(options Options, acknowledgedCount *atomic.Uint64) error {
+	device, err := Open(options)
 	if err != nil {
 		return err
 	}

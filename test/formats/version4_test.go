@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -108,7 +109,11 @@ func checkBackup(t *testing.T, cluster *devcluster.Cluster, directory, expectedC
 	restartEmptyControllers(t, cluster)
 	// The controllers refuse the restore until every node has reported its catalog.
 	waitForSuccess(t, func() error {
-		return executeCommand(cluster, "controller", "restore", filepath.Join(directory, backupName), "--yes")
+		err := executeCommand(cluster, "controller", "restore", filepath.Join(directory, backupName), "--yes")
+		if err != nil && !strings.Contains(err.Error(), "nodes have not reported their catalog") {
+			t.Fatal(err)
+		}
+		return err
 	})
 	testutil.RequireNoError(t, cluster.WaitUntilReady(t.Context()))
 	runCommand(t, cluster, "removals", "resume")

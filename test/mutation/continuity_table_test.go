@@ -21,6 +21,7 @@ var continuityGroups = []mutationGroup{
 	}},
 	{packages: []string{"internal/base/hostmemory"}, mutations: []mutation{
 		{"memory-record-has-one-writer", "base/hostmemory", "openLockedFile", "syscall.LOCK_EX", "syscall.LOCK_SH"},
+		{"open-memory-record-stays", "base/hostmemory", "RemoveRecords", "lockErr == nil", "lockErr == nil || os.Remove(path) != nil"},
 		{"memory-directory-is-exclusive", "base/hostmemory", "OpenDirectory", "checkExclusiveAccess(path), ", ""},
 	}},
 	{packages: []string{"internal/service/node"}, mutations: []mutation{

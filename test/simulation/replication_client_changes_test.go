@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -36,17 +37,23 @@ func TestDeleteOfUnreplicatedVersionSurvivesFailback(t *testing.T) {
 }
 
 func TestDeletesOfFutureVersionsLeaveReplicationIntact(t *testing.T) {
-	s := newSiteScenario(t)
-	timestamp := s.world.Now().Add(24 * time.Hour).UnixMicro()
-	for index := range int64(machine.MaxRemovedSourceCount + 1) {
-		expected := object.Code("")
-		if index >= machine.MaxRemovedSourceCount/4 {
-			expected = object.CodeInvalidBucketState
-		}
-		s.requireResult(expected, func() error { return s.deleteVersion(0, siteKey, machine.FormatVersionID(timestamp+index, 1)) })
+	for _, areDeletesDelivered := range []bool{false, true} {
+		t.Run(fmt.Sprint("are_deletes_delivered=", areDeletesDelivered), func(t *testing.T) {
+			s := newSiteScenario(t)
+			timestamp := s.world.Now().Add(24 * time.Hour).UnixMicro()
+			for index := range int64(machine.MaxRemovedSourceCount + 1) {
+				expected := object.Code("")
+				if index >= machine.MaxRemovedSourceCount/4 {
+					expected = object.CodeInvalidBucketState
+				}
+				s.requireResult(expected, func() error { return s.deleteVersion(0, siteKey, machine.FormatVersionID(timestamp+index, 1)) })
+			}
+			if areDeletesDelivered {
+				s.waitForSite(1)
+			}
+			s.requireStatus(1, s.writeVersion(s.putVersion, 0, ""), "REPLICA")
+		})
 	}
-	s.waitForSite(1)
-	s.requireStatus(1, s.writeVersion(s.putVersion, 0, ""), "REPLICA")
 }
 
 // A client that still uses the former primary must not get an acknowledgment for a version that the new one keeps.

@@ -53,6 +53,15 @@ func TestRecordOfCrashedOwnerSurvivesOtherOwners(t *testing.T) {
 	requireStoredValue(t, path, ownerPath, Value{7})
 }
 
+func TestRemoveRecordsKeepsOpenRecord(t *testing.T) {
+	path, ownerPath := createMemoryDirectory(t), t.TempDir()
+	record := openRecord(path, ownerPath)
+	testutil.RequireNoError(t, record.Store(Value{7}))
+	testutil.RequireNoError(t, RemoveRecords(path, ownerPath))
+	testutil.RequireNoError(t, record.Close())
+	requireStoredValue(t, path, ownerPath, Value{7})
+}
+
 func TestOpenDirectoryRefusesUnsafeDirectories(t *testing.T) {
 	shared, link := createMemoryDirectory(t), filepath.Join(t.TempDir(), "link")
 	testutil.RequireNoError(t, os.Chmod(shared, 0o777))

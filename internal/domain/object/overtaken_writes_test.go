@@ -30,7 +30,7 @@ func (f *fixture) startOvertakenPut(data, current []byte) (finishPut func() (Put
 }
 
 func TestOvertakenPutPrecedesNextOverwrite(t *testing.T) {
-	runWithBothPolicies(t, func(_ *testing.T, f *fixture) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		overtaken, next := f.makeData(100), f.makeData(100)
 		finishPut := f.startOvertakenPut(overtaken, f.makeData(100))
 		testutil.MustSucceed(f.gateway.Delete(DeleteInput{Target: f.receiveRequest()}))
@@ -40,6 +40,26 @@ func TestOvertakenPutPrecedesNextOverwrite(t *testing.T) {
 		finishPut = f.startOvertakenPut(overtaken, f.makeData(100))
 		testutil.MustSucceed(f.gateway.Put(PutInput{Target: f.receiveRequest(), Payload: makePayload(next)}))
 		testutil.MustSucceed(finishPut())
+		f.checkContents(GetInput{}, next)
+		checkEqual(t, "version_count", len(f.readValue().Versions), 1)
+	})
+}
+
+// If one counted as the next overwrite for the other, the coordinator would evaluate them in turn in a busy loop.
+func TestTwoOvertakenPutsPrecedeOneOverwrite(t *testing.T) {
+	testutil.SetTimeout(t, time.Minute)
+	runWithBothPolicies(t, func(_ *testing.T, f *fixture) {
+		second := PutInput{Target: f.receiveRequest(), Payload: makePayload(f.makeData(100))}
+		finishFirstPut, next := f.startOvertakenPut(f.makeData(100), f.makeData(100)), f.makeData(100)
+		var secondFinished sched.Event
+		f.runtime.Go(func() {
+			testutil.MustSucceed(f.gateway.Put(second))
+			secondFinished.Set()
+		})
+		f.runtime.Sleep(time.Second)
+		testutil.MustSucceed(f.gateway.Put(PutInput{Target: f.receiveRequest(), Payload: makePayload(next)}))
+		testutil.MustSucceed(finishFirstPut())
+		secondFinished.Wait(f.runtime, time.Time{})
 		f.checkContents(GetInput{}, next)
 	})
 }
