@@ -11,10 +11,10 @@ ffmpeg exits with unread input, and its kernel discards the uploads that it has 
 | HAProxy adds `Connection: keep-alive` | 35, 33, 34 | No effect on the loss |
 | `mode tcp` | 0, 0, 0 | Not enough. The example's host is in `trusted_proxies`, so any client could then forge `X-Forwarded-For` |
 
-**Fix.** The example passes the connections of ffmpeg on in TCP mode, with a header of the PROXY protocol, and selects their gateway by the client's address. A gateway believes that header only from
-a trusted proxy. From any other peer it makes the address unknown, because a refusal would silently cost ffmpeg every upload. nginx cannot select by `User-Agent` at that level, so its example has a second port.
+**Fix.** A second port of both examples passes connections on in TCP mode, with a header of the PROXY protocol, and selects their gateway by the client's address. A gateway believes that header only from
+a trusted proxy. From any other peer it makes the address unknown, because a refusal would silently cost ffmpeg every upload.
 
-The model tester's reproduction now misses no segment in three runs.
+The model tester's reproduction misses no segment through that port. HAProxy first selected it by `User-Agent`, which [aborted live streams](ffmpeg-live-stream-aborted-by-restart.md).
 
 **HTTPS.** Without `-http_persistent 1`, 3 to 32 of 120 segments were missing if HAProxy ended TLS 1.3, with the earlier example too, and also with `no-tls-tickets`.
 None was missing with TLS 1.2, or with a gateway that ended TLS itself. The likely cause is a session ticket that arrives after the handshake and is unread when ffmpeg closes.
@@ -22,4 +22,4 @@ The example now limits the version. That has no Go test, because it is a comment
 
 **Limit.** A proxy that relays responses still loses those uploads, and no gateway can prevent it: they are discarded on the client's host. A gateway of an earlier release refuses the header.
 
-**Tests.** `TestPipelinedUploadsBehindHAProxyOutlastTheirClient`, its counterpart for nginx, `TestProxyProtocolNamesTheClientOfEachRequest` and `TestOnlyTrustedPeerNamesItsProxiedClient`.
+**Tests.** `TestPipelinedUploadsBehindHAProxyOutlastTheirClient` is expected to fail for the HTTP port. `TestPipelinedUploadsThroughTCPPortOutlastTheirClient`, `TestProxyProtocolNamesTheClientOfEachRequest` and `TestOnlyTrustedPeerNamesItsProxiedClient`.

@@ -3,7 +3,7 @@
 **Found by** a model, as the remainder of [the order of playlists](ffmpeg-playlist-order.md). Only the tolerance of 600 ms applied between gateways.
 
 **Fix.** A record stores a lower bound of the start of its latest upload by ffmpeg, from [exact times of receipt](ffmpeg-upload-after-another-write.md). The coordinator refuses an upload
-that certainly began before that, unless it ended over 1 s later. The example balancers also send all connections of one ffmpeg to one gateway.
+that certainly began before that, unless it ended over 1 s later. The TCP port of the example balancers also sends all connections of one ffmpeg to one gateway.
 
 | Pause between a 300 KB upload and the final one, at two gateways | The earlier one was current, of 100: before | After |
 |---|---|---|

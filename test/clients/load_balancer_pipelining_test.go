@@ -3,11 +3,14 @@
 package clients_test
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -20,23 +23,60 @@ import (
 	"ringstore/internal/testing/testutil"
 )
 
+const ffmpegUploadFormat = "PUT /media/segment HTTP/1.1\r\nHost: h\r\nUser-Agent: Lavf/62.3.100\r\nConnection: keep-alive\r\n" +
+	"Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n"
+
+func formatFFmpegUpload(size int) []byte {
+	return fmt.Appendf(nil, ffmpegUploadFormat, size, strings.Repeat("x", size))
+}
+
+// swapPorts makes startLoadBalancer return the address of the TCP port.
+var swapPorts = strings.NewReplacer("bind :9000", "bind :9080", "bind :9080", "bind :9000", "listen 9000", "listen 9080", "listen 9080", "listen 9000")
+
+func TestPipelinedUploadsThroughTCPPortOutlastTheirClient(t *testing.T) {
+	for program, example := range map[string]string{"haproxy": "haproxy.cfg", "nginx": "nginx.conf"} {
+		t.Run(program, func(t *testing.T) {
+			t.Parallel()
+			hasAllUploads, hasClientAddress := pipelineUploads(t, program, swapPorts.Replace(readExample(example)))
+			testutil.WaitUntil(t, 30*time.Second, "the gateway has all uploads", hasAllUploads)
+			if !hasClientAddress {
+				t.Error("the gateway has not received the address of the client")
+			}
+		})
+	}
+}
+
 func TestPipelinedUploadsBehindHAProxyOutlastTheirClient(t *testing.T) {
 	t.Parallel()
-	checkPipelinedUploads(t, func(endpoints []string) string {
-		return startLoadBalancer(t, "haproxy", readExample("haproxy.cfg"), endpoints)
-	})
+	hasAllUploads, _ := pipelineUploads(t, "haproxy", readExample("haproxy.cfg"))
+	time.Sleep(2 * time.Second)
+	testutil.ExpectFailure(t, "the uploads in the client's send buffer are lost behind a proxy in HTTP mode", !hasAllUploads())
 }
 
-func TestPipelinedUploadsBehindNginxOutlastTheirClient(t *testing.T) {
+// A stopping gateway ends each connection after one response.
+func TestLiveStreamOutlastsTheConnectionToItsGateway(t *testing.T) {
 	t.Parallel()
-	checkPipelinedUploads(t, func(endpoints []string) string {
-		ports := strings.NewReplacer("listen 9000", "listen 9080", "listen 9080", "listen 9000")
-		return startLoadBalancer(t, "nginx", ports.Replace(readExample("nginx.conf")), endpoints)
-	})
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body) // A failure shows in the response.
+		writer.Header().Set("Connection", "close")
+	}))
+	t.Cleanup(gateway.Close)
+	address := startLoadBalancer(t, "haproxy", readExample("haproxy.cfg"), slices.Repeat([]string{gateway.Listener.Addr().String()}, 3))
+	socket := testutil.MustSucceed(new(net.Dialer).DialContext(t.Context(), "tcp", address))
+	defer socket.Close()
+	testutil.RequireNoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+	reader := bufio.NewReader(socket)
+	for index := range 3 {
+		testutil.MustSucceed(socket.Write(formatFFmpegUpload(1)))
+		response, err := http.ReadResponse(reader, nil)
+		if err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusOK {
+			t.Fatalf("upload_index=%d response=%v error=%v", index, response, err)
+		}
+	}
 }
 
-// checkPipelinedUploads behaves as `ffmpeg -http_persistent 1`: it pipelines uploads, and closes its socket without reading.
-func checkPipelinedUploads(t *testing.T, startProxy func(endpoints []string) (address string)) {
+// pipelineUploads behaves as `ffmpeg -http_persistent 1`: it pipelines uploads, and closes its socket without reading.
+func pipelineUploads(t *testing.T, program, configuration string) (hasAllUploads func() bool, hasClientAddress bool) {
 	var receivedCount atomic.Int64
 	var clientAddress atomic.Value
 	closed := make(chan struct{})
@@ -52,29 +92,22 @@ func checkPipelinedUploads(t *testing.T, startProxy func(endpoints []string) (ad
 		e.StartResponse(200, sigv4.Fields{{Name: "Content-Length", Value: "0"}})
 	}}
 	listener := testutil.MustSucceed(net.Listen("tcp", "127.0.0.1:0"))
-	go func() { _ = gateway.Serve(listener) }() // startProxy reports a failure.
+	go func() { _ = gateway.Serve(listener) }() // startLoadBalancer reports a failure.
 	t.Cleanup(func() { _ = gateway.Close() })
 	defer resumeGateway()
-	address := startProxy(slices.Repeat([]string{listener.Addr().String()}, 3))
-	formatUpload := func(size int) []byte {
-		return fmt.Appendf(nil, "PUT /media/segment HTTP/1.1\r\nHost: h\r\nUser-Agent: Lavf/62.3.100\r\nConnection: keep-alive\r\n"+
-			"Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", size, strings.Repeat("x", size))
-	}
+	address := startLoadBalancer(t, program, configuration, slices.Repeat([]string{listener.Addr().String()}, 3))
 	socket := testutil.MustSucceed(new(net.Dialer).DialContext(t.Context(), "tcp", address))
 	// These share a packet, so no delay can make the client seem to wait for its first response.
-	testutil.MustSucceed(socket.Write(bytes.Repeat(formatUpload(1), 2)))
+	testutil.MustSucceed(socket.Write(bytes.Repeat(formatFFmpegUpload(1), 2)))
 	testutil.WaitUntil(t, time.Minute, "the first upload is answered", func() bool { return receivedCount.Load() == 2 })
 	// The first write that times out has filled the send buffer.
 	sentCount := int64(2)
-	for upload := formatUpload(64 << 10); socket.SetWriteDeadline(time.Now().Add(2*time.Second)) == nil; sentCount++ {
+	for upload := formatFFmpegUpload(64 << 10); socket.SetWriteDeadline(time.Now().Add(2*time.Second)) == nil; sentCount++ {
 		if _, err := socket.Write(upload); err != nil {
 			break
 		}
 	}
 	testutil.RequireNoError(t, socket.Close())
 	resumeGateway()
-	testutil.WaitUntil(t, 30*time.Second, fmt.Sprint("the gateway has sent_count=", sentCount), func() bool { return receivedCount.Load() >= sentCount })
-	if actual := clientAddress.Load(); actual != socket.LocalAddr().String() {
-		t.Errorf("client_address=%v, expected %v", actual, socket.LocalAddr())
-	}
+	return func() bool { return receivedCount.Load() >= sentCount }, clientAddress.Load() == socket.LocalAddr().String()
 }

@@ -76,7 +76,7 @@ func startLoadBalancer(t *testing.T, program, configuration string, endpoints []
 	writeFile(t, path, []byte(strings.NewReplacer("gateway-a.example.com:9000", endpoints[0],
 		"gateway-b.example.com:9000", endpoints[1], "gateway-c.example.com:9000", endpoints[2],
 		"bind :9000", "bind "+address, "listen 9000", "listen "+address, "127.0.0.1:19000", findFreeAddress(),
-		"listen 9080", "listen "+findFreeAddress(),
+		"bind :9080", "bind "+findFreeAddress(), "listen 9080", "listen "+findFreeAddress(),
 		"load_module modules", "load_module "+moduleDirectory, "\nhttp {", "\nhttp {"+nginxHTTPDirectives).Replace(configuration)))
 	arguments := map[string][]string{
 		"haproxy": {"-db", "-n", "256", "-f", path},

@@ -61,7 +61,7 @@ func writeLossPlan(writer io.Writer, plan *admin.LossPlan) {
 	fmt.Fprintln(writer, "A declaration cannot be undone: a disk that returns afterwards counts as old, and is refilled.")
 	fmt.Fprintln(writer, "A key that waits for these devices gets its last write, even one that failed before its access was revoked.")
 	if len(plan.PartitionsAtRisk) == 0 {
-		fmt.Fprintln(writer, "\nNo partition waits for these devices.")
+		fmt.Fprintln(writer, "\nNo partition waits for these devices to recover. Conditional writes that wait for them as a second primary will proceed.")
 		return
 	}
 	fmt.Fprintf(writer, "\n%d partitions are at risk. They wait for these devices, and will recover without them. That LOSES an\n"+
