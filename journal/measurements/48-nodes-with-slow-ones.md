@@ -19,7 +19,14 @@ Their own gateways answered within 42 s, except that one request at 2% had no an
 **A second cause** of the missing `ok` was [the delay between repairs](../repair/long-retry-delay-after-slow-holder.md).
 
 **Still open.** Only one run of five was `ok` while the nodes were slow, and it preceded both fixes. The host's load varied too much to show whether they slow a move. At 2% the moves almost stopped, and a few partitions with two slow voters and a destroyed one answered 503 at times. A slow node got about 200 requests a second
-and 16 ms of processor time, most of which went into receiving, refusing and probes. No test shows this, because the simulation models neither processor time nor the request queues.
+and 16 ms of processor time, most of which went into receiving, refusing and probes. The simulation models neither processor time nor the request queues, so two expected failures show only the consequences of late answers.
+
+| Test | What it shows | What a fix needs |
+|---|---|---|
+| `TestMoveToSlowNodeFinishes` | A move waits for a new primary that answers late but is not marked down. Late inventories and copies alone did not stop it | The controllers would have to mark a slow node down |
+| `TestSlowStepsOfPutEndWithinClientTimeout` | Each of four steps of a PUT has a timeout, but together they take over a minute | One deadline through all steps before the commit |
+
+Neither fix was tried. Whether the request without an answer had that cause is unknown. A process without processor time can keep no deadline.
 
 **Failed attempt.** While a queue lagged, it started its newest request first, and a quarter as many scans, inventories and puts. On 14 nodes, 94 partitions moved in the last minute instead of 83,
 which is within the spread of earlier runs. It was not tried on 48 nodes, and not kept.

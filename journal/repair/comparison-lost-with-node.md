@@ -11,7 +11,7 @@ if a slot has passed since then. The daemon repeats the report until the control
 **Cost.** One report and commit of the controllers for each partition and week, and 8 bytes for each partition. A daemon that restarts before its report
 compares again, and so does each that owned the partition while the comparison was overdue.
 
-**Failed attempt.** See [the earlier entry](overdue-comparisons.md). A [restore of the controllers](comparison-slot-without-daemon.md) still discards the time.
+**Failed attempt.** See [the earlier entry](overdue-comparisons.md). A [restore of the controllers](comparison-lost-in-restore.md) still discarded the time.
 
 **Tests.** `TestOverdueComparisonSurvivesLossOfItsNode`, which now requests its survey instead of editing the controllers' table, and
 `TestComparisonIsReportedOnceFromClusterVersion3`. On five real nodes with 8,192 partitions, a slot passed during an outage and the first primary then lost

@@ -8,8 +8,7 @@
 
 **Cost.** A partition's survey and comparison run at about the same time. A restart during the survey can repeat the comparison.
 
-**Limit.** A restore of the controllers discards the surveys, so a slot that passed before it is not made up.
-`TestOverdueComparisonSurvivesRestoreOfControllers` is expected to fail.
+**Limit.** A restore of the controllers discarded the surveys, so a slot that passed before it was not made up. That was [fixed later](comparison-lost-in-restore.md).
 
 **Remainder.** If a survey had ended after the slot, only one node stored that the comparison was due. That was [fixed later](comparison-lost-with-node.md).
 

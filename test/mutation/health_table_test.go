@@ -3,6 +3,7 @@ package mutation_test
 var healthGroups = []mutationGroup{
 	{[]string{"internal/service/controller/state"}, []mutation{
 		{"comparison-time-needs-version-3", "service/controller/state", "ApplyReports", "m.ClusterVersion >= rpc.ClusterVersion3", "true"},
+		{"restore-keeps-comparison-time", "service/controller/state", "RetainComparisonTimes", "survey.GetComparedAt()", "0*survey.ComparedAt"},
 	}},
 	{[]string{"internal/service/controller/state"}, []mutation{
 		{"survey-names-losses", "cluster/controlapi", "IsCurrent", " && s.LossSum == ComputeLossSum(m, placement)", ""},
@@ -20,6 +21,7 @@ var healthGroups = []mutationGroup{
 			".Writer = b.writer", ".Writer, signed[index].IsComparisonDue = b.writer, false"},
 		{"survey-keeps-comparison-time", "service/controller/state", "ApplyReports", "survey.GetComparedAt()", "clusterTime"},
 		{"due-comparison-is-not-reported", "service/daemon", "hasUnreportedComparison", " && !progress.IsComparisonDue", ""},
+		{"lost-anchor-needs-object", "domain/repair", "dropRetiredBlobs", "entry.Record = nil", ""},
 		{"dropped-key-leaves-backlog", "domain/repair", "InspectKeys", "len(dropped) > 0", "false"},
 		{"blob-without-trace-is-lost", "domain/repair", "ComputeHealth", "max(o.partialHealth, o.unanchoredHealth)", "o.partialHealth"},
 		{"unconfirmed-partition-is-scanning", "domain/repair", "countScans", "p.UnconfirmedCount == 0 && ", ""},

@@ -41,6 +41,12 @@ func newCanStopCommand() *cobra.Command {
 
 func writeStopVerdict(writer io.Writer, verdict *admin.StopVerdict) {
 	names := strings.Join(verdict.Nodes, ", ")
+	if verdict.CanStop && verdict.SinglePrimaryCount > 0 {
+		fmt.Fprintf(writer, "%s can stop, but conditional writes then get 503 in %d of the %d affected partitions, which keep only one primary.\n"+
+			"All other requests are served. To avoid that, stop fewer nodes at once. Keep the disks.\n",
+			names, verdict.SinglePrimaryCount, verdict.PartitionCount)
+		return
+	}
 	if verdict.CanStop {
 		fmt.Fprintf(writer, "%s can stop: all %d affected partitions stay available. Keep the disks.\n", names, verdict.PartitionCount)
 		return

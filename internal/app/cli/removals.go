@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -107,14 +108,22 @@ func newPurgeOrderCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return in.printOutcome(result, plan, writePlan, "The purge is ordered. `ringstore purge cancel` stops it.")
+		message := selectText(isPurgeRepeated(plan), "The earlier order is in force.", "The purge is ordered.")
+		return in.printOutcome(result, plan, writePlan, message+" `ringstore purge cancel` stops it.")
 	})
 	command.Flags().BoolVar(&isAllowed, "allow", false, "let this purge finish without counting against the breakers")
 	return addConfirmationFlags(command)
 }
 
+// isPurgeRepeated reports whether every bucket of plan already has an order.
+func isPurgeRepeated(plan admin.PurgePlan) bool {
+	return len(plan.Buckets) > 0 && !slices.ContainsFunc(plan.Buckets, func(bucket admin.BucketUsage) bool { return bucket.PurgeAfter.IsZero() })
+}
+
 func writePurgePlan(writer io.Writer, plan admin.PurgePlan) {
-	fmt.Fprintf(writer, "The purge closes these buckets to clients at once, and destroys ALL their objects after %s:\n", plan.GracePeriod)
+	isRepeated := isPurgeRepeated(plan)
+	fmt.Fprintln(writer, selectText(isRepeated, "An earlier order has closed these buckets to clients, and destroys ALL their objects:",
+		"The purge closes these buckets to clients at once, and destroys ALL their objects after "+plan.GracePeriod+":"))
 	for _, bucket := range plan.Buckets {
 		size := fmt.Sprintf("%d objects\t%s", bucket.SumObjects(), formatBytes(bucket.SumBytes()))
 		size = selectText(bucket.Error == "", size, "size unknown, not in the total: "+bucket.Error)
@@ -122,6 +131,15 @@ func writePurgePlan(writer io.Writer, plan admin.PurgePlan) {
 	}
 	fmt.Fprintf(writer, "In total: %d objects, %s, with noncurrent versions and open uploads.\n", plan.ObjectCount,
 		formatBytes(plan.ByteCount))
-	fmt.Fprintln(writer, selectText(plan.Selector.IsAllowed, "NO circuit breaker counts this purge.",
-		"The circuit breakers count this purge, and stop it at their limit. Pass --allow to let it finish."))
+	if plan.Selector.IsAllowed {
+		fmt.Fprintln(writer, "NO circuit breaker counts this purge.")
+	} else if !isRepeated {
+		fmt.Fprintln(writer, "The circuit breakers count this purge, and stop it at their limit. Pass --allow to let it finish.")
+	}
+	for _, bucket := range plan.Buckets {
+		if !bucket.PurgeAfter.IsZero() {
+			fmt.Fprintf(writer, "%s keeps the terms of its earlier order: removals from %s, and no breaker if that had --allow. "+
+				"To change them, cancel it first.\n", bucket.Name, bucket.PurgeAfter.Format(time.RFC3339))
+		}
+	}
 }

@@ -312,6 +312,10 @@ func (i *Inspector) dropRetiredBlobs(partition ring.PartitionID, objects []Objec
 	var cache object.ReferenceCache
 	for index, entry := range entries {
 		latest[entry.Key] = entry
+		// A rebuild may have lost the object of an anchor. A lost blob then counts only while an object references it.
+		if m := i.environment.Maps.Current(); entry.Key.Kind() == catalog.KindAnchor && mayLackAnchors(m) && incomplete[index].ComputeHealth(m) == Lost {
+			entry.Record = nil
+		}
 		listed, err := i.listReferences(entry, &cache)
 		if err != nil {
 			continue

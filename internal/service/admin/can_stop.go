@@ -32,6 +32,8 @@ type StopVerdict struct {
 	// PartitionCount counts the partitions that list a device of Nodes.
 	PartitionCount int       `json:"partitions"`
 	Obstacles      []Finding `json:"obstacles"`
+	// SinglePrimaryCount counts those of the partitions that would refuse conditional writes, for lack of a second record primary.
+	SinglePrimaryCount int `json:"partitions_without_conditional_writes"`
 }
 
 // SurveySource returns the controllers' evidence. *controlapi.Client implements it.
@@ -134,6 +136,9 @@ func computeStopVerdict(
 				continue
 			}
 			affected = append(affected, placement)
+			if j.lacksSecondPrimary(placement) {
+				verdict.SinglePrimaryCount++
+			}
 			if !j.staysAvailable(placement) {
 				unavailable = append(unavailable, placement.Partition.String())
 			} else if !j.isConfirmed(placement, list.Surveys[index]) {
@@ -223,6 +228,13 @@ func (j *stopJudge) staysAvailable(placement ring.Placement) bool {
 	}
 	isWritable := func(id ring.DeviceID) bool { return isRunning(id) && !j.isFull[id] }
 	return placement.HasQuorum(isWritable) && countMatching(placement.Target(), isWritable) >= writeCount
+}
+
+// lacksSecondPrimary reports whether at most one record primary keeps running, although not all others are declared lost.
+func (j *stopJudge) lacksSecondPrimary(placement ring.Placement) bool {
+	isExpected := func(id ring.DeviceID) bool { return !j.m.FindDevice(id).IsDeclaredLost }
+	isRunning := func(id ring.DeviceID) bool { return isExpected(id) && !j.m.IsDeviceDown(id) && !j.isDeviceStopping(id) }
+	return countMatching(placement.Primaries(), isRunning) < min(2, countMatching(placement.Primaries(), isExpected))
 }
 
 func (j *stopJudge) isConfirmed(placement ring.Placement, survey controlapi.Survey) bool {

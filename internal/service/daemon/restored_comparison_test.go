@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/testing/testutil"
 )
 
 func TestOverdueComparisonSurvivesRestoreOfControllers(t *testing.T) {
@@ -15,14 +14,8 @@ func TestOverdueComparisonSurvivesRestoreOfControllers(t *testing.T) {
 	c.killDaemons()
 	isRestored := c.deleteLastRecord()
 	c.beginComparisonSlot()
-	// A restore discards all surveys.
-	clear(c.surveys[c.policy])
+	// A restore replaces the surveys like this.
+	c.surveys = c.surveys.RetainComparisonTimes(c.Map(), c.World.Now().UnixMilli())
 	c.restartDaemons()
-	c.World.RunFor(15 * time.Minute)
-	testutil.ExpectFailure(t, "an overdue comparison is lost in a restore of the controllers", !isRestored())
-	c.beginComparisonSlot()
-	c.World.RunFor(2 * time.Minute)
-	if !isRestored() {
-		t.Error("the comparison of the next slot has not restored the record")
-	}
+	c.requireComparisonWithin(15*time.Minute, isRestored)
 }

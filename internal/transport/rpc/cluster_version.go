@@ -199,6 +199,9 @@ const (
 
 	// GateAgeOffset stores by how much the clock of an imported version's source was behind.
 	GateAgeOffset = Gate(ClusterVersion5)
+
+	// GateComparisonTimes makes the recovery from a rollback of the controllers keep the time of each partition's last comparison.
+	GateComparisonTimes = Gate(ClusterVersion5)
 )
 
 // Permits reports whether a cluster whose active version is v may use gate.

@@ -48,9 +48,13 @@ func (t *transaction) recordFork(held *HeldCatalog) {
 // step is a time gap, because a process may have stamped something with the older time.
 func (t *transaction) recoverClusterTime(seenTime int64) {
 	if size := seenTime - t.persistent.ClusterTime; size > 0 {
+		earlierSurveys := t.persistent.Surveys
 		t.persistent.ClusterTime = seenTime
 		t.recordTimeGap(size)
 		t.persistent.discardOutdatedGrants(t.delta.Revision)
+		if t.current.ClusterVersion.Permits(rpc.GateComparisonTimes) {
+			t.persistent.Surveys = earlierSurveys.RetainComparisonTimes(t.current, seenTime-size)
+		}
 		t.loadReplacedDisks()
 		t.chargeLostRemovals()
 	}

@@ -31,7 +31,7 @@ func (t *transaction) recoverBucket(recovery *controlapi.BucketRecovery) error {
 	}
 	t.putBucket(bucket)
 	// The surveys have omitted its copies.
-	t.persistent.Surveys, t.result.IsRestricting = SurveyTable{}, true
+	t.persistent.Surveys, t.result.IsRestricting = t.persistent.Surveys.RetainComparisonTimes(t.current, t.persistent.ClusterTime), true
 	return nil
 }
 

@@ -25,6 +25,7 @@ const (
 // The Command must activate at least rpc.MinClusterVersion.
 func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map) ([]byte, error) {
 	snapshot, persistent := newest.Snapshot(), &backup.persistent
+	earlierSurveys, backupTime := persistent.Surveys, persistent.ClusterTime
 	snapshot.Revision = backup.selectRestoreRevision(newest.Revision)
 	if backup.isUnconfirmed {
 		backup.suspendOrders(snapshot)
@@ -77,6 +78,7 @@ func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map
 	persistent.IncarnationFloor += incarnationGap
 	persistent.CachedResults, persistent.ForkEvidence = nil, ""
 	persistent.discardOutdatedGrants(restored.Revision)
+	persistent.Surveys = earlierSurveys.RetainComparisonTimes(restored, backupTime)
 	backup.loadReplacedDisks()
 	return backup.Snapshot().Encode(), nil
 }

@@ -29,6 +29,16 @@ func (t *SurveyTable) ListSurveys(partitions []ring.PartitionID) *controlapi.Sur
 	return list
 }
 
+// RetainComparisonTimes returns a table for the rings of m without any evidence, in which a comparison that is due in t is still due.
+// A partition that t has no survey of counts from clusterTime, at which t was current.
+func (t *SurveyTable) RetainComparisonTimes(m *catalog.Map, clusterTime int64) (retained SurveyTable) {
+	for placement := range m.AllPlacements() {
+		survey, policy := t.getSurvey(placement.Partition), placement.Partition.Policy()
+		retained[policy] = append(retained[policy], controlapi.Survey{ComparedAt: cmp.Or(survey.GetComparedAt(), clusterTime)})
+	}
+	return retained
+}
+
 // ApplyReports applies the valid reports of node, which is 0 for an administrator.
 func (t *SurveyTable) ApplyReports(m *catalog.Map, node ring.NodeID, reports []controlapi.SurveyReport, clusterTime int64) {
 	for _, report := range reports {

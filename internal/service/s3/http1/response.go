@@ -44,7 +44,8 @@ type response struct {
 // Fields that HTTP cannot carry are omitted.
 func (e *Exchange) StartResponse(status int, headers sigv4.Fields) {
 	e.hasStarted, e.unsentStatus, e.unsentHeaders = true, status, headers
-	e.isLast = e.isLast || !e.canDiscardBody() || e.connection.server.isDraining.Load()
+	e.isLast = e.isLast || !e.canDiscardBody()
+	e.isLast = e.isLast || e.connection.server.isDraining.Load() && !e.mayWithholdResponse()
 	if e.Method != http.MethodHead && status != http.StatusNoContent && status != http.StatusNotModified {
 		e.unsentBytes, e.writeErr = strconv.ParseInt(headers.Get("Content-Length"), 10, 64)
 	}

@@ -49,6 +49,9 @@ func (c *connection) sendWithheldResponses() error {
 
 // detectPipelining follows a request, and sends its withheld response unless the next request begins first.
 func (c *connection) detectPipelining() {
+	if c.server.isDraining.Load() && c.exchange.mayWithholdResponse() {
+		c.endOutput()
+	}
 	if len(c.withheld.data) == 0 || c.withheld.isPipelining {
 		return
 	}
@@ -58,4 +61,11 @@ func (c *connection) detectPipelining() {
 	if err != nil {
 		_ = c.sendWithheldResponses() // After a failure, the next read fails too.
 	}
+}
+
+// endOutput takes the place of `Connection: close`, which ffmpeg does not parse. ffmpeg repeats an upload on a new connection if one
+// read after it finds the end of the input, so no response may precede that end. The uploads that it sends meanwhile are served.
+func (c *connection) endOutput() {
+	c.withheld = withheldResponses{isPipelining: true, hasOverflowed: true}
+	_ = c.stream.(interface{ CloseWrite() error }).CloseWrite() // After a failure, the next read fails too.
 }

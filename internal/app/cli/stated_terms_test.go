@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"ringstore/internal/service/admin"
+)
+
+func TestPurgePlanStatesTermsOfEarlierOrder(t *testing.T) {
+	var active, purging admin.BucketUsage
+	active.Name, purging.Name, purging.PurgeAfter = "active", "purging", time.Date(2030, 1, 2, 3, 4, 5, 0, time.UTC)
+	for name, testCase := range map[string]struct {
+		buckets                      []admin.BucketUsage
+		hasNewOrder, hasEarlierOrder bool
+	}{
+		"first order":          {buckets: []admin.BucketUsage{active}, hasNewOrder: true},
+		"repeated order":       {buckets: []admin.BucketUsage{purging}, hasEarlierOrder: true},
+		"tenant of that order": {buckets: []admin.BucketUsage{active, purging}, hasNewOrder: true, hasEarlierOrder: true},
+	} {
+		var output strings.Builder
+		writePurgePlan(&output, admin.PurgePlan{Buckets: testCase.buckets, GracePeriod: "72h"})
+		for text, isExpected := range map[string]bool{
+			"after 72h": testCase.hasNewOrder, "breakers count this purge": testCase.hasNewOrder,
+			"purging keeps the terms of its earlier order: removals from 2030-01-02T03:04:05Z": testCase.hasEarlierOrder,
+		} {
+			if strings.Contains(output.String(), text) != isExpected {
+				t.Errorf("%s: output=%q, expected has_text=%t for text=%q", name, output.String(), isExpected, text)
+			}
+		}
+	}
+}
+
+func TestStopVerdictStatesRefusalOfConditionalWrites(t *testing.T) {
+	var output strings.Builder
+	writeStopVerdict(&output, &admin.StopVerdict{CanStop: true, PartitionCount: 16, SinglePrimaryCount: 4})
+	if text := output.String(); !strings.Contains(text, "conditional writes then get 503 in 4 ") || strings.Contains(text, "stay available") {
+		t.Errorf("output=%q, expected that it names the refusals", text)
+	}
+}

@@ -1,0 +1,36 @@
+package http1
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"ringstore/internal/testing/testutil"
+)
+
+func TestDrainingServerEndsOutputWithoutResponseAndServesLaterUploads(t *testing.T) {
+	sizes := make(chan int64, 3)
+	server := &Server{Handle: func(e *Exchange) {
+		e.IsResponseOptional = true
+		size, _ := io.Copy(io.Discard, e) // A failure shows in the size.
+		sendText(e, 200, "")
+		sizes <- size
+	}}
+	server.DisableKeepAlives()
+	client := startServer(t, server)()
+	testutil.RequireNoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
+	for size := 1; size <= cap(sizes); size++ {
+		testutil.MustSucceed(io.WriteString(client, formatPersistentUpload(size)))
+		if input, err := io.ReadAll(client); len(input) > 0 || err != nil {
+			t.Fatalf("input=%q error=%v, expected only the end of the input", input, err)
+		}
+		select {
+		case actual := <-sizes:
+			if actual != int64(size) {
+				t.Fatalf("size=%d, expected %d", actual, size)
+			}
+		case <-time.After(testTimeout):
+			t.Fatalf("the upload with size=%d was not served", size)
+		}
+	}
+}
