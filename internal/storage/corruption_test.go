@@ -106,13 +106,6 @@ func TestReadErrorAffectsOnlyItsBlob(t *testing.T) {
 		t.Errorf("readContents() = %v, expected ErrBlobUnreadable", err)
 	}
 	testutil.RequireNoError(t, device.Close())
-	// The read error starts a flush of the log. If that has preceded Close, Open needs no frame.
-	if device, err := Open(buildFaultOptions(filesystem)); err == nil {
-		if status := device.Status(); status.Sequence != uint64(len(workloadBatches)) || status.HasLostData {
-			t.Errorf("Open treated a read error as the end of the log: status=%+v", status)
-		}
-		testutil.RequireNoError(t, device.Close())
-	}
 	testutil.RequireNoError(t, crashPoint{"after read errors", filesystem, uint64(len(workloadBatches))}.verifyRestarts(1))
 }
 

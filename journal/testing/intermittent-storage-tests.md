@@ -17,8 +17,11 @@ that flush Open needs no frame, and it succeeded with every batch and no loss. T
 
 The first guess, that compaction had removed the first segment, was wrong: both outcomes had the same files.
 
-`TestUnreadableUnflushedLogFailsOpen` now requires the failure on a log that is certainly unflushed. The old test accepts a successful Open only
-with the last sequence number and no reported loss, and still checks the contents after restarts.
+`TestUnreadableUnflushedLogFailsOpen` now requires the failure on a log that is certainly unflushed. The old test no longer opens the unreadable
+log, and both check the contents once the errors have ended.
+
+A first repair let the old test accept an Open without a loss, and failed 1 of 143 runs. The flush can also leave one unflushed frame in a segment of
+one block. If that block is unreadable, Open [takes it for a bad sector](../storage/unreadable-short-segment.md) and reports a loss, as it must.
 
 ## Found by repeating each test
 
