@@ -52,12 +52,18 @@ var restoreGroups = []mutationGroup{
 		{"leader-skips-promised-epoch", "service/controller", "runRebalancer", "l.skipPromisedEpoch()", ""},
 		{"restore-records-foreign-time", "service/controller/state", "PrepareRestore", "backup.addMissingGap(snapshot)", ""},
 	}},
+	{[]string{"internal/service/s3source"}, []mutation{
+		{"date-of-proxy-is-bounded", "service/s3source", "boundClock", "return passed, nil", "return date, nil"},
+	}},
 	{[]string{"internal/service/controller/state"}, []mutation{
 		{"restored-import-is-paused", "service/controller/state", "suspendBucket", "= true, true, revision", "= true, false, revision"},
 		{"restored-import-needs-confirmation", "service/controller/state", "checkImportIsConfirmed", "!bucket.GetUnconfirmed().HasImport", "true"},
 		{"restored-purge-is-canceled", "service/controller/state", "suspendBucket", "true, catalog.BucketActive, 0", "true, bucket.State, 0"},
 		{"unconfirmed-restore-forgets-disks", "service/controller/state", "suspendOrders", "snapshot.Devices[index].Replaced = nil", ""},
 		{"restore-revision-follows-clock", "service/controller/state", "selectRestoreRevision", "s.clockRevision > 0", "false"},
+		{"clamped-revision-has-jitter", "service/controller/state", "SkipIssuedIDs", "s.clockRevision -= min(s.revisionJitter, s.clockRevision)", ""},
+		{"held-revision-has-jitter", "service/controller/state", "selectRestoreRevision", "held += s.revisionJitter", ""},
+		{"activation-refutes-surveys", "service/controller/state", "refuteSurveysOfDroppedBuckets", "IncarnationFloor > 0", "IncarnationFloor == 0"},
 		{"only-dropped-bucket-is-recovered", "service/controller/state", "recoverBucket", "!t.current.IsBucketDropped(recovery.Bucket) || ", ""},
 		{"backup-replaces-no-bucket", "service/controller/state", "addDroppedBuckets", " || newest.FindBucketByName(bucket.Name) != nil", ""},
 		{"returned-node-gets-nonce", "service/controller/state", "changeMembership", " || slices.Contains(change.ReplaceNonces, node.Name)", ""},

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"time"
 
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -19,7 +20,12 @@ func (s *Source) ReadClock() (object.ClockReading, error) {
 	output, err := s.client.HeadBucket(context.Background(), &s3.HeadBucketInput{Bucket: s.bucket},
 		s3.WithAPIOptions(smithyhttp.SetHeaderValue(gateway.ClockHeader, "true")))
 	if err == nil {
-		return parseClock(awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).Header)
+		reading, err := parseClock(awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).Header)
+		if err != nil || !reading.IsTruncated || reading.VersionTime == 0 {
+			return reading, err
+		}
+		date, err := s.boundClock(time.UnixMilli(reading.VersionTime))
+		return makeTruncatedReading(date), err
 	}
 	status := getStatusCode(err)
 	if failure, found := errors.AsType[*smithyhttp.ResponseError](err); found && (status/100 == 4 || status == http.StatusNotImplemented) {
@@ -36,6 +42,10 @@ func parseClock(headers http.Header) (reading object.ClockReading, _ error) {
 	}
 	// Without a valid Date, the reading precedes every version.
 	date, _ := http.ParseTime(headers.Get("date"))
+	return makeTruncatedReading(date), nil
+}
+
+func makeTruncatedReading(date time.Time) object.ClockReading {
 	now := max(date.UnixMilli(), 0)
-	return object.ClockReading{VersionTime: now, ClusterTime: now, ReferenceTime: now, IsTruncated: true}, nil
+	return object.ClockReading{VersionTime: now, ClusterTime: now, ReferenceTime: now, IsTruncated: true}
 }

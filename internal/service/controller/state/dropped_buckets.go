@@ -5,6 +5,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -33,6 +34,16 @@ func (t *transaction) recoverBucket(recovery *controlapi.BucketRecovery) error {
 	// The surveys have omitted its copies.
 	t.persistent.Surveys, t.result.IsRestricting = t.persistent.Surveys.RetainComparisonTimes(t.current, t.persistent.ClusterTime), true
 	return nil
+}
+
+// refuteSurveysOfDroppedBuckets precedes the activation of version. The surveys before rpc.GateBucketRecovery omit dropped buckets.
+func (t *transaction) refuteSurveysOfDroppedBuckets(version rpc.ClusterVersion) {
+	isRestored := t.persistent.IncarnationFloor > 0
+	if isRestored && version.Permits(rpc.GateBucketRecovery) && !t.current.ClusterVersion.Permits(rpc.GateBucketRecovery) {
+		for policy := range t.persistent.Surveys {
+			t.persistent.Surveys.refuteSurveys(ring.Policy(policy))
+		}
+	}
 }
 
 // addDroppedBuckets adds to snapshot, which has the revision and the epoch of the restore, the buckets of the backup s that an

@@ -21,6 +21,8 @@ const (
 	minEpochInterval = 500 * time.Millisecond
 	// revisionsPerEpoch exceeds the revisions that controllers commit in minEpochInterval.
 	revisionsPerEpoch = 1000
+	// revisionJitterRange makes two jitters differ by less than catalog.ChainLength once in about 8,000 cases.
+	revisionJitterRange = 1 << 27
 	// epochOriginTime, in Unix seconds, precedes the first release.
 	epochOriginTime = 1_700_000_000
 	// These gaps are small because the IDs index slices.
@@ -37,6 +39,11 @@ func (s *State) SkipIssuedIDs(now time.Time) {
 	clockEpoch := max(time.UnixMilli(s.persistent.ClusterTime).Add(age).Sub(time.Unix(epochOriginTime, 0)), 0) / minEpochInterval
 	s.skippedEpoch, s.clockEpoch = s.current.Epoch+ring.Epoch(age/minEpochInterval), ring.Epoch(min(clockEpoch, math.MaxInt32))
 	s.clockRevision = catalog.Revision(s.clockEpoch) * revisionsPerEpoch
+	s.revisionJitter = catalog.Revision(uint64(now.UnixNano()) % revisionJitterRange)
+	if age != now.Sub(time.UnixMilli(s.persistent.ClusterTime)) {
+		// All restores of s clamp age to the same value. A subtraction lets a later one with a correct clock pass this one.
+		s.clockRevision -= min(s.revisionJitter, s.clockRevision)
+	}
 	s.backupAge = now.Sub(time.UnixMilli(s.persistent.ClusterTime)).Abs()
 }
 
@@ -54,6 +61,10 @@ func (s *State) selectRestoreRevision(catalogRevision catalog.Revision) catalog.
 	held := max(catalogRevision, s.heldRevision)
 	if revision := s.clockRevision + revisionGap; s.clockRevision > 0 && revision > held {
 		return revision
+	}
+	if s.isUnconfirmed {
+		// An earlier restore of s may have had the same held, and catalog.Map.CheckKey recognizes its revisions only by their distance.
+		held += s.revisionJitter
 	}
 	return held + revisionGap
 }

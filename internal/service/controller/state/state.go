@@ -36,6 +36,8 @@ type State struct {
 	backupAge    time.Duration
 	// clockRevision and heldRevision are set only in a backup, by SkipIssuedIDs and SkipHeldRevision.
 	clockRevision, heldRevision catalog.Revision
+	// revisionJitter, which SkipIssuedIDs derives from the clock's nanoseconds, separates two restores that the clock does not order.
+	revisionJitter catalog.Revision
 	// nodeIDFloor is set only in a backup, by SkipDeviceIDs.
 	nodeIDFloor ring.NodeID
 	// isUnconfirmed and missingGap are set only in a backup, by MarkUnconfirmed and AdoptClusterTime.
@@ -238,6 +240,7 @@ func (t *transaction) execute() error {
 		t.recoverClusterTime(c.SeenClusterTime)
 		return nil
 	case c.ActivateVersion != 0:
+		t.refuteSurveysOfDroppedBuckets(rpc.ClusterVersion(c.ActivateVersion))
 		t.activateVersion(c.ActivateVersion)
 		return nil
 	case c.BarrierRevision != 0:
