@@ -38,6 +38,7 @@ var replicationGroups = []mutationGroup{
 		{"feed-barrier-waits-for-its-target", "domain/stream", "waitUntilQueued", "e.partition == partition", "e == nil"},
 		{"barrier-of-one-target-trims-no-outbox", "replication/register", "raiseFedThrough", "target != allTargets", "false"},
 		{"feed-barrier-confirms-ballot", "replication/register", "handleFlushFeed", "c.confirmBallot()", "error(nil)"},
+		{"gap-at-replica-starts-its-backfill", "domain/importer", "DeliverGap", "imported.IsReplica() && ", "false && "},
 		{"gap-starts-backfill", "service/controller/state", "startBackfill", "bucket == nil", "true"},
 	}},
 	{[]string{"internal/domain/object"}, []mutation{

@@ -22,6 +22,7 @@ func TestReplicaFetchesWhatThePrimaryHasRestored(t *testing.T) {
 	s.changeMode(1, modeReplica)
 	s.site.requireExtraCount(0)
 	s.site.repeatAllMessages("")
+	s.waitForBothSites(replicated, marker, unreplicated, current)
 	s.restoreTrash(1)
 	s.waitForBothSites(replicated, marker, unreplicated, current)
 }

@@ -70,7 +70,7 @@ func (p *sitePair) newSiteClient(c clients, bucket catalog.BucketID) siteClient 
 
 func (p *sitePair) newSender(f *follower, bucket catalog.BucketID) *importer.Sender {
 	peer := p.newSiteClient(p.newClients(f), p.buckets[1-slices.Index(p.buckets[:], bucket)])
-	return &importer.Sender{Peer: peer, Runtime: f, Objects: peer.objects, Bucket: bucket}
+	return &importer.Sender{Peer: peer, Runtime: f, Objects: peer.objects, Bucket: bucket, Controller: f.controller}
 }
 
 // crossNetwork returns err unless the network fails.

@@ -253,6 +253,12 @@ func (t *keyTransfer) compareVersion(version object.SourceVersion, stored *objec
 		if err != nil {
 			return err
 		}
+		switch isLost, err := t.key.CheckStoredBytes(version); {
+		case err != nil:
+			return err
+		case isLost:
+			return fmt.Errorf("%w: its bytes are lost here, so keep the copy at the source", errMissing)
+		}
 		if isUpdated {
 			counts = Counts{Updated: 1}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/event"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/stream"
@@ -36,6 +37,8 @@ type Sender struct {
 	Runtime sched.Runtime
 	Objects *object.Service
 	Bucket  catalog.BucketID
+	// Controller starts a backfill at this site.
+	Controller *controlapi.Client
 	// peerProtocol is the Protocol that the other site has stated.
 	peerProtocol atomic.Uint32
 }
@@ -63,6 +66,10 @@ func (s *Sender) sendMessage(m *catalog.Map, changes Changes) (reply batchReply,
 
 // DeliverGap implements stream.Consumer.
 func (s *Sender) DeliverGap(m *catalog.Map, _ stream.Gap) error {
+	if imported := m.FindBucket(s.Bucket).Import; imported.IsReplica() && !imported.IsPaused {
+		// A rebuild may have lost versions here, and the primary accepts no message.
+		return s.Controller.Report(controlapi.Report{Backfill: s.Bucket})
+	}
 	_, err := s.sendMessage(m, Changes{NeedsBackfill: true})
 	return err
 }

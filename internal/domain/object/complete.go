@@ -290,5 +290,9 @@ func (h *objectRequest) commitManifest(put *machine.PutCommand, upload *machine.
 		return PutOutput{}, err
 	}
 	put.Version.Timestamp, put.Version.Attributes = applied.Timestamp, upload.Attributes
+	if put.Import == nil {
+		// A client may complete the upload of an import.
+		put.Version.Attributes.Source = nil
+	}
 	return h.makePutOutput(&put.Version, applied.VersionID), nil
 }

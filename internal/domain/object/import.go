@@ -38,6 +38,8 @@ type SourceContents struct {
 	Checksum checksum.Value
 	// PartSizes is nil for a version that is stored as one blob. Otherwise its sum is the size of the version.
 	PartSizes []int64
+	// PartAlgorithms is nil unless the checksum of some part has another algorithm than Checksum. It then has one for each part, or None.
+	PartAlgorithms []checksum.Algorithm
 	// IsETagOpaque means that the ETag need not follow from the MD5 of the bytes, or of the parts.
 	IsETagOpaque bool
 	// RequiredEncryption is ModeNone, ModeCluster for any encryption, or ModeService.

@@ -18,7 +18,7 @@ const importedPartConcurrency = 4
 // putParts transfers a version through a multipart upload, which a later attempt continues.
 func (k *KeyImport) putParts(put *machine.PutCommand, listed SourceVersion, contents *SourceContents) error {
 	h := &k.request
-	upload, err := k.openUpload(&put.Version, contents.Checksum)
+	upload, err := k.openUpload(&put.Version, contents)
 	if err != nil {
 		return err
 	}
@@ -26,7 +26,8 @@ func (k *KeyImport) putParts(put *machine.PutCommand, listed SourceVersion, cont
 	if err != nil {
 		return err
 	}
-	completed, err := makeMultipartVersion(upload.ID, parts, upload.ChecksumAlgorithm, upload.ChecksumType)
+	algorithm, checksumType := contents.selectChecksum()
+	completed, err := makeMultipartVersion(upload.ID, parts, algorithm, checksumType)
 	if err == nil {
 		err = verifyParts(&completed, listed, contents)
 	}
@@ -46,6 +47,10 @@ func (k *KeyImport) putParts(put *machine.PutCommand, listed SourceVersion, cont
 	return err
 }
 
+func (c *SourceContents) selectChecksum() (checksum.Algorithm, checksum.Type) {
+	return cmp.Or(c.Checksum.Algorithm, DefaultChecksumAlgorithm), cmp.Or(c.Checksum.Type(), checksum.FullObject)
+}
+
 // abortUpload leaves the upload to a later import or to the tenant if it fails.
 func (k *KeyImport) abortUpload(id catalog.UploadID) {
 	if err := k.request.abortUpload(id); err != nil {
@@ -54,7 +59,7 @@ func (k *KeyImport) abortUpload(id catalog.UploadID) {
 }
 
 // openUpload returns the upload of an earlier attempt at version, or a new one.
-func (k *KeyImport) openUpload(version *machine.Descriptor, expected checksum.Value) (*machine.OpenUpload, error) {
+func (k *KeyImport) openUpload(version *machine.Descriptor, contents *SourceContents) (*machine.OpenUpload, error) {
 	h := &k.request
 	value, err := h.readValue()
 	if err != nil {
@@ -65,13 +70,15 @@ func (k *KeyImport) openUpload(version *machine.Descriptor, expected checksum.Va
 		return nil, err
 	}
 	// The upload has no lock, because its retention may have ended. Its identity always has an ID.
-	upload := &machine.OpenUpload{
-		ChecksumAlgorithm: cmp.Or(expected.Algorithm, DefaultChecksumAlgorithm), ChecksumType: cmp.Or(expected.Type(), checksum.FullObject),
-		Attributes: Attributes{StorageClass: version.Attributes.StorageClass, Source: new(*version.Attributes.Source)},
-	}
+	upload := &machine.OpenUpload{Attributes: Attributes{StorageClass: version.Attributes.StorageClass, Source: new(*version.Attributes.Source)}}
 	upload.Attributes.Source.ID = version.FormatID()
-	if err := checkChecksumType(upload.ChecksumAlgorithm, upload.ChecksumType); err != nil {
+	algorithm, checksumType := contents.selectChecksum()
+	if err := checkChecksumType(algorithm, checksumType); err != nil {
 		return nil, err
+	}
+	// Each part of an upload without an algorithm keeps its own, and also gets the CRCs from which a full-object checksum follows.
+	if contents.PartAlgorithms == nil || checksumType != checksum.FullObject {
+		upload.ChecksumAlgorithm, upload.ChecksumType = algorithm, checksumType
 	}
 	index := slices.IndexFunc(uploads, func(open machine.OpenUpload) bool {
 		return open.Attributes.Source != nil && *open.Attributes.Source == *upload.Attributes.Source &&
@@ -120,7 +127,11 @@ func (k *KeyImport) transferParts(upload *machine.OpenUpload, contents *SourceCo
 			return err
 		}
 		defer body.Close()
-		stored, err := new(*h).putPart(upload, index+1, Payload{Reader: body, Size: sizes[index]})
+		payload := Payload{Reader: body, Size: sizes[index]}
+		if upload.ChecksumAlgorithm == checksum.None {
+			payload.Checksum.Algorithm = contents.PartAlgorithms[index]
+		}
+		stored, err := new(*h).putPart(upload, index+1, payload)
 		if err == nil {
 			parts[index] = *stored
 		}

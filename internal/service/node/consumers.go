@@ -14,5 +14,7 @@ func (c *clients) openConsumer(target *catalog.Target) (stream.Consumer, error) 
 		return notification.NewOpener(c.keys.OpenSecret)(target)
 	}
 	peer, err := s3source.OpenCredential(target.Credential, c.keys.OpenSecret)
-	return &importer.Sender{Peer: peer, Runtime: c.connection.Environment.Runtime, Objects: c.Objects, Bucket: target.LinkedBucket}, err
+	return &importer.Sender{
+		Peer: peer, Runtime: c.connection.Environment.Runtime, Objects: c.Objects, Bucket: target.LinkedBucket, Controller: c.connection.Client,
+	}, err
 }

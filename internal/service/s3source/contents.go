@@ -192,8 +192,15 @@ func (s *Source) openParts(name string, version object.SourceVersion, partCount 
 	if err != nil {
 		return nil, err
 	}
-	if contents.PartSizes, err = s.queryPartSizes(name, version, partCount); err != nil {
+	algorithms := make([]checksum.Algorithm, partCount)
+	if contents.PartSizes, err = s.queryPartSizes(name, version, algorithms); err != nil {
 		return nil, err
+	}
+	isOther := func(algorithm checksum.Algorithm) bool {
+		return algorithm != checksum.None && algorithm != contents.Checksum.Algorithm
+	}
+	if contents.PartSizes != nil && slices.ContainsFunc(algorithms, isOther) {
+		contents.PartAlgorithms = algorithms
 	}
 	if contents.PartSizes == nil {
 		contents.IsETagOpaque, contents.PartSizes = true, splitEvenly(version.Size)
@@ -213,20 +220,28 @@ func (s *Source) openParts(name string, version object.SourceVersion, partCount 
 	return contents, nil
 }
 
-// queryPartSizes returns nil if the store does not reveal them, or if a bucket cannot hold such parts.
-func (s *Source) queryPartSizes(name string, version object.SourceVersion, partCount int) ([]int64, error) {
+// queryPartSizes returns nil if the store does not reveal them, or if a bucket cannot hold such parts. It also fills algorithms,
+// which has an element for each part.
+func (s *Source) queryPartSizes(name string, version object.SourceVersion, algorithms []checksum.Algorithm) ([]int64, error) {
+	partCount := len(algorithms)
 	if partCount == 0 || partCount > object.MaxPartNumber {
 		return nil, nil
 	}
 	sizes := make([]int64, partCount)
 	sizes[0] = version.Size
 	err := sched.TryEach(sched.System{}, partCount, partQueryConcurrency, func(index int) error {
-		if partCount == 1 {
+		// Another store may not support the request, which the size of a single part does not need.
+		if partCount == 1 && s.identity == "" {
 			return nil
 		}
 		headers, err := s.headVersion(name, version, aws.Int32(int32(index+1)))
 		if err == nil {
 			sizes[index], err = strconv.ParseInt(headers.Get("content-length"), 10, 64)
+		}
+		for _, algorithm := range checksum.Algorithms {
+			if headers.Get(algorithm.HeaderName()) != "" {
+				algorithms[index] = algorithm
+			}
 		}
 		return err
 	})

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"ringstore/internal/base/checksum"
 	"ringstore/internal/domain/importer"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/testing/testutil"
@@ -142,7 +143,7 @@ func TestOnlyAnS3ErrorProvesThatVersionHasVanished(t *testing.T) {
 
 func TestMissingRouteDiscardsNoPartSizes(t *testing.T) {
 	source := startSource(t, http.NotFound)
-	if sizes, err := source.queryPartSizes("key", object.SourceVersion{ID: "id", Size: 8}, 2); err == nil {
+	if sizes, err := source.queryPartSizes("key", object.SourceVersion{ID: "id", Size: 8}, make([]checksum.Algorithm, 2)); err == nil {
 		t.Fatalf("part_sizes=%v, expected an error", sizes)
 	}
 }
