@@ -26,7 +26,7 @@ Now all queues of a device and role lag for 30 s after an expiry in any of them.
 One run ended with 509 requests, against 978 and 1,306 before.
 
 The expected-failure test demanded at most 64 handlers also in the first burst. Nothing then distinguishes slow handlers from those that wait for an election or for each other,
-so that limit is 1,024, and the new tests require 64 only after an expiry.
+so that limit is 1,024, and the new tests require 64 only after an expiry. A second model found that weaker, so `TestBurstOfAbandonedHandlersIsBounded` stays an expected failure.
 
 **Rejected.** One limit of running handlers for every method: a hung disk, or a partition without a quorum, would take it from all others, and nested calls could block each other.
 

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -33,24 +34,44 @@ func formatFFmpegUpload(size int) []byte {
 // swapPorts makes startLoadBalancer return the address of the TCP port.
 var swapPorts = strings.NewReplacer("bind :9000", "bind :9080", "bind :9080", "bind :9000", "listen 9000", "listen 9080", "listen 9080", "listen 9000")
 
+// slowStart follows an upload that precedes the burst, and whose response is therefore sent.
+type slowStart func(socket *net.TCPConn)
+
+// keepResponseUnread waits until the response has arrived.
+func keepResponseUnread(socket *net.TCPConn) {
+	testutil.MustSucceed(0, testutil.MustSucceed(socket.SyscallConn()).Read(func(descriptor uintptr) bool {
+		_, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
+		return err == nil
+	}))
+}
+
+// discardResponse reads as ffmpeg does after its next upload.
+func discardResponse(socket *net.TCPConn) { testutil.MustSucceed(socket.Read(make([]byte, 1024))) }
+
 func TestPipelinedUploadsThroughTCPPortOutlastTheirClient(t *testing.T) {
 	for program, example := range map[string]string{"haproxy": "haproxy.cfg", "nginx": "nginx.conf"} {
-		t.Run(program, func(t *testing.T) {
-			t.Parallel()
-			hasAllUploads, hasClientAddress := pipelineUploads(t, program, swapPorts.Replace(readExample(example)))
-			testutil.WaitUntil(t, 30*time.Second, "the gateway has all uploads", hasAllUploads)
-			if !hasClientAddress {
-				t.Error("the gateway has not received the address of the client")
-			}
-		})
+		for name, start := range map[string]slowStart{"no response": nil, "discarded response": discardResponse} {
+			t.Run(program+","+name, func(t *testing.T) {
+				t.Parallel()
+				hasAllUploads, hasClientAddress := pipelineUploads(t, program, swapPorts.Replace(readExample(example)), start)
+				testutil.WaitUntil(t, 30*time.Second, "the gateway has all uploads", hasAllUploads)
+				if !hasClientAddress {
+					t.Error("the gateway has not received the address of the client")
+				}
+			})
+		}
 	}
 }
 
 func TestPipelinedUploadsBehindHAProxyOutlastTheirClient(t *testing.T) {
-	t.Parallel()
-	hasAllUploads, _ := pipelineUploads(t, "haproxy", readExample("haproxy.cfg"))
-	time.Sleep(2 * time.Second)
-	testutil.ExpectFailure(t, "the uploads in the client's send buffer are lost behind a proxy in HTTP mode", !hasAllUploads())
+	for name, start := range map[string]slowStart{"no earlier response": nil, "unread response": keepResponseUnread} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			hasAllUploads, _ := pipelineUploads(t, "haproxy", readExample("haproxy.cfg"), start)
+			time.Sleep(2 * time.Second)
+			testutil.ExpectFailure(t, "the uploads in the client's send buffer are lost behind a proxy in HTTP mode", !hasAllUploads())
+		})
+	}
 }
 
 // A stopping gateway ends each connection after one response.
@@ -76,7 +97,7 @@ func TestLiveStreamOutlastsTheConnectionToItsGateway(t *testing.T) {
 }
 
 // pipelineUploads behaves as `ffmpeg -http_persistent 1`: it pipelines uploads, and closes its socket without reading.
-func pipelineUploads(t *testing.T, program, configuration string) (hasAllUploads func() bool, hasClientAddress bool) {
+func pipelineUploads(t *testing.T, program, configuration string, start slowStart) (hasAllUploads func() bool, hasClientAddress bool) {
 	var receivedCount atomic.Int64
 	var clientAddress atomic.Value
 	closed := make(chan struct{})
@@ -97,6 +118,12 @@ func pipelineUploads(t *testing.T, program, configuration string) (hasAllUploads
 	defer resumeGateway()
 	address := startLoadBalancer(t, program, configuration, slices.Repeat([]string{listener.Addr().String()}, 3))
 	socket := testutil.MustSucceed(new(net.Dialer).DialContext(t.Context(), "tcp", address))
+	if start != nil {
+		receivedCount.Store(-1)
+		testutil.RequireNoError(t, socket.SetReadDeadline(time.Now().Add(time.Minute)))
+		testutil.MustSucceed(socket.Write(formatFFmpegUpload(1)))
+		start(socket.(*net.TCPConn))
+	}
 	// These share a packet, so no delay can make the client seem to wait for its first response.
 	testutil.MustSucceed(socket.Write(bytes.Repeat(formatFFmpegUpload(1), 2)))
 	testutil.WaitUntil(t, time.Minute, "the first upload is answered", func() bool { return receivedCount.Load() == 2 })

@@ -80,6 +80,7 @@ var writeGroups = []mutationGroup{
 		{"cpp-copy-response-repeats-spaces", "service/s3", "runWithKeepAlive", "min(interval, cppKeepAliveInterval)", "maxSilence"},
 	}},
 	{[]string{"internal/replication/register"}, []mutation{
+		{"unconfirmed-abandonment-is-deferred", "replication/register", "serveAbandoned", "c.deferAbandoned(write)", ""},
 		{"merge-copies-unaccepted", "replication/register", "mergeChanges", "!accepted.containsVersion(v)", "false"},
 		{"merge-scans-unfed", "replication/register", "mergeChanges", " && fed.containsVersion(v)", ""},
 		{"catch-up-feeds-missed", "replication/register", "copyMissed", "c.publishUnfed(page, fedThrough)", ""},

@@ -25,19 +25,28 @@ const (
 type abandonedWrite struct {
 	Write
 	attemptAt, deadline time.Time
+	// orphanedAt is set for an unconfirmed write.
+	orphanedAt time.Time
 }
 
 type abandonQueue struct {
 	mutex     sync.Mutex
 	writes    []abandonedWrite
 	taskCount int
+	// deferred holds the unconfirmed writes that are past their deadline.
+	deferred []abandonedWrite
 	// checksSpaceUntil follows the last abandonment that was refused for lack of space by spaceCheckPeriod.
 	checksSpaceUntil time.Time
 }
 
 // Abandon implements Records.
 func (c *Client) Abandon(write Write) {
-	c.queueAbandoned(abandonedWrite{Write: write, deadline: c.environment.Runtime.Now().Add(abandonTimeout)})
+	now := c.environment.Runtime.Now()
+	abandoned := abandonedWrite{Write: write, deadline: now.Add(abandonTimeout)}
+	if write.IsUnconfirmed {
+		abandoned.orphanedAt = now.Add(c.environment.Maps.Current().Settings.OrphanAge)
+	}
+	c.queueAbandoned(abandoned)
 }
 
 func (c *Client) queueAbandoned(write abandonedWrite) {
@@ -76,9 +85,13 @@ func (c *Client) serveAbandoned() {
 		if code == rpc.CodeNoSpace {
 			c.abandoned.startSpaceChecks(runtime.Now())
 		}
-		if code != 0 && code != rpc.CodeInvalid && code != rpc.CodeForbidden && runtime.Now().Before(write.deadline) {
+		switch {
+		case code == 0 || code == rpc.CodeInvalid || code == rpc.CodeForbidden:
+		case runtime.Now().Before(write.deadline):
 			write.attemptAt = runtime.Now().Add(sched.Jitter(runtime, abandonRetryDelay))
 			c.queueAbandoned(write)
+		case runtime.Now().Before(write.orphanedAt):
+			c.deferAbandoned(write)
 		}
 	}
 }

@@ -137,6 +137,20 @@ func TestFirstBurstOfHandlersIsBounded(t *testing.T) {
 	server.requireStart(t, 1)
 }
 
+// A queue admits handlers until the first deadlines have passed.
+func TestBurstOfAbandonedHandlersIsBounded(t *testing.T) {
+	server := newFixture(t).startBlockingServer(rpc.SupportedClusterVersion)
+	for range 8 * rpc.MaxAbandonedCount {
+		sendNumber(server.Endpoint, blockingMethod, 1, 5*time.Second)
+	}
+	var counts rpc.QueueCounts
+	testutil.WaitUntil(t, time.Minute, "all deadlines have passed", func() bool {
+		counts = server.CountQueuedRequests(&blockingMethod.Descriptor)
+		return counts.Running > 0 && counts.Abandoned == counts.Running && counts.Waiting == 0
+	})
+	testutil.ExpectFailure(t, "a burst leaves more abandoned handlers than the limit", counts.Abandoned > rpc.MaxAbandonedCount)
+}
+
 // startLag leaves one running request of serialMethod for device 0, behind which another has expired.
 func (s *blockingServer) startLag(t *testing.T, client *rpc.Endpoint) {
 	t.Helper()
