@@ -24,7 +24,7 @@ Besides reading the tests that use the real clock, they ran under three injector
 | `TestWorkDoesNotAgeRequest` | A real pause of 500 ms counted like the injected one | The injected clock stands still |
 | `TestSlowDownloadAboveMinimumRate` | Late reads added up to a rate below the minimum | Reads follow a schedule |
 | That test and `TestStalledResponse` (by reading) | The stall timeout of 200 ms could precede the request | The request is sent before the server starts |
-| `scripts/test-release` (by reading) | A write that the disk delays by 600 ms can be [overtaken](../../docs/http.md#order-of-arrival), and gets `SlowDown` | No concurrent writes of one key |
+| `TestHungDiskOfIdleDeviceIsFound` (by reading) | A delay of the real disk could count as the injected stall | The device cannot stall before the injected call hangs |
 
 Rejected: `testing/synctest` for the tests of `node`, whose hung disks are FIFOs that would stop its clock; and accepting every overtaken write,
 which would hide a delay that the product causes after a fault. For a while, the loads of `test/cluster` accepted that refusal during a measured stall of the host (`f829c54f`, `f45d8ac8`).
@@ -34,11 +34,33 @@ That made fault tests more lenient, and 28 freezes of the filesystem never neede
 
 | Tests | Condition |
 |---|---|
-| `TestServiceContinuesWithoutTwoNodes`, `TestRemovalsWithShortRetentionsLoseNothingUnderLoad` | With freezes of up to 2 s after every 1 to 2 s, each failed 2 of 3 runs: up to four writes got `ServiceUnavailable` with an unknown outcome. They passed both runs with freezes after every 2 to 6 s |
-| Loads in `test/cluster` | A disk that stalls for 600 ms can cause an overtaken write |
+| `TestServiceContinuesWithoutTwoNodes`, `TestRemovalsWithShortRetentionsLoseNothingUnderLoad` | [Disk freezes](#disk-freezes) of up to 2 s after every 1 to 2 s. They passed both runs with freezes after every 2 to 6 s |
+| Loads in `test/cluster` | A disk that stalls for 600 ms can cause an [overtaken write](../../docs/http.md#order-of-arrival) |
+| `TestSlowLeaderWithSlowFollower`, `TestIdleConnectionOutlastsStallTimeout` (by reading) | The process is stopped for 2 s at the wrong moment. Both measure a timeout of the product on real sockets |
 | `TestRestoreAdoptsNewestCatalog`, `TestForkOutlastsTheLeader` | The process is stopped for half of the time, probably because leaders then change. The package passed six runs at the lower rate |
 | `TestLongPollPingsOnlyAfterItsDeadline`, `TestWritePipelinedBehindLongDownload` | The process is stopped for three quarters of the time |
 | `TestBinary`: `dev`, `renewal`, `client_renewal` | They failed only under `strace`, where processes were seen to exit late and certificates of 15 s expired. They passed both runs on the frozen filesystem |
+
+## Disk freezes
+
+At the fourth release each of the two tests failed 2 of 3 runs, because up to four writes got `ServiceUnavailable` with an unknown outcome. A model repeated that
+with freezes of 1.5 to 2 s after every 1 to 2 s, at a load average of 150 to 370, and traced the attempts of the failed writes. 9 of 16 runs failed, and no answer was wrong.
+
+The traces show overtaken writes that [wait for the next overwrite](../gateway/overtaken-writes-wait.md) of their key, while the freezes keep changing ballots.
+
+| Cause | Is the product at fault? |
+|---|---|
+| The write waited in a ballot that had ended, or until the gateway's deadline | Yes, and [both are fixed](../gateway/deferred-write-stayed-in-ended-ballot.md) |
+| No overwrite follows, because the key is quiet or the load has ended | It gets the documented `SlowDown`, which no rule without a clock can avoid |
+
+With the first fix alone, 7 of 12 runs failed. With both, 1 of 6 failed, with `SlowDown`; the machine's load varied, so those rates say little. The tests are unchanged.
+
+`TestHungDiskDoesNotBlockOtherDevices` and `TestSlowDiskDoesNotBlockOtherDevices` passed 6 runs each under the same freezes. No opening is abandoned before one device has opened.
+
+## Mutants of `test/cluster`
+
+That package can exceed the runner's 10 minutes on two processors. Each of its seven rows now names the test that must catch it, and each was caught.
+The rows of `test/simulation` that took over 500 s still run their whole package.
 
 ## A wrong guess
 

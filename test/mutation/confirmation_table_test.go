@@ -7,6 +7,8 @@ var confirmationGroups = []mutationGroup{
 			" || evidence.Revision < evidence.PromisedRevision", ""},
 		{"accept-confirms-only-with-lease", "replication/register", "needsConfirmation", "maps.HoldsCatalogLease() && ", ""},
 		{"promise-reports-revision", "replication/register", "handlePrepare", "s.environment.Maps.Current().Revision", "0"},
+		{"closed-ballot-returns-deferred-write", "replication/register", "deferUpdate", " && !c.isClosed.Load()", ""},
+		{"deferral-ends-before-deadline", "replication/register", "deferUpdate", "-(callTimeout-deferralTimeout)", "+callTimeout"},
 		{"unchanged-record-is-confirmed", "replication/register", "needsConfirmation", "!d.isRequired || ", ""},
 		{"internal-update-is-confirmed", "replication/register", "needsConfirmation", "d.record.Stage == StageExecution || ", ""},
 		{"write-confirms-access", "replication/register", "applyUpdates", "current, d.accesses,", "current, nil,"},
@@ -31,6 +33,8 @@ var confirmationGroups = []mutationGroup{
 	{[]string{"internal/domain/object"}, []mutation{
 		{"overtaken-write-is-deferred", "replication/register", "evaluateBatch", "c.deferUpdate(update)", "false"},
 		{"deferred-write-needs-overwrite", "replication/register", "evaluateAfterDeferred", "!update.isOverwrite() || ", ""},
+		{"deferred-write-needs-prompt-overwrite", "replication/register", "evaluateAfterDeferred",
+			"c.isOvertaken(d.record.History, update) || ", ""},
 		{"deferred-write-needs-applied-overwrite", "replication/register", "evaluateAfterDeferred",
 			" && trial.record.History.FindWrite(update.ID) != nil", ""},
 		{"conditional-put-is-no-overwrite", "domain/object", "isOverwrite", "put.Conditions == WriteConditions{} && ", ""},

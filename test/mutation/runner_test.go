@@ -31,8 +31,19 @@ var (
 	inconclusivePattern = regexp.MustCompile(`test timed out|no seed covered`)
 )
 
-// requiredTests names the test that must catch a mutant which can block another test of its package until the timeout.
-var requiredTests = map[string]string{"wal-keeps-share-for-reserve": "^TestOrdinaryWritesLeaveHalfOfWALWhileSegmentsLag$"}
+// requiredTests names the test that must catch a mutant whose package can reach the timeout first: the mutant blocks another test,
+// or the package is test/cluster, which runs one cluster at a time on two processors.
+var requiredTests = map[string]string{
+	"wal-keeps-share-for-reserve":           "^TestOrdinaryWritesLeaveHalfOfWALWhileSegmentsLag$",
+	"deferred-write-needs-prompt-overwrite": "^TestTwoOvertakenPutsPrecedeOneOverwrite$",
+	"stale-gateway-commits-no-plaintext":    "^TestGatewayThatMissedEnablingCommitsNoPlaintext$",
+	"start-raises-master-key-id":            "^TestDisksNameMasterKeyThatRestoreHasLost$",
+	"seed-refuses-started-cluster":          "^TestSeedingCannotDamageWrittenData$",
+	"seed-needs-empty-marker":               "^TestSeedingCannotDamageWrittenData$",
+	"seed-is-below-all-ballots":             "^(TestSeededObjectsAreOrdinary|TestSeedingCannotDamageWrittenData)$",
+	"declared-loss-silent-device":           "^TestDeclaredDeviceBehindANetworkCutIsFenced$",
+	"locate-waits-for-slow-node":            "^TestLocateWaitsForSlowNode$",
+}
 
 // runTests returns the first failure of packagePath, or "" if it passes. overlayPath and testPattern may be empty.
 func runTests(packagePath, overlayPath, testPattern string) (failure string, err error) {

@@ -15,6 +15,8 @@ const (
 	// deferralTimeout is the wait for the next overwrite after which an overtaken write is refused. It ends before the
 	// callTimeout of the gateway, which would start a new ballot.
 	deferralTimeout = 8 * time.Second
+	// deferralPollInterval bounds the time for which an update stays deferred in a closed ballot.
+	deferralPollInterval = 100 * time.Millisecond
 	// maxInsertedCount bounds the deferred updates before one overwrite, so that their versions fit into the record.
 	maxInsertedCount = 8
 )
@@ -76,6 +78,8 @@ func (c *coordinator) evaluateAfterDeferred(d *draft, update *queuedUpdate) (ins
 func (c *coordinator) deferUpdate(update *queuedUpdate) bool {
 	runtime := c.server.environment.Runtime
 	delay := deferralTimeout - time.Duration(c.server.readClock().Time-update.receivedAt.Time)*time.Millisecond
+	// Each ballot defers the update anew, and the refusal must still reach the gateway before its deadline.
+	delay = min(delay, time.UnixMilli(update.Deadline).Sub(c.server.environment.Maps.ReferenceTime())-(callTimeout-deferralTimeout))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if delay <= 0 || len(c.deferredUpdates[update.Key]) == maxSharedUpdates {
@@ -87,9 +91,16 @@ func (c *coordinator) deferUpdate(update *queuedUpdate) bool {
 	key := update.Key
 	c.deferredUpdates[key] = append(c.deferredUpdates[key], update)
 	runtime.Go(func() {
-		runtime.Sleep(delay)
+		for end := runtime.Now().Add(delay); runtime.Now().Before(end) && !c.isClosed.Load(); {
+			runtime.Sleep(min(end.Sub(runtime.Now()), deferralPollInterval))
+		}
 		for _, expired := range c.removeDeferred(key, func(_ int, other *queuedUpdate) bool { return other == update }) {
-			c.requeueUpdate(expired)
+			if c.isClosed.Load() {
+				// The next overwrite goes to another ballot, so the gateway must send the update there.
+				expired.respond(nil, c.makeEndedError())
+			} else {
+				c.requeueUpdate(expired)
+			}
 		}
 	})
 	return true
