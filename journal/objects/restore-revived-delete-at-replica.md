@@ -8,6 +8,6 @@
 
 **Fix.** A rule removes only noncurrent versions, so the replica trashes each such version as noncurrent. A backfill then [fetches](restored-version-never-replicated.md) the primary's restored history.
 
-**Cost.** If the missing marker was an expiry's, the replica needs that backfill or `--undelete` too.
+**Cost.** At first it also [skipped other expiries](restore-at-replica-skipped-expiries.md).
 
 **Test.** `TestRestoreRevivesNoVersionWhoseMarkerHasNeverArrived`.

@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/replication/register/registertest"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -192,7 +193,15 @@ func (g *gateway) abortOpenUploads() {
 		for _, key := range g.listActiveKeys() {
 			if chosen := g.disks.getKey(key).chosen; chosen.IsLive() {
 				for _, info := range testutil.MustSucceed(object.Summarize(chosen.State)).Uploads {
-					g.abortUpload(&upload{key: key, id: info.UploadID})
+					if !isImported(g.getMap(), key.Bucket()) {
+						g.abortUpload(&upload{key: key, id: info.UploadID})
+						continue
+					}
+					// The end of an import can leave an upload, and the history observes no update of that bucket.
+					target := object.Target{Bucket: key.Bucket(), Name: key.Name(), Authorizer: registertest.Authorizer{}}
+					if err := g.newUnobservedObjects(g.clients).AbortUpload(target, info.UploadID); err != nil {
+						g.reportViolation("abort upload_id=%s of key=%v: %w", info.UploadID, key, err)
+					}
 				}
 			}
 		}

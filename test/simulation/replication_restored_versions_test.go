@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"testing"
+	"time"
 
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/importer"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/testing/testutil"
@@ -88,4 +90,64 @@ func TestDeletionsWaitForMarkerThatHasFailed(t *testing.T) {
 	s.sites.isCut = true
 	send(importer.KeyChanges{Name: siteKey, Versions: []object.SourceVersion{listed}, Deleted: []importer.Deletion{{ID: deleted, Time: 1}}})
 	s.waitForVersions(1, deleted, current)
+}
+
+func TestRestoreAtReplicaUndoesExpiryWhoseMarkerHasNeverArrived(t *testing.T) {
+	s := newHistoryScenario(t)
+	id := s.addVersion(0)
+	s.waitForSite(1)
+	s.sites.isCut = true
+	s.expireAt(0, 1, 1)
+	s.sites.isCut = false
+	s.waitForSite(1)
+	s.restoreTrash(1)
+	s.waitForVersions(1, id)
+}
+
+func TestRestoreAtReplicaKeepsMarkerOfVersionThatHasNeverArrived(t *testing.T) {
+	s := newHistoryScenario(t)
+	overwritten := s.addVersion(0)
+	s.waitForSite(1)
+	s.sites.isCut = true
+	hidden := s.addVersion(0)
+	s.expireAt(0, 1, 0, overwritten, hidden, "expiry")
+	s.deleteWrite(0, siteKey, hidden)
+	s.sites.isCut = false
+	s.waitForSite(1)
+	s.restoreTrash(0)
+	s.restoreTrash(1)
+	s.waitForBothSites(overwritten, "expiry")
+}
+
+func TestFailbackUndoesSecondExpiryOfRestoredVersion(t *testing.T) {
+	s := newHistoryScenario(t)
+	id, current := s.addVersion(0), s.addVersion(0)
+	s.waitForSite(1)
+	s.expireAt(0, 0, 1, current)
+	s.waitForBothSites(current)
+	s.restoreTrash(0)
+	s.restoreTrash(1)
+	s.switchRoles()
+	s.failOver()
+	s.expireAt(1, 0, 1, current)
+	s.failBack()
+	s.waitForBothSites(id, current)
+}
+
+func TestDeferredExpiryLeavesItsTagEditUnconfirmed(t *testing.T) {
+	s := newHistoryScenario(t)
+	id, current := s.addVersion(0), s.addVersion(0)
+	s.waitForSite(1)
+	s.sites.isCut = true
+	s.setClassTag(0, id, "withdrawn")
+	s.expireAt(0, 0, 1, current)
+	s.applyChange(controlapi.AdminChange{PauseRemovals: true})
+	s.sites.isCut = false
+	s.world.RunFor(time.Minute)
+	if value := s.site.readChosenValue(0); len(value.ListRetaggedExpiries()) != 1 {
+		t.Fatalf("mark=%+v, expected the pending edit of the expired version", value.ImportMark)
+	}
+	s.applyChange(controlapi.AdminChange{ResumeRemovals: true})
+	s.waitForSite(1)
+	s.waitForBothSites(current)
 }

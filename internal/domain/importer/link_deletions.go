@@ -105,11 +105,11 @@ func (d *keyDeletions) applyDeletion(deletion Deletion, budget *deletionBudget) 
 	removal, now := d.classifyDeletion(deletion), d.environment.Runtime.BootNow()
 	switch {
 	case removal.Class == 0:
-		return false, d.key.MirrorDeletion(object.SiteDeletion(deletion), nil)
+		return false, d.key.MirrorDeletion(object.SiteDeletion(deletion), d.expiredWrite, nil)
 	case !now.Before(budget.deadline), removal.ObjectCount > 0 && !budget.reserveVersion(removal.Class, removal.ByteCount, now):
 		return true, nil
 	}
-	err := d.key.MirrorDeletion(object.SiteDeletion(deletion), &budget.terms)
+	err := d.key.MirrorDeletion(object.SiteDeletion(deletion), d.expiredWrite, &budget.terms)
 	// After any other error the outcome may be unknown, and the version stays charged.
 	refusals := []object.Code{object.CodeAccessDenied, object.CodeImportStale, object.CodePreconditionFailed}
 	if removal.ObjectCount > 0 && slices.Contains(refusals, object.GetCode(err)) {

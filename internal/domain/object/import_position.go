@@ -69,10 +69,10 @@ func (k *KeyImport) PlanVersionWithMetadata(history []SourceVersion, index int, 
 	return pending, positionErr
 }
 
-// IsRestoredAtPrimary reports whether this replica lacks version only because the primary has expired it. A read of version at the
+// IsRestoredAtPrimary reports whether this replica has mirrored an expiry of version, and no delete. A read of version at the
 // primary then proves a restore of the trash, and must lie between OpenImport and PutVersion.
 func (k *KeyImport) IsRestoredAtPrimary(version SourceVersion) bool {
-	return k.request.bucket.Import.IsReplica() && k.value.HasOnlyMirroredExpiry(new(version.MakeDescriptor()).ComputeSourceDigest())
+	return k.request.bucket.Import.IsReplica() && k.value.HasMirroredExpiry(new(version.MakeDescriptor()).ComputeSourceDigest())
 }
 
 // positionGap is the interval (lower, upper) between two adjacent versions of a key. Those in the trash count, because a restore

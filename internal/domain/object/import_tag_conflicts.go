@@ -46,11 +46,14 @@ func (k *KeyImport) selectPrimaryMerge(stored *machine.Descriptor, source *Sourc
 	return machine.MergeUneditedAtPrimary, nil
 }
 
-// CheckRetaggedExpiries returns a version that this primary holds, and that the other site has expired after a change of its tags.
-// A primary ignores that expiry, and nothing can fetch those tags. digests is History.RetaggedExpiries.
+// CheckRetaggedExpiries returns a version that this site holds, and that the other has expired after a change of its tags. Nothing can
+// fetch those tags, so the change stays unconfirmed until the version is gone. A primary ignores that expiry. digests is History.RetaggedExpiries.
 func (k *KeyImport) CheckRetaggedExpiries(digests []uint64) (VersionID, error) {
 	for _, digest := range digests {
-		if stored := k.imported[digest]; stored != nil && !stored.IsDeleteMarker && !k.request.bucket.Import.IsReplica() {
+		if stored := k.imported[digest]; stored != nil && !stored.IsDeleteMarker {
+			if k.request.bucket.Import.IsReplica() {
+				return stored.FormatID(), machine.NewError(CodeImportConflict, "the expiry of the retagged version has not been applied yet")
+			}
 			return stored.FormatID(), machine.NewError(CodeImportConflict,
 				"the other site may have changed the tags of the version, and has expired it: delete it here, or accept that it returns with its earlier tags")
 		}

@@ -152,10 +152,12 @@ func (k *KeyImport) CheckDeletionOrder(deletion SiteDeletion, history []SourceVe
 
 // MirrorDeletion repeats deletion. permit must cover the result of FindDeletionTarget, and is nil if that is. The error has
 // CodeAccessDenied if the version is locked, and CodePreconditionFailed if permit has lapsed.
-func (k *KeyImport) MirrorDeletion(deletion SiteDeletion, permit *Permit) error {
+// expiredWrite is as for IgnoresDeletion.
+func (k *KeyImport) MirrorDeletion(deletion SiteDeletion, expiredWrite uint64, permit *Permit) error {
 	h, stored := k.request, k.findDeletedVersion(deletion.ID)
 	mirror := machine.MakeMirroredDeletion(k.condition, deletion.ID, deletion.Time, stored)
 	mirror.IsExpiry, mirror.Permit = deletion.IsExpiry, permit
+	mirror.WasLatestWrite = mirror.Removed.Digest == expiredWrite
 	request := &machine.DeleteCommand{Selector: absentSelector, Mirror: mirror}
 	if stored != nil {
 		request.Selector = stored.MakeSelector()

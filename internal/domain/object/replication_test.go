@@ -16,7 +16,7 @@ func TestOnlyReadAtOtherSiteOutweighsItsFoldedDeletions(t *testing.T) {
 		k := f.openImport()
 		for range machine.MaxRemovedSourceCount + 1 {
 			sequence := int64(k.condition.Sequence)
-			checkCode(t, k.MirrorDeletion(SiteDeletion{ID: machine.FormatVersionID((sourceDate+1+sequence)*1000, 1), Time: sourceDate + 1000}, nil), "")
+			checkCode(t, k.MirrorDeletion(SiteDeletion{ID: machine.FormatVersionID((sourceDate+1+sequence)*1000, 1), Time: sourceDate + 1000}, 0, nil), "")
 		}
 		f.importHistory(CodeImportConflict, SourceVersion{ID: "marker", ModifiedAt: sourceDate, IsDeleteMarker: true})
 		f.importHistory("", makeSourceVersion("unreplicated", sourceDate))
@@ -84,7 +84,7 @@ func TestMirroredDeletionOfNullVersionIgnoresDates(t *testing.T) {
 		version, m := makeSourceVersion(NullVersion, sourceDate+600_000), f.node.maps.Current()
 		f.importHistory("", version)
 		permit := f.node.MakePermit(m.Epoch, m.Revision, f.node.runtime.BootNow().Add(time.Minute))
-		checkCode(t, f.openImport().MirrorDeletion(SiteDeletion{ID: NullVersion, Time: sourceDate}, &permit), "")
+		checkCode(t, f.openImport().MirrorDeletion(SiteDeletion{ID: NullVersion, Time: sourceDate}, 0, &permit), "")
 		f.checkHistory()
 		f.importHistory(CodeImportDeleted, version)
 	})
@@ -102,4 +102,16 @@ func TestMirroredDeletionProvesClientDeleteOnlyFromClusterVersion5(t *testing.T)
 		failure, _ := errors.AsType[*Error](new(f.decodeValue()).ExplainAbsence(link, "removed", absentSelector))
 		checkEqual(t, "has_deleted_at", failure.DeletedAt != 0, version == rpc.ClusterVersion5)
 	}
+}
+
+func TestReplicaFetchesNullVersionThatThePrimaryHasRestored(t *testing.T) {
+	runWithImport(t, VersioningEnabled, func(f *fixture) {
+		f.setImport(catalog.Import{Run: importRun, Link: &catalog.Link{}})
+		version, m := makeSourceVersion(NullVersion, sourceDate), f.node.maps.Current()
+		f.importHistory("", version)
+		permit := f.node.MakePermit(m.Epoch, m.Revision, f.node.runtime.BootNow().Add(time.Minute))
+		checkCode(t, f.openImport().MirrorDeletion(SiteDeletion{ID: NullVersion, Time: sourceDate + 1, IsExpiry: true}, 0, &permit), "")
+		f.importHistory("", version)
+		f.checkHistory(version)
+	})
 }

@@ -138,6 +138,8 @@ type MirroredDeletion struct {
 	Permit *Permit
 	// DeclinedID, unless it is empty, is an expiry's marker that an adopting primary refuses. The other site gets its removal.
 	DeclinedID VersionID
+	// WasLatestWrite means that only the markers of expiries have followed the version at the other site.
+	WasLatestWrite bool
 }
 
 // ImportCondition makes a Put or an Edit part of an import.
@@ -181,12 +183,12 @@ func (v *Value) CheckImport(version *Descriptor, undoesExpiry bool) error {
 	}
 	switch isRemoved := mark.hasRemoved(digest); {
 	case !guard.RemembersDeletions:
-	// The issuer has found the cause of an unknown removal in the trash, or has read a version that the primary has restored.
-	case mark.hasDeleted(digest) && (!undoesExpiry || mark.findUnknownRemoval(digest) == nil && !v.HasOnlyMirroredExpiry(digest)):
+	// The issuer has found the cause of an unknown removal in the trash.
+	case mark.hasDeleted(digest) && (!undoesExpiry || mark.findUnknownRemoval(digest) == nil):
 		return NewError(CodeImportDeleted, "a client has deleted the version")
 	case isRemoved && !undoesExpiry:
 		return NewError(CodeImportDeleted, "a lifecycle rule has removed the version")
-	case version.IsNull && mark.NullDeletedAt != 0:
+	case version.IsNull && mark.NullDeletedAt != 0 && (!undoesExpiry || !v.HasMirroredExpiry(digest)):
 		return mark.refuseNullVersion(version.Attributes.Source)
 	case !isRemoved && modifiedAt <= removedThrough:
 		return NewError(CodeImportConflict, "the key has had over %d deletions, which may include the version", MaxRemovedSourceCount)

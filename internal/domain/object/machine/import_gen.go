@@ -432,8 +432,8 @@ func (z *ImportMark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MirroredDeletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Condition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Condition")
@@ -456,6 +456,7 @@ func (z *MirroredDeletion) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, string(z.DeclinedID))
+	o = msgp.AppendBool(o, z.WasLatestWrite)
 	return
 }
 
@@ -531,6 +532,14 @@ func (z *MirroredDeletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WasLatestWrite, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WasLatestWrite")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -551,7 +560,7 @@ func (z *MirroredDeletion) Msgsize() (s int) {
 	} else {
 		s += z.Permit.Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(string(z.DeclinedID))
+	s += msgp.StringPrefixSize + len(string(z.DeclinedID)) + msgp.BoolSize
 	return
 }
 

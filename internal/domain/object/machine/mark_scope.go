@@ -33,14 +33,33 @@ func (mark *ImportMark) findRemoved(digest uint64) *removedSource {
 	return nil
 }
 
-// hasDeleted is hasRemoved without the expiries of this site, which are valid only in the history in which they were due.
+// hasDeleted is hasRemoved without the expiries of either site, which are valid only in the history in which they were due.
 func (mark *ImportMark) hasDeleted(digest uint64) bool {
-	return slices.ContainsFunc(mark.Removed, func(removed removedSource) bool { return removed.Digest == digest && removed.Expiry == 0 })
+	return slices.ContainsFunc(mark.Removed, func(removed removedSource) bool {
+		return removed.Digest == digest && removed.Expiry == 0 && removed.Cause != removedByOtherSiteExpiry
+	})
 }
 
-// HasOnlyLocalExpiry reports whether the version with digest is gone only because a rule of this site has removed it.
+// HasOnlyLocalExpiry reports whether a rule of this site has removed the version with digest, and no client has deleted it.
 func (v *Value) HasOnlyLocalExpiry(digest uint64) bool {
-	return v.HasRemovedDigest(digest) && !v.ImportMark.hasDeleted(digest)
+	return v.HasRemovedDigest(digest) && !v.ImportMark.hasDeleted(digest) && !v.HasOnlyMirroredExpiry(digest)
+}
+
+// HasMirroredExpiry reports whether the other site has expired the version with digest, and no client has deleted it.
+func (v *Value) HasMirroredExpiry(digest uint64) bool {
+	return v.HasRemovedDigest(digest) && !v.ImportMark.hasDeleted(digest) && slices.ContainsFunc(v.ImportMark.Removed, func(removed removedSource) bool {
+		return removed.Digest == digest && removed.Cause == removedByOtherSiteExpiry
+	})
+}
+
+// hasMissedSuccessor reports whether the other site had a version between hidden and the delete marker with markerTimestamp when it
+// added that marker. Such a version may never have arrived here.
+func (v *Value) hasMissedSuccessor(hidden *Descriptor, markerTimestamp int64) bool {
+	addedAt := markerTimestamp / 1000
+	return v.ImportMark != nil && slices.ContainsFunc(v.ImportMark.Removed, func(removed removedSource) bool {
+		return removed.IsMirrored && removed.Digest != hidden.ComputeSourceDigest() && hidden.ModifiedAt().UnixMilli() <= removed.ModifiedAt &&
+			removed.ModifiedAt < addedAt && addedAt <= removed.DeletedAt
+	})
 }
 
 // HasOnlyMirroredExpiry reports whether the version with digest is gone only because the other site has expired it.

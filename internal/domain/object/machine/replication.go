@@ -100,8 +100,8 @@ func (u *update) mirrorDeletion() error {
 	case m.ClusterVersion.Permits(rpc.GateSiteHistories):
 		return NewError(CodePreconditionFailed, "the mirrored delete of key=%v has no permit", u.input.Key)
 	}
-	if mirror.IsExpiry && !target.version.IsDeleteMarker && target.version.NoncurrentSince == 0 {
-		// A rule removes only noncurrent versions, so the successor is missing here. A restore must not make this one current.
+	if mirror.IsExpiry && !mirror.WasLatestWrite && !target.version.IsDeleteMarker && target.version.NoncurrentSince == 0 {
+		// A rule removes only noncurrent versions, so a later write is missing here. A restore must not make this one current.
 		target.version.NoncurrentSince = mirror.Removed.DeletedAt * 1000
 	}
 	removed := *target.version

@@ -49,7 +49,7 @@ func (p *RestorePlanner) planTrash() *RestorePlan {
 		return plan
 	}
 	next := &plan.Versions[0]
-	wasCurrent := next.NoncurrentSince == 0 || plan.undoneMarkers[next.NoncurrentSince]
+	wasCurrent := next.NoncurrentSince == 0 || plan.undoneMarkers[next.NoncurrentSince] && !p.Value.hasMissedSuccessor(next, next.NoncurrentSince)
 	next.NoncurrentSince = 0
 	ruleID, isDue := p.FindDueRule(next, 0, len(plan.Versions) == 1)
 	if len(plan.Versions) > 1 && plan.Versions[1].Timestamp > currentTimestamp {
