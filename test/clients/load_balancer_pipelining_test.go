@@ -56,7 +56,7 @@ func TestPipelinedUploadsThroughTCPPortOutlastTheirClient(t *testing.T) {
 				hasAllUploads, hasClientAddress := pipelineUploads(t, program, swapPorts.Replace(readExample(example)), start)
 				testutil.WaitUntil(t, 30*time.Second, "the gateway has all uploads", hasAllUploads)
 				if !hasClientAddress {
-					t.Error("the gateway has not received the address of the client")
+					t.Error("the gateway has not received the address of the client, or also a statement on TLS")
 				}
 			})
 		}
@@ -77,17 +77,27 @@ func TestPipelinedUploadsBehindHAProxyOutlastTheirClient(t *testing.T) {
 // A stopping gateway ends each connection after one response.
 func TestLiveStreamOutlastsTheConnectionToItsGateway(t *testing.T) {
 	t.Parallel()
+	checkLiveStream(t, "haproxy", readExample("haproxy.cfg"), "close", 3)
+}
+
+func TestLiveStreamOutlastsDefaultRequestLimitOfNginx(t *testing.T) {
+	t.Parallel()
+	checkLiveStream(t, "nginx", readExample("nginx.conf"), "keep-alive", 1001)
+}
+
+// checkLiveStream sends uploadCount uploads on one connection. The gateway answers each with connectionHeader.
+func checkLiveStream(t *testing.T, program, configuration, connectionHeader string, uploadCount int) {
 	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body) // A failure shows in the response.
-		writer.Header().Set("Connection", "close")
+		writer.Header().Set("Connection", connectionHeader)
 	}))
 	t.Cleanup(gateway.Close)
-	address := startLoadBalancer(t, "haproxy", readExample("haproxy.cfg"), slices.Repeat([]string{gateway.Listener.Addr().String()}, 3))
+	address := startLoadBalancer(t, program, configuration, slices.Repeat([]string{gateway.Listener.Addr().String()}, 3))
 	socket := testutil.MustSucceed(new(net.Dialer).DialContext(t.Context(), "tcp", address))
 	defer socket.Close()
 	testutil.RequireNoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
 	reader := bufio.NewReader(socket)
-	for index := range 3 {
+	for index := range uploadCount {
 		testutil.MustSucceed(socket.Write(formatFFmpegUpload(1)))
 		response, err := http.ReadResponse(reader, nil)
 		if err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusOK {
@@ -104,7 +114,8 @@ func pipelineUploads(t *testing.T, program, configuration string, start slowStar
 	resumeGateway := sync.OnceFunc(func() { close(closed) })
 	gateway := &http1.Server{Logger: slog.New(slog.DiscardHandler), StallTimeout: time.Minute, Handle: func(e *http1.Exchange) {
 		e.IsResponseOptional = e.Method == "PUT"
-		if e.IsResponseOptional && e.ProxiedClient != nil {
+		// A proxy that ends no TLS must not state that its client has none.
+		if e.IsResponseOptional && e.ProxiedClient != nil && e.ProxiedClient.IsSecure == nil {
 			clientAddress.Store(e.ProxiedClient.Address)
 		}
 		if _, err := io.Copy(io.Discard, e); err == nil && e.IsResponseOptional && receivedCount.Add(1) > 1 {

@@ -108,7 +108,7 @@ func newPurgeOrderCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		message := selectText(isPurgeRepeated(plan), "The earlier order is in force.", "The purge is ordered.")
+		message := selectText(isPurgeRepeated(plan) && !isAllowed, "The earlier order is in force.", "The purge is ordered.")
 		return in.printOutcome(result, plan, writePlan, message+" `ringstore purge cancel` stops it.")
 	})
 	command.Flags().BoolVar(&isAllowed, "allow", false, "let this purge finish without counting against the breakers")
@@ -137,7 +137,10 @@ func writePurgePlan(writer io.Writer, plan admin.PurgePlan) {
 		fmt.Fprintln(writer, "The circuit breakers count this purge, and stop it at their limit. Pass --allow to let it finish.")
 	}
 	for _, bucket := range plan.Buckets {
-		if !bucket.PurgeAfter.IsZero() {
+		if !bucket.PurgeAfter.IsZero() && plan.Selector.IsAllowed {
+			fmt.Fprintf(writer, "%s keeps the date of its earlier order: removals from %s. This order adds --allow.\n",
+				bucket.Name, bucket.PurgeAfter.Format(time.RFC3339))
+		} else if !bucket.PurgeAfter.IsZero() {
 			fmt.Fprintf(writer, "%s keeps the terms of its earlier order: removals from %s, and no breaker if that had --allow. "+
 				"To change them, cancel it first.\n", bucket.Name, bucket.PurgeAfter.Format(time.RFC3339))
 		}

@@ -32,6 +32,16 @@ func TestPurgePlanStatesTermsOfEarlierOrder(t *testing.T) {
 	}
 }
 
+func TestRepeatedPurgeOrderStatesItsAllowance(t *testing.T) {
+	plan := admin.PurgePlan{Buckets: make([]admin.BucketUsage, 1)}
+	plan.Selector.IsAllowed, plan.Buckets[0].PurgeAfter = true, time.Unix(1, 0)
+	var output strings.Builder
+	writePurgePlan(&output, plan)
+	if text := output.String(); !strings.Contains(text, "adds --allow") || strings.Contains(text, "keeps the terms") {
+		t.Errorf("output=%q, expected that the order adds the allowance", text)
+	}
+}
+
 func TestStopVerdictStatesRefusalOfConditionalWrites(t *testing.T) {
 	var output strings.Builder
 	writeStopVerdict(&output, &admin.StopVerdict{CanStop: true, PartitionCount: 16, SinglePrimaryCount: 4})

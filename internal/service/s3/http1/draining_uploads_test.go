@@ -1,7 +1,9 @@
 package http1
 
 import (
+	"errors"
 	"io"
+	"os"
 	"testing"
 	"time"
 
@@ -32,5 +34,30 @@ func TestDrainingServerEndsOutputWithoutResponseAndServesLaterUploads(t *testing
 		case <-time.After(testTimeout):
 			t.Fatalf("the upload with size=%d was not served", size)
 		}
+	}
+}
+
+func TestDrainingServerKeepsConnectionWithBacklog(t *testing.T) {
+	started, resumed, requestCount := make(chan struct{}), make(chan struct{}), 0
+	defer close(resumed)
+	server := &Server{Handle: func(e *Exchange) {
+		requestCount++
+		if requestCount == 2 {
+			close(started)
+			<-resumed
+		}
+		handleOptionalUpload(e)
+	}}
+	server.DisableKeepAlives()
+	client := startServer(t, server)()
+	testutil.MustSucceed(io.WriteString(client, formatPersistentUpload(1)+formatPersistentUpload(2)))
+	select {
+	case <-started:
+	case <-time.After(testTimeout):
+		t.Fatal("the second upload has not started")
+	}
+	testutil.RequireNoError(t, client.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+	if _, err := client.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("error=%v, expected an open connection without input", err)
 	}
 }

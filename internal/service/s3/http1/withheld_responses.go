@@ -12,6 +12,8 @@ const (
 	// pipelineTimeout is the wait for the next request after which a client is assumed to wait for its response.
 	pipelineTimeout  = 250 * time.Millisecond
 	maxWithheldBytes = 16 << 10
+	// backlogTimeout is the wait for a request that the client has already sent.
+	backlogTimeout = 20 * time.Millisecond
 )
 
 var errResponsesDiscarded = errors.New("the responses to earlier requests have been discarded")
@@ -49,7 +51,7 @@ func (c *connection) sendWithheldResponses() error {
 
 // detectPipelining follows a request, and sends its withheld response unless the next request begins first.
 func (c *connection) detectPipelining() {
-	if c.server.isDraining.Load() && c.exchange.mayWithholdResponse() {
+	if c.server.isDraining.Load() && c.exchange.mayWithholdResponse() && !c.hasBacklog() {
 		c.endOutput()
 	}
 	if len(c.withheld.data) == 0 || c.withheld.isPipelining {
@@ -68,4 +70,11 @@ func (c *connection) detectPipelining() {
 func (c *connection) endOutput() {
 	c.withheld = withheldResponses{isPipelining: true, hasOverflowed: true}
 	_ = c.stream.(interface{ CloseWrite() error }).CloseWrite() // After a failure, the next read fails too.
+}
+
+// hasBacklog reports whether the next request has begun. A client that reconnected now would overtake it with later uploads.
+func (c *connection) hasBacklog() bool {
+	c.socket.limitReads(backlogTimeout, false)
+	_, err := c.reader.Peek(1)
+	return err == nil
 }
