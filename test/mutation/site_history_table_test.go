@@ -36,6 +36,7 @@ var siteHistoryGroups = []mutationGroup{
 		{"mirrored-expiry-outlasts-return", "domain/object/machine", "noteImportedVersion", " && removed.Cause != removedByOtherSiteExpiry", ""},
 		{"marker-waits-for-absent-version", "domain/object", "CheckDeletionOrder", "index < len(history)-1", "false"},
 		{"mirrored-expiry-is-never-current", "domain/object/machine", "mirrorDeletion", "target.version.NoncurrentSince == 0", "false"},
+		{"deleted-successor-has-replaced-write", "domain/object", "ReadHistory", "value.HasOnlyLocalExpiries()", "true"},
 		{"deletions-wait-for-failed-marker", "domain/importer", "handleApplyChanges", "if lacksMarker {", "if lacksMarker && false {"},
 		{"restored-version-has-failed", "domain/object/machine", "appendVersion", "p.Link != nil", "false"},
 	}},

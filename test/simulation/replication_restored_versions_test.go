@@ -104,6 +104,21 @@ func TestRestoreAtReplicaUndoesExpiryWhoseMarkerHasNeverArrived(t *testing.T) {
 	s.waitForVersions(1, id)
 }
 
+func TestRestoreAtReplicaLeavesVersionWhoseSuccessorWasDeleted(t *testing.T) {
+	s := newHistoryScenario(t)
+	s.addVersion(0)
+	s.waitForSite(1)
+	s.sites.isCut = true
+	successor := s.addVersion(0)
+	s.expireAt(0, 0, 1, successor)
+	s.deleteWrite(0, siteKey, successor)
+	s.sites.isCut = false
+	s.waitForSite(1)
+	s.restoreTrash(0)
+	s.restoreTrash(1)
+	s.waitForBothSites()
+}
+
 func TestRestoreAtReplicaKeepsMarkerOfVersionThatHasNeverArrived(t *testing.T) {
 	s := newHistoryScenario(t)
 	overwritten := s.addVersion(0)

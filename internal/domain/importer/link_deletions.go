@@ -58,8 +58,8 @@ func (b *deletionBudget) releaseVersion(size uint64) {
 type keyDeletions struct {
 	*keyTransfer
 	pending []Deletion
-	// expiredWrite is KeyChanges.ExpiredWrite.
-	expiredWrite uint64
+	// expiredWrite and unreplacedWrite are those of the KeyChanges.
+	expiredWrite, unreplacedWrite uint64
 	// isInQueueOrder means that the Sender sends no later change until these are applied, so none may wait for a later one.
 	isInQueueOrder bool
 }
@@ -67,7 +67,7 @@ type keyDeletions struct {
 // newKeyDeletions orders the deletions by ID. Those of this store then remove a version before the delete marker that hides it.
 func newKeyDeletions(t *keyTransfer, changes *KeyChanges) *keyDeletions {
 	pending := slices.SortedStableFunc(slices.Values(changes.Deleted), func(a, b Deletion) int { return cmp.Compare(a.ID, b.ID) })
-	return &keyDeletions{keyTransfer: t, pending: pending, expiredWrite: changes.ExpiredWrite}
+	return &keyDeletions{keyTransfer: t, pending: pending, expiredWrite: changes.ExpiredWrite, unreplacedWrite: changes.UnreplacedWrite}
 }
 
 // classifyDeletion returns the zero value if deletion removes nothing. d.key must not be nil.
@@ -105,11 +105,11 @@ func (d *keyDeletions) applyDeletion(deletion Deletion, budget *deletionBudget) 
 	removal, now := d.classifyDeletion(deletion), d.environment.Runtime.BootNow()
 	switch {
 	case removal.Class == 0:
-		return false, d.key.MirrorDeletion(object.SiteDeletion(deletion), d.expiredWrite, nil)
+		return false, d.key.MirrorDeletion(object.SiteDeletion(deletion), d.unreplacedWrite, nil)
 	case !now.Before(budget.deadline), removal.ObjectCount > 0 && !budget.reserveVersion(removal.Class, removal.ByteCount, now):
 		return true, nil
 	}
-	err := d.key.MirrorDeletion(object.SiteDeletion(deletion), d.expiredWrite, &budget.terms)
+	err := d.key.MirrorDeletion(object.SiteDeletion(deletion), d.unreplacedWrite, &budget.terms)
 	// After any other error the outcome may be unknown, and the version stays charged.
 	refusals := []object.Code{object.CodeAccessDenied, object.CodeImportStale, object.CodePreconditionFailed}
 	if removal.ObjectCount > 0 && slices.Contains(refusals, object.GetCode(err)) {

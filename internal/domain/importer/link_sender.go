@@ -120,6 +120,7 @@ func (s *Sender) DeliverEvents(m *catalog.Map, events []event.Event) error {
 		if bucket.Import.IsOpen() {
 			// Otherwise the bucket is being purged, and the other site can fetch nothing.
 			keys[index].Versions, keys[index].ExpiredWrite = histories[index].Versions, histories[index].ExpiredWrite
+			keys[index].UnreplacedWrite = histories[index].UnreplacedWrite
 			keys[index].PendingEdits, keys[index].RetaggedExpiries = histories[index].PendingEdits, histories[index].RetaggedExpiries
 		}
 		return err

@@ -78,6 +78,8 @@ type KeyChanges struct {
 	// LaterWrite holds the first PUT or DELETE of a client in the later messages of a divided history, if any. No element of Versions
 	// is then current.
 	LaterWrite []machine.SourceVersion
+	// UnreplacedWrite is object.History.UnreplacedWrite.
+	UnreplacedWrite uint64
 }
 
 // Deletion is the removal of one version by a client or a lifecycle rule.

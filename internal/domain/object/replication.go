@@ -14,6 +14,8 @@ type History struct {
 	Versions []SourceVersion
 	// ExpiredWrite is the source digest of the key's latest PUT or DELETE if a lifecycle rule has removed that, and otherwise 0.
 	ExpiredWrite uint64
+	// UnreplacedWrite is ExpiredWrite, or 0 if a later write may have existed and been deleted.
+	UnreplacedWrite uint64
 	// PendingEdits holds the changes of tags and locks that the other site has not confirmed, oldest first.
 	PendingEdits []machine.PendingEdit
 	// RetaggedExpiries is machine.Value.ListRetaggedExpiries without the versions that have returned.
@@ -46,6 +48,9 @@ func (s *Service) ReadHistory(key catalog.Key) (history History, _ error) {
 		if write.Timestamp > writtenAt {
 			history.ExpiredWrite, writtenAt = write.Digest, write.Timestamp
 		}
+	}
+	if value.HasOnlyLocalExpiries() {
+		history.UnreplacedWrite = history.ExpiredWrite
 	}
 	for index := range slices.Backward(versions) {
 		version := &versions[index]
@@ -152,12 +157,12 @@ func (k *KeyImport) CheckDeletionOrder(deletion SiteDeletion, history []SourceVe
 
 // MirrorDeletion repeats deletion. permit must cover the result of FindDeletionTarget, and is nil if that is. The error has
 // CodeAccessDenied if the version is locked, and CodePreconditionFailed if permit has lapsed.
-// expiredWrite is as for IgnoresDeletion.
-func (k *KeyImport) MirrorDeletion(deletion SiteDeletion, expiredWrite uint64, permit *Permit) error {
+// unreplacedWrite is the History.UnreplacedWrite of the other site.
+func (k *KeyImport) MirrorDeletion(deletion SiteDeletion, unreplacedWrite uint64, permit *Permit) error {
 	h, stored := k.request, k.findDeletedVersion(deletion.ID)
 	mirror := machine.MakeMirroredDeletion(k.condition, deletion.ID, deletion.Time, stored)
 	mirror.IsExpiry, mirror.Permit = deletion.IsExpiry, permit
-	mirror.WasLatestWrite = mirror.Removed.Digest == expiredWrite
+	mirror.WasLatestWrite = mirror.Removed.Digest == unreplacedWrite
 	request := &machine.DeleteCommand{Selector: absentSelector, Mirror: mirror}
 	if stored != nil {
 		request.Selector = stored.MakeSelector()

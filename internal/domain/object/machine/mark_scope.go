@@ -92,6 +92,12 @@ type ExpiredWrite struct {
 	IsLocal bool
 }
 
+// HasOnlyLocalExpiries reports whether the mark of v proves that only the rules of this site have removed versions of the key.
+func (v *Value) HasOnlyLocalExpiries() bool {
+	mark := cmp.Or(v.ImportMark, &ImportMark{})
+	return mark.RemovedThrough == 0 && !slices.ContainsFunc(mark.Removed, func(removed removedSource) bool { return removed.Expiry == 0 })
+}
+
 // ListExpiredWrites includes those that a restore has returned since.
 func (v *Value) ListExpiredWrites() (writes []ExpiredWrite) {
 	mark := cmp.Or(v.ImportMark, &ImportMark{})
