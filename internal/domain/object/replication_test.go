@@ -115,3 +115,18 @@ func TestReplicaFetchesNullVersionThatThePrimaryHasRestored(t *testing.T) {
 		f.checkHistory(version)
 	})
 }
+
+func TestDeleteOfNullVersionOutlastsItsMirroredExpiry(t *testing.T) {
+	runWithImport(t, VersioningEnabled, func(f *fixture) {
+		f.setImport(catalog.Import{Run: importRun, Link: &catalog.Link{}})
+		version, m := makeSourceVersion(NullVersion, sourceDate), f.node.maps.Current()
+		f.importHistory("", version)
+		permit := f.node.MakePermit(m.Epoch, m.Revision, f.node.runtime.BootNow().Add(time.Minute))
+		checkCode(t, f.openImport().MirrorDeletion(SiteDeletion{ID: NullVersion, Time: sourceDate + 1, IsExpiry: true}, 0, &permit), "")
+		// The version is absent, so the mark lists this delete under no digest of it.
+		checkCode(t, f.openImport().MirrorDeletion(SiteDeletion{ID: NullVersion, Time: sourceDate + 2}, 0, nil), "")
+		returning := version.MakeDescriptor()
+		returning.Attributes.Source.IsReplica = true
+		checkCode(t, f.openImport().value.CheckImport(&returning, true), CodeImportDeleted)
+	})
+}

@@ -188,7 +188,7 @@ func (v *Value) CheckImport(version *Descriptor, undoesExpiry bool) error {
 		return NewError(CodeImportDeleted, "a client has deleted the version")
 	case isRemoved && !undoesExpiry:
 		return NewError(CodeImportDeleted, "a lifecycle rule has removed the version")
-	case version.IsNull && mark.NullDeletedAt != 0 && (!undoesExpiry || !v.HasMirroredExpiry(digest)):
+	case version.IsNull && mark.NullDeletedAt != 0:
 		return mark.refuseNullVersion(version.Attributes.Source)
 	case !isRemoved && modifiedAt <= removedThrough:
 		return NewError(CodeImportConflict, "the key has had over %d deletions, which may include the version", MaxRemovedSourceCount)

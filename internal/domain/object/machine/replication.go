@@ -73,7 +73,8 @@ func (u *update) mirrorDeletion() error {
 		entry.Cause = removedByClient
 	}
 	mark.addRemoved(entry)
-	if mirror.IsNull {
+	// The entry covers the expiry of a null version that is present, and a restore may undo that.
+	if mirror.IsNull && (!mirror.IsExpiry || request.Selector == AbsentSelector) {
 		mark.NullDeletedAt = max(mark.NullDeletedAt, mirror.Removed.DeletedAt)
 	}
 	if mirror.DeclinedID != "" {
