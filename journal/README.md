@@ -95,6 +95,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A restore dropped later buckets for good](controller/dropped-buckets.md)
 - [An unused machine ignored an edit of `controllers`](controller/edit-before-the-first-use.md)
 - [A restore with a late clock left the ring epoch below those on the disks](controller/epoch-from-disks.md)
+- [Two restores issued the same revisions, and a revoked key still wrote](controller/equal-restore-revisions.md)
 - [A node with a failed state directory kept its partitions](controller/failed-state-directory.md)
 - [Faster suspicion, and disks that answer late](controller/failure-detection.md)
 - [Every upload by ffmpeg was discarded](controller/ffmpeg-uploads-discarded.md)
@@ -174,6 +175,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Concurrent uploads that could not all fit were all admitted](gateway/concurrent-oversized-uploads.md)
 - [The copy of a fenced PUT counted as a wait](gateway/copy-of-fenced-put-was-a-wait.md)
 - [A copy sent no keep-alive while it waited for memory](gateway/copy-silent-during-memory-wait.md)
+- [A deferred write waited in a ballot that had ended](gateway/deferred-write-stayed-in-ended-ballot.md)
 - [A delayed write appeared in a later bucket of the same name](gateway/delayed-write-in-recreated-bucket.md)
 - [A tenant at its limit of downloads could not list](gateway/downloads-block-listings.md)
 - [Pauses that preceded a pipelined write expired it](gateway/earlier-pauses-expired-pipelined-write.md)
@@ -287,6 +289,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 - [240 full nodes](measurements/240-full-nodes.md)
 - [240 machines, and the last runs on smaller clusters](measurements/240-machines.md)
+- [48 nodes under load, of which three are slow](measurements/48-nodes-with-slow-ones.md)
 - [Cluster version 4 with encryption costs about 6% at the archive's rate](measurements/cost-of-cluster-version-4.md)
 - [Safety results of earlier commits](measurements/earlier-safety-results.md)
 - [Storage figures of earlier commits](measurements/earlier-storage-figures.md)
@@ -314,8 +317,12 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A failback reverted a tag edit that only the former primary had made](objects/adoption-of-tags.md)
 - [A source's late clock shortened lifecycle ages](objects/age-under-late-source-clock.md)
 - [A small cold PUT became visible without all data fragments](objects/cold-put-visible-without-data-fragment.md)
+- [A replica that had lost the bytes of versions passed a comparison](objects/compare-ignored-lost-bytes.md)
 - [COMPLETED ignored later tags and locks](objects/completed-ignored-locks.md)
+- [A client that completed an import's upload got the source's ETag](objects/completed-import-upload-etag.md)
 - [An import revived a version after a conditional DELETE](objects/conditional-delete-before-import.md)
+- [An import took a proxy's Date for the clock of its source](objects/date-of-proxy.md)
+- [A deferred expiry confirmed the tag edit before it](objects/deferred-expiry-confirmed-its-tags.md)
 - [A failback revived an expired version of a divided history](objects/divided-history-undid-an-expiry.md)
 - [A version that the fourth release had stored twice survived its DELETE](objects/doubled-versions.md)
 - [Deletes never reached the replica, and a switch revived them](objects/dropped-mirrored-deletes.md)
@@ -332,6 +339,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A failback never ended for a large version below newer ones](objects/failback-large-version.md)
 - [A failback released the hold of the old primary](objects/failback-released-hold.md)
 - [An interrupted failback could not be repeated](objects/failback-repetition.md)
+- [A failback revived a deleted null version](objects/failback-revived-deleted-null-version.md)
 - [A failback could leave both sites read-only without end](objects/failback-unbounded-wait.md)
 - [An import succeeded while it kept objects that the source had deleted](objects/import-exit-status.md)
 - [An import skipped keys after a marker that was not encoded](objects/import-key-marker-encoding.md)
@@ -342,6 +350,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An import hung after a short pause](objects/import-short-pause.md)
 - [An import never ended under the source's rate limit](objects/import-under-a-rate-limit.md)
 - [An import remembers deletions, not a position](objects/import-with-history.md)
+- [A rule that keeps a number of versions never expired one that had arrived late](objects/inserted-version-never-expired.md)
 - [A late version had no position below many newer ones](objects/insertion-below-pages.md)
 - [A failed PUT was completed after its fragments were gone](objects/late-put-without-blob.md)
 - [A failback reverted the only tag edit after a lock edit at the new primary](objects/lock-edit-is-no-tag-edit.md)
@@ -360,22 +369,33 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A half upgraded replica discarded the changes that had failed once](objects/old-gateway-discarded-failed-changes.md)
 - [A primary of the fourth release stalled at an upgraded replica](objects/old-sender-stalled-at-a-marker.md)
 - [One version stopped the replication of its bucket](objects/one-version-stopped-replication.md)
-- [Open: another bucket fails a failback](objects/open-lost-expiry-and-barrier.md)
+- [Open: one slow transfer delays all changes of a link](objects/open-slow-transfer-delays-the-link.md)
 - [A restore returned a version below an older one](objects/order-of-restored-versions.md)
 - [Another cluster's clock decided the order of versions](objects/order-without-foreign-clock.md)
+- [Another bucket's events failed a failback](objects/other-bucket-failed-a-failback.md)
 - [Newer versions overtook a failed one for good](objects/overtaken-version-of-a-link.md)
 - [The second message of a long history overtook 2,048 waiting versions](objects/overtaking-across-messages.md)
 - [A PUT counted copies on nodes that had died during its upload](objects/put-counted-lost-copies.md)
 - [Losers of racing conditional writes got 503 instead of 412](objects/racing-conditional-writes.md)
+- [A rebuild at a replica started no backfill](objects/rebuild-at-replica-started-no-backfill.md)
 - [A refused link left the other bucket read-only](objects/refused-link-fenced-the-replica.md)
 - [A refused retention dropped a legal hold at both sites](objects/refused-retention-dropped-hold.md)
+- [A backfill made a replica serve an overwritten version](objects/removed-marker-exposed-overwritten-version.md)
 - [A repeated failback reverted the tags of a version that had returned](objects/repeated-failback-reverts-returned-tags.md)
 - [A large version was downloaded again every 20 s](objects/repeated-large-transfer.md)
+- [A replica replaced the part checksums of an upload without an algorithm](objects/replica-changed-part-checksums.md)
 - [A replica served a deleted object once its marker had expired](objects/replica-exposed-locked-version.md)
 - [One restart failed a large PUT after its whole body](objects/restart-failed-large-put.md)
+- [A restore at the replica revived an overwritten version](objects/restore-at-replica-revived-overwritten-version.md)
+- [A restore at the replica skipped the expiries of an outage](objects/restore-at-replica-skipped-expiries.md)
+- [A restore removed an expiry's marker only at the replica](objects/restore-removed-marker-only-at-replica.md)
+- [A restore of the trash revived a deleted object at the replica](objects/restore-revived-delete-at-replica.md)
 - [A restored suspension of versioning destroyed null versions](objects/restored-suspension-of-versioning.md)
+- [A version that had expired before its arrival never replicated after a restore](objects/restored-version-never-replicated.md)
+- [A failback revived a version that the old site had retagged and expired](objects/retagged-expiry-of-the-old-site.md)
 - [A time step voided the retention of an open upload, and two restores any retention](objects/retention-across-time-steps.md)
 - [A time step ended the retention of a paged version from the future](objects/retention-of-paged-version.md)
+- [A version that both sites had expired counted as deleted](objects/second-expiry-counted-as-delete.md)
 - [A second site is two imports that never end](objects/second-site.md)
 - [Deletes that arrived one by one made a failed version a conflict](objects/single-deletes-overtake-failed-version.md)
 - [A slow PUT got 503 on a busy key](objects/slow-put-below-fence.md)
@@ -396,6 +416,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The audit follows a period, disk by disk](operations/audit-period.md)
 - [`can-stop` counted a full device as writable](operations/can-stop-full-device.md)
 - [`can-stop` ignored recent cold writes](operations/can-stop-ignored-recent-cold-writes.md)
+- [`node can-stop` omitted that conditional writes would fail](operations/can-stop-ignored-second-primary.md)
 - [`can-stop` approved a partly drained device](operations/can-stop-partly-drained-device.md)
 - [`can-stop` approved a device that was still draining](operations/can-stop-undrained-device.md)
 - [`ring set-class` overfilled a class](operations/class-change-overfills-devices.md)
@@ -489,6 +510,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A device that failed to load ended its node](protocol/failed-load-ended-node.md)
 - [Freeing the blob of a failed write](protocol/failed-writes.md)
 - [A forgotten write was dropped while its only intact copy was on a device that was down](protocol/forgotten-write-down-holder.md)
+- [With two nodes down, bucket logs stalled and lost lines](protocol/internal-conditions-needed-second-primary.md)
 - [A revoked key's PUT replaced a version after the revocation](protocol/late-write-after-revocation.md)
 - [A saved object answered 503 permanently after the loss of two nodes](protocol/lineage-of-a-reproposal.md)
 - [Replicas store what is chosen, fed and accepted, so that work after an outage omits it](protocol/long-outages.md)
@@ -564,6 +586,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A raised fence kept the time of an old tombstone](removals/raised-fence-kept-old-time.md)
 - [A reclaimed tombstone shortened `orphan-age` after a rebuild](removals/reclaimed-tombstone-after-rebuild.md)
 - [Records of a bucket that a restore had dropped crashed nodes and blocked repair](removals/records-of-dropped-buckets.md)
+- [With two nodes down, refused writes became orphans and tripped the breaker](removals/refused-conditional-writes-became-orphans.md)
 - [Refused uploads were not freed after the bound on abandonments](removals/refused-uploads-were-not-freed.md)
 - [A steady rule's delete markers counted as a backlog](removals/removable-versions-counted-as-backlog.md)
 - [Finding garbage](removals/removal-candidates.md)
@@ -572,6 +595,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [`removals log` was "complete" after a disk replacement](removals/removal-log-of-replaced-disk.md)
 - [The removals log by time and size](removals/removal-log.md)
 - [Only evidence, permit and commit stay in package removal](removals/removal-packages.md)
+- [A repeated purge order stated a grace period and breakers that did not apply](removals/repeated-purge-order-stated-false-terms.md)
 - [Certificates expired during stage 1 of an authority replacement](removals/replacement-stage-expiry.md)
 - [A restore from the trash failed in a cluster of two releases](removals/restore-digest-across-releases.md)
 - [A restore returned the delete marker of the expiry](removals/restore-returned-expiry-marker.md)
@@ -594,9 +618,11 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 ## repair
 
+- [After a rebuild, `status` counted lost objects that did not exist](repair/anchor-without-object-counted-as-lost.md)
 - [A cold blob without its anchor and fragments was not counted as lost](repair/blob-without-anchor-was-not-counted.md)
 - [`can-stop` permitted stopping the only holders of objects after `ring abort`](repair/can-stop-after-aborted-move.md)
 - [What a repair costs the clients](repair/client-latency.md)
+- [A restore postponed a comparison that was due](repair/comparison-lost-in-restore.md)
 - [An overdue comparison was lost with its node](repair/comparison-lost-with-node.md)
 - [A weekly comparison was skipped if no daemon ran in its slot](repair/comparison-slot-without-daemon.md)
 - [Confirmed receipts aged during the wait for a silent holder](repair/confirmations-aged-behind-silent-holder.md)
@@ -605,11 +631,13 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A corrupt copy waited for the retry delay of an outage](repair/corrupt-copy-waited-for-retry-delay.md)
 - [Taking over from a silent daemon](repair/daemon-takeover.md)
 - [Status understated the degraded objects](repair/degraded-estimate.md)
+- [A deleted bucket counts as lost after a restore](repair/deleted-bucket-counts-as-lost.md)
 - [Corrupt copies were found and then forgotten](repair/durable-quarantine.md)
 - [The wait for silent handoffs stopped the repair of records](repair/handoff-wait-stopped-record-repair.md)
 - [Rebuilds on hard disks](repair/hard-disk-rebuilds.md)
 - [Daemons logged `invalid progress` at the first start](repair/invalid-progress.md)
 - [`locate` reported 503 during a move of the cold partition](repair/locate-during-cold-move.md)
+- [Repair waited for minutes after a slow node had recovered](repair/long-retry-delay-after-slow-holder.md)
 - [One key with many versions exceeded a daemon's memory](repair/many-versions-exceeded-daemon-memory.md)
 - [A move skipped blobs whose removed holders were restarting](repair/move-skipped-restarting-holders.md)
 - [Open: a move to three emptied disks stays unavailable](repair/move-to-emptied-disks.md)
@@ -621,6 +649,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [What remembers that an object needs repair](repair/repair-progress.md)
 - [A copy that was corrupted again waited for the retry delay of an outage](repair/repeated-corruption-waited.md)
 - [`status` counted the objects of a slow holder as degraded](repair/slow-holder-counted-as-missing-copy.md)
+- [After the upgrade, status was ok although a dropped bucket lacked copies](repair/surveys-omit-dropped-bucket.md)
 - [`uninspected_writes` lasted for minutes beside a full device](repair/uninspected-writes-beside-a-full-device.md)
 - [`verify` called a transitioned version deleted](repair/verify-during-transition.md)
 
@@ -632,10 +661,12 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A version listing restarted a key after a deleted null version](s3/deleted-null-marker.md)
 - [Four wrong details of multipart uploads](s3/details-of-multipart-uploads.md)
 - [`mc cp --enc-s3` failed for multipart objects](s3/encryption-headers-of-a-completion.md)
+- [A stopping gateway cost ffmpeg a segment, and then the stream](s3/ffmpeg-at-a-stopping-gateway.md)
 - [The backlog of an ffmpeg that has exited undoes later writes](s3/ffmpeg-backlog-undoes-later-writes.md)
 - [Behind HAProxy, ffmpeg's exit discards its last segments](s3/ffmpeg-behind-http-proxy.md)
 - [ffmpeg's exit discarded its last segments](s3/ffmpeg-exit-discarded-segments.md)
 - [An upload from ffmpeg's send buffer overtakes its own DELETE](s3/ffmpeg-lagging-delete-is-refused.md)
+- [Behind the example HAProxy, a rolling restart aborted a live stream](s3/ffmpeg-live-stream-aborted-by-restart.md)
 - [A long earlier playlist replaced the final one at one gateway](s3/ffmpeg-long-playlist-order.md)
 - [ffmpeg's pipelined uploads undid its DELETEs](s3/ffmpeg-pipelined-upload-undid-delete.md)
 - [The last uploads of ffmpeg's persistent connection were dropped](s3/ffmpeg-pipelined-uploads-dropped.md)
@@ -651,10 +682,13 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [ListObjects left its Prefix unencoded](s3/list-objects-prefix-encoding.md)
 - [aws s3 sync --exact-timestamps downloaded everything in every run](s3/listed-milliseconds.md)
 - [The log of a part copy's source had the wrong object size](s3/logged-size-of-a-part-copy.md)
+- [A long copy onto a busy key failed, or lacked its version ID](s3/long-copy-keeps-id-on-busy-key.md)
 - [Open: a long copy has no version ID header](s3/long-copy-lacks-version-header.md)
 - [A long copy reserves its version ID when its headers leave](s3/long-copy-reserves-version-id.md)
 - [`mc mv` took a failed long copy for a success](s3/mc-took-copy-error-for-success.md)
+- [Behind the example nginx, ffmpeg lost a segment after every 1,000 requests](s3/nginx-ended-connection-of-ffmpeg.md)
 - [Open: an unused cold ring stays](s3/open-details-of-uploads-and-logs.md)
+- [Open: a stopping gateway discards the backlog of a fast ffmpeg](s3/open-stop-discards-ffmpeg-backlog.md)
 - [Serving ordinary clients](s3/ordinary-clients.md)
 - [GetObjectAttributes and partNumber numbered parts differently](s3/part-number-gaps.md)
 - [Partly open: the checksum of an empty body in a URL was not verified](s3/presigned-empty-checksum.md)
@@ -666,6 +700,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A copy onto its source undid a concurrent write](s3/self-copy-undid-concurrent-write.md)
 - [A tab in a signed header got SignatureDoesNotMatch](s3/signed-header-tab.md)
 - [A tag with a control character made the tags unreadable](s3/tag-control-characters.md)
+- [The TCP port of the example HAProxy marked HTTPS as insecure](s3/tcp-port-marked-https-as-insecure.md)
 - [pyarrow's `move` deleted the source of a copy whose gateway had crashed](s3/truncated-copy-was-success.md)
 - [Pages of uploads disagreed during a rolling upgrade](s3/upload-order-during-upgrade.md)
 - [A reference to a surrogate deleted another key](s3/xml-character-references.md)
@@ -687,6 +722,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Empty containers kept a disk full](storage/empty-containers-kept-disk-full.md)
 - [Failed writes exhausted the reserve of full devices](storage/failed-writes-exhausted-the-reserve.md)
 - [Without controllers, hung reads used up a node's request limit](storage/fetches-behind-hung-read.md)
+- [Tombstones of keys that it never stored exhausted the reserve of one full node](storage/foreign-tombstones-exhausted-the-reserve.md)
 - [Full primaries kept their tombstones](storage/full-primaries-kept-tombstones.md)
 - [A damaged disk that hung late in the start blocked its node](storage/hang-in-loss-acknowledgement.md)
 - [After a step back, `headroom` kept a full device from deleting](storage/headroom-after-step-back.md)
@@ -736,6 +772,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [One seek for a small cold GET](storage/stored-plain-copies.md)
 - [A delete of a noncurrent null version was refused on full disks](storage/suspended-delete-on-full-disks.md)
 - [Tombstones exhausted the reserve of a filesystem that another program had filled](storage/tombstones-exhausted-the-reserve.md)
+- [Open: tombstones refill a device that has freed its objects](storage/tombstones-refill-freed-device.md)
 - [An unreadable sector of `hole-sequence` failed every start](storage/unreadable-hole-sequence.md)
 - [One unreadable sector failed every start of its device](storage/unreadable-sector-blocked-start.md)
 - [An unreadable sector of a short segment failed every start](storage/unreadable-short-segment.md)
@@ -764,6 +801,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Storage tests failed now and then](testing/intermittent-storage-tests.md)
 - [The leads and untested changes of the fourth release](testing/leads-of-the-fourth-release.md)
 - [Running a local cluster as separate processes](testing/local-cluster-processes.md)
+- [The simulation's model refused a lock that late clocks had prolonged](testing/lock-model-ignored-late-clocks.md)
 - [Second reading of the reused memory, the storage and the swap of disks](testing/memory-reuse-review.md)
 - [A test gathered the metrics of other tests](testing/metrics-of-parallel-tests.md)
 - [Mutation check](testing/mutation-check.md)
@@ -774,8 +812,10 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Promise check of the second release](testing/promise-check-second-release.md)
 - [Independent check of the promises](testing/promise-check.md)
 - [Promises that changed at cluster version 5](testing/promises-changed-at-cluster-version-5.md)
+- [The read that seemed to use a declared device came from voters that had not yet stopped](testing/read-through-declared-device.md)
 - [One stall of the host excused a whole load, and a log can feed itself through a replica](testing/review-of-changed-tests-and-workers.md)
 - [The limit on obsolete ranges must count the stored ones](testing/review-of-the-testers-fixes.md)
+- [Second reading of twelve changes, and of seven weakened tests](testing/review-of-unread-test-changes.md)
 - [Second reading of the tests that cluster version 4 and the witnesses changed](testing/review-of-version-and-witness-tests.md)
 - [Faults and checks on real processes](testing/scenario-faults.md)
 - [Three copies of one fragment confirmed a cold blob](testing/simulated-write-without-data-fragment.md)
