@@ -13,6 +13,7 @@ A clamped revision subtracts the jitter, so that a later restore with a correct 
 **Rejected.** The unclamped clock: a hardware clock that resets to a fixed date can show the same time at both restores.
 
 **Cost.** The protection is probabilistic: about one in 16,000 such pairs of restores still lands within 8,192 revisions. Excluding that needs the catalog's hash in each request.
-A jitter that is added to the backup's revision can put it up to 19 hours ahead of the clock.
+A jitter that is added to the backup's revision can put it up to 19 hours ahead of the clock. A model tester saw a later restore with a correct clock get a revision
+that was 131 million lower, without harm. Not tried: an import across both, whose progress record orders runs by revision.
 
 **Test.** `TestRestoresThatTheClockDoesNotOrderHaveDistantRevisions`.
