@@ -39,6 +39,11 @@ var siteHistoryGroups = []mutationGroup{
 		{"deleted-successor-has-replaced-write", "domain/object", "ReadHistory", "value.HasOnlyLocalExpiries()", "true"},
 		{"deletions-wait-for-failed-marker", "domain/importer", "handleApplyChanges", "if lacksMarker {", "if lacksMarker && false {"},
 		{"restored-version-has-failed", "domain/object/machine", "appendVersion", "p.Link != nil", "false"},
+		{"deferred-expiry-leaves-edit-unconfirmed", "domain/object", "CheckRetaggedExpiries", "stored != nil && ",
+			"stored != nil && !k.request.bucket.Import.IsReplica() && "},
+		{"expired-latest-write-stays-current", "domain/object/machine", "mirrorDeletion", " && !mirror.WasLatestWrite", ""},
+		{"restore-keeps-marker-of-missed-version", "domain/object/machine", "planTrash", "!p.Value.hasMissedSuccessor(next, next.NoncurrentSince)", "true"},
+		{"mirrored-expiry-is-no-delete", "domain/object/machine", "hasDeleted", " && removed.Cause != removedByOtherSiteExpiry", ""},
 	}},
 	{[]string{"internal/domain/object"}, []mutation{
 		{"mirrored-delete-checks-permit", "domain/object/machine", "mirrorDeletion", "u.checkPermit(*mirror.Permit)", "error(nil)"},
@@ -46,6 +51,7 @@ var siteHistoryGroups = []mutationGroup{
 		{"unread-marker-respects-folded-deletions", "domain/object/machine", "CheckImport", " && !version.IsDeleteMarker", ""},
 		{"insertion-needs-read-pages", "domain/object/machine", "promoteNewerVersions", "version.Timestamp >= u.command.Put.Import.UnreadFrom", "false"},
 		{"delete-outweighs-unknown-removal", "domain/object/machine", "noteAbsentDeletion", " && earlier.Cause == removedByClient", ""},
+		{"expired-null-version-can-return", "domain/object/machine", "mirrorDeletion", "(!mirror.IsExpiry || request.Selector == AbsentSelector)", "true"},
 	}},
 	{[]string{"internal/domain/object/machine"}, []mutation{
 		{"deleted-earlier-expiry-stays-unknown", "domain/object/machine", "ClassifyExpiries", " && !mayBeDeleted", ""},
