@@ -93,7 +93,7 @@ func testRepeatedChangesThatQuorumMisses(t *testing.T, options devcluster.Option
 
 // beginDeletion takes the first step of DeleteBucket, and returns its last one.
 func (f *fixture) beginDeletion() (commit func() error) {
-	bucket := f.dependencies.Catalog.Current().FindBucket(f.findBucketID())
+	bucket := f.fetchBucket()
 	transition := controlapi.BucketTransition{Bucket: bucket.ID, IfRevision: bucket.Revision, State: catalog.BucketDeleting}
 	marked := testutil.MustSucceed(f.dependencies.Controller.ChangeBucket(controlapi.BucketChange{SetState: &transition}))
 	transition.IfRevision, transition.State = marked.Revision, catalog.BucketDeleted

@@ -38,7 +38,7 @@ func testAbandonedBucketDeletion(f *fixture) {
 		})
 	}
 	startDeletion := func() catalog.Revision {
-		marked := testutil.MustSucceed(setState(f.dependencies.Catalog.Current().FindBucketByName(f.bucket).Revision, catalog.BucketDeleting))
+		marked := testutil.MustSucceed(setState(f.fetchBucket().Revision, catalog.BucketDeleting))
 		testutil.RequireNoError(f, f.dependencies.Catalog.Sync())
 		return marked.Revision
 	}
@@ -108,7 +108,7 @@ func testRequestsAfterAbandonedDeletion(f *fixture) {
 		{"PUT", "?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>", "200"},
 		{"DELETE", "", "", "204"},
 	} {
-		bucket := f.dependencies.Catalog.Current().FindBucketByName(f.bucket)
+		bucket := f.fetchBucket()
 		testutil.MustSucceed(f.dependencies.Controller.ChangeBucket(controlapi.BucketChange{
 			SetState: &controlapi.BucketTransition{Bucket: bucket.ID, IfRevision: bucket.Revision, State: catalog.BucketDeleting},
 		}))

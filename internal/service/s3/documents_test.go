@@ -19,8 +19,7 @@ import (
 // storeRawDocument bypasses the gateway's validation, as a release with fewer checks did.
 func (f *fixture) storeRawDocument(name, document string) {
 	f.Helper()
-	testutil.RequireNoError(f, f.dependencies.Catalog.Sync())
-	bucket := f.dependencies.Catalog.Current().FindBucketByName(f.bucket)
+	bucket := f.fetchBucket()
 	configuration := &controlapi.BucketConfiguration{Bucket: bucket.ID, IfRevision: bucket.Revision, Name: name, Document: []byte(document)}
 	testutil.RequireNoError(f, discardResult(f.cluster.Admin.ChangeBucket(controlapi.BucketChange{Configure: configuration})))
 	testutil.RequireNoError(f, f.dependencies.Catalog.Sync())

@@ -31,6 +31,13 @@ func (f *fixture) findBucketID() catalog.BucketID {
 	return f.dependencies.Catalog.Current().FindBucketByName(f.bucket).ID
 }
 
+// fetchBucket returns the entry that reflects every committed change, which the gateway's cache may still lack.
+func (f *fixture) fetchBucket() *catalog.Bucket {
+	f.Helper()
+	testutil.RequireNoError(f, f.dependencies.Catalog.Sync())
+	return f.dependencies.Catalog.Current().FindBucketByName(f.bucket)
+}
+
 // checkOperationsDenied sends every operation on a bucket or object, or only those that write.
 func (f *fixture) checkOperationsDenied(includesReads bool) {
 	for _, o := range operations {
