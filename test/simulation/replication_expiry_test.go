@@ -268,3 +268,91 @@ func TestRestoreUndoesMirroredDeletesOnlyAfterTripAndFailover(t *testing.T) {
 	s.restoreTrash(1)
 	s.waitForVersions(1, ids...)
 }
+
+func TestRestoreKeepsMirroredDeletesIfRemovalsStopAfterSwitch(t *testing.T) {
+	s := newHistoryScenario(t)
+	ids := s.site.replicateVersions(1, 3)
+	s.site.removeVersion(0, ids[0])
+	s.site.requireReplicaTrash(1, false)
+	s.switchRoles()
+	s.applyChange(controlapi.AdminChange{PauseRemovals: true})
+	s.world.RunFor(3 * time.Second)
+	s.restoreTrash(1)
+	s.waitForVersions(1, ids[1:]...)
+
+	// The sites share their tenant, so deletes at the new primary trip its breaker too.
+	s.applyChange(controlapi.AdminChange{ResumeRemovals: true})
+	s.site.removeVersion(1, ids[1])
+	s.site.requireReplicaTrash(1, true)
+	s.restoreTrash(1)
+	s.waitForVersions(1, ids[2])
+}
+
+func TestRestoreAtReplicaKeepsWhatItsRulesExpire(t *testing.T) {
+	s := newHistoryScenario(t)
+	s.addVersion(0)
+	current := s.addVersion(0)
+	s.waitForSite(1)
+	s.setRule(0, 0, 1)
+	s.setRule(1, 0, 1)
+	s.waitForBothSites(current)
+	s.restoreTrash(0)
+	s.restoreTrash(1)
+	s.waitForBothSites(current)
+}
+
+func TestNoncurrentAgeStartsAfterUndeleteThatArrivesWithOverwrite(t *testing.T) {
+	const dayCount = 30
+	// 100 versions move the oldest to a page.
+	for _, overwriteCount := range []int{1, 100} {
+		t.Run(fmt.Sprint(overwriteCount), func(t *testing.T) {
+			s := newHistoryScenario(t)
+			ids, marker := []object.VersionID{s.addVersion(0)}, s.addWrite(s.putMarker, 0, siteKey)
+			s.waitForSite(1)
+			s.world.RunFor(20 * siteLifecycleDay)
+			s.sites.isCut = true
+			s.deleteWrite(0, siteKey, marker)
+			dueAt := s.world.Now().Add(dayCount * siteLifecycleDay)
+			for range overwriteCount {
+				ids = append(ids, s.addVersion(0))
+			}
+			s.sites.isCut = false
+			s.switchRoles()
+			s.setRule(1, 0, dayCount)
+			s.world.RunFor(dueAt.Sub(s.world.Now()))
+			s.waitForBothSites(ids...)
+			s.waitForBothSites(ids[overwriteCount])
+		})
+	}
+}
+
+func TestFailbackReturnsExpiredVersionThatIsLockedAtFormerPrimary(t *testing.T) {
+	s := newHistoryScenario(t)
+	held, current := s.addVersion(0), s.addVersion(0)
+	s.waitForSite(1)
+	s.failOver()
+	s.site.setLegalHold(held, true)
+	s.expireAt(1, 0, 1, current)
+	s.failBack()
+	s.setRule(1, 0, 1)
+	s.world.RunFor(5 * siteLifecycleDay)
+	s.waitForBothSites(held, current)
+}
+
+func TestAdoptionMakesNoLockedOverwrittenVersionCurrent(t *testing.T) {
+	s := newHistoryScenario(t)
+	held := s.addVersion(0)
+	s.addVersion(0)
+	s.waitForSite(1)
+	s.failOver()
+	s.site.setLegalHold(held, true)
+	s.setRule(1, 1, 1)
+	s.waitForVersions(1)
+	s.changeMode(0, modeFenced)
+	s.sites.isCut = false
+	s.changeMode(1, modeAdopting)
+	if counts := (&importModel{gateway: s.gateway, bucket: s.sites.buckets[1]}).waitForRun(); counts.Conflicting != 1 {
+		t.Fatalf("counts=%+v, expected one conflict", counts)
+	}
+	s.waitForVersions(1)
+}

@@ -54,6 +54,16 @@ type Link struct {
 	MarkID Revision `msg:",omitempty"`
 	// BeganAsReplica means that the bucket had no version at CreatedAt. It needs rpc.GateSiteHistories.
 	BeganAsReplica bool `msg:",omitempty"`
+	// TrippedAt is the result of Map.FindTripTime when this site last changed from a following replica to the primary.
+	// It needs rpc.GateSiteHistories.
+	TrippedAt int64 `msg:",omitempty"`
+}
+
+// HasFailedOverDuringTrip reports whether bucket has become the primary while a breaker was tripped that still is. That is
+// the operator's answer to unintended deletes at the other site.
+func (m *Map) HasFailedOverDuringTrip(bucket *Bucket) bool {
+	link := bucket.Import.FindLink()
+	return link != nil && link.IsPrimary && link.TrippedAt != 0 && link.TrippedAt == m.FindTripTime(bucket)
 }
 
 // IsTrashUnordered reports whether a version that was trashed at trashedAt, in Unix milliseconds of cluster time, belongs to the contents

@@ -247,12 +247,16 @@ func (z ImportState) Msgsize() (s int) {
 func (z *Link) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.BeganAsReplica == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.TrippedAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -289,6 +293,11 @@ func (z *Link) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "BeganAsReplica"
 			o = append(o, 0xae, 0x42, 0x65, 0x67, 0x61, 0x6e, 0x41, 0x73, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61)
 			o = msgp.AppendBool(o, z.BeganAsReplica)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "TrippedAt"
+			o = append(o, 0xa9, 0x54, 0x72, 0x69, 0x70, 0x70, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendInt64(o, z.TrippedAt)
 		}
 	}
 	return
@@ -354,6 +363,12 @@ func (z *Link) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "BeganAsReplica")
 				return
 			}
+		case "TrippedAt":
+			z.TrippedAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TrippedAt")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -368,6 +383,6 @@ func (z *Link) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Link) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + msgp.Int64Size + 7 + z.Target.Msgsize() + 16 + msgp.Int64Size + 10 + msgp.BoolSize + 7 + z.MarkID.Msgsize() + 15 + msgp.BoolSize
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 10 + msgp.Int64Size + 7 + z.Target.Msgsize() + 16 + msgp.Int64Size + 10 + msgp.BoolSize + 7 + z.MarkID.Msgsize() + 15 + msgp.BoolSize + 10 + msgp.Int64Size
 	return
 }

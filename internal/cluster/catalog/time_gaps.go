@@ -124,6 +124,16 @@ func (m *Map) IsTrashFrozen(bucket *Bucket) bool {
 	return m.IsBreakerTripped(bucket.Tenant) || m.IsBreakerTripped(AllTenants)
 }
 
+// FindTripTime returns the cluster time, in Unix milliseconds, since which a breaker of bucket is tripped, or 0.
+func (m *Map) FindTripTime(bucket *Bucket) (trippedAt int64) {
+	for _, gap := range m.listTrashGaps(bucket) {
+		if gap.End == openGapEnd {
+			trippedAt = min(cmp.Or(trippedAt, gap.Start), gap.Start)
+		}
+	}
+	return trippedAt
+}
+
 // GetTrashExpiry returns the earliest cluster time at which a version of bucket leaves the trash. Later gaps,
 // and a freeze that has not ended, delay it.
 func (m *Map) GetTrashExpiry(bucket *Bucket, trashedAt time.Time) time.Time {

@@ -37,7 +37,7 @@ func (k *KeyImport) PlanVersionWithMetadata(history []SourceVersion, index int, 
 	if pending.listed.IsExpiry && h.configuration.Link != nil && h.configuration.Link.IsPrimary {
 		return pending, k.checkDeclinedMarker(version)
 	}
-	digest := version.ComputeSourceDigest()
+	digest := k.value.FindMarkDigest(version)
 	gap, err := k.findGap(history, index, version, k.value.HasRemovedDigest(digest))
 	if err != nil {
 		return pending, err
@@ -72,7 +72,7 @@ func (k *KeyImport) PlanVersionWithMetadata(history []SourceVersion, index int, 
 // IsRestoredAtPrimary reports whether this replica has mirrored an expiry of version, and no delete. A read of version at the
 // primary then proves a restore of the trash, and must lie between OpenImport and PutVersion.
 func (k *KeyImport) IsRestoredAtPrimary(version SourceVersion) bool {
-	return k.request.bucket.Import.IsReplica() && k.value.HasMirroredExpiry(new(version.MakeDescriptor()).ComputeSourceDigest())
+	return k.request.bucket.Import.IsReplica() && k.value.HasMirroredExpiry(k.value.FindMarkDigest(new(version.MakeDescriptor())))
 }
 
 // positionGap is the interval (lower, upper) between two adjacent versions of a key. Those in the trash count, because a restore

@@ -2,6 +2,7 @@ package object
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"ringstore/internal/domain/object/lifecycle"
@@ -15,6 +16,10 @@ var (
 	errExpiryByOtherTags  = machine.NewError(CodeImportConflict,
 		"the primary has expired the version, and the sites may differ in its tags: delete the expiry's marker, or copy the version")
 )
+
+// errExpiryOfLockedVersion applies if no later version is left that would keep the locked one from becoming current.
+var errExpiryOfLockedVersion = machine.NewError(CodeImportConflict,
+	"the primary has expired the version and all later ones, and it is locked at the other site: restore the primary's trash, or copy the version")
 
 // mayExpireByTags is also true without rules, because those of an earlier expiry are then unknown.
 func (k *KeyImport) mayExpireByTags() bool {
@@ -68,7 +73,7 @@ func (k *KeyImport) NeedsSourceTags(version SourceVersion) bool {
 }
 
 // planExpiredVersion decides whether history[index], which this primary has expired, returns as pending. It does if it is then the
-// current version, and is not due as that. source is nil for a delete marker.
+// current version and is not due as that, or if it is locked at the other site. source is nil for a delete marker.
 func (k *KeyImport) planExpiredVersion(pending *PendingVersion, history []SourceVersion, index int, gap positionGap, source *SourceContents) error {
 	var tags []Tag
 	var areTagsUnknown, isEditedThere bool
@@ -85,6 +90,12 @@ func (k *KeyImport) planExpiredVersion(pending *PendingVersion, history []Source
 		}
 	}
 	isReturning := k.isCurrentAfterReturn(history, index, gap) && !k.isDueAsCurrent(history[index], tags, len(history) == 1)
+	if !isReturning && source != nil && !source.Attributes.Lock.HasSameProtection(machine.Lock{}, source.LockTime) {
+		if gap.presentUpper == math.MaxInt64 {
+			return errExpiryOfLockedVersion
+		}
+		isReturning = true
+	}
 	if isReturning && areTagsUnknown || !isReturning && isEditedThere && k.mayExpireByTags() {
 		return errExpiryByOtherTags
 	}

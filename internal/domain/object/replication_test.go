@@ -116,6 +116,20 @@ func TestReplicaFetchesNullVersionThatThePrimaryHasRestored(t *testing.T) {
 	})
 }
 
+func TestReplicaFetchesRestoredNullVersionThatHasNeverArrived(t *testing.T) {
+	runWithImport(t, VersioningEnabled, func(f *fixture) {
+		f.setImport(catalog.Import{Run: importRun, Link: &catalog.Link{}})
+		version := makeSourceVersion(NullVersion, sourceDate)
+		checkCode(t, f.openImport().MirrorDeletion(SiteDeletion{ID: NullVersion, Time: sourceDate + 1, IsExpiry: true}, 0, nil), "")
+		// Only the read of the version at the primary proves the restore.
+		unread := version.MakeDescriptor()
+		checkCode(t, f.openImport().value.CheckImport(&unread, false), CodeImportDeleted)
+		checkEqual(t, "is_restored_at_primary", f.openImport().IsRestoredAtPrimary(version), true)
+		f.importHistory("", version)
+		f.checkHistory(version)
+	})
+}
+
 func TestDeleteOfNullVersionOutlastsItsMirroredExpiry(t *testing.T) {
 	runWithImport(t, VersioningEnabled, func(f *fixture) {
 		f.setImport(catalog.Import{Run: importRun, Link: &catalog.Link{}})

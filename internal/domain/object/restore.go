@@ -83,11 +83,8 @@ func (h *objectRequest) attemptRestore(undeletes bool, condition RestoreConditio
 	}
 	planner := machine.RestorePlanner{
 		Value: &value, Undeletes: undeletes, UnverifiedThrough: value.GetUnverifiedThrough(read.Record), FindDueRule: h.findDueRule,
-		Link: h.configuration.Link,
+		Link: h.configuration.Link, UndoesMirroredDeletes: h.maps.Current().HasFailedOverDuringTrip(h.bucket),
 	}
-	// A failover while mirrored deletes are stopped is the operator's answer to unintended ones.
-	m := h.maps.Current()
-	planner.UndoesMirroredDeletes = !h.bucket.Import.IsReplica() && (m.IsTrashFrozen(h.bucket) || m.AreRemovalsPaused)
 	var trashErr error
 	planner.Versions, err = h.readAllVersions(value.Versions, value.Pages)
 	planner.Trash, trashErr = h.readAllVersions(value.Trash, value.TrashPages)
@@ -113,7 +110,12 @@ func (h *objectRequest) attemptRestore(undeletes bool, condition RestoreConditio
 
 func (h *objectRequest) findDueRule(version *machine.Descriptor, newerCount int, isOnlyVersion bool) (ruleID string, isDue bool) {
 	subject := version.MakeLifecycleVersion(h.key.Name(), newerCount, isOnlyVersion)
-	check := h.readClock().CheckVersionAge(h.configuration.Lifecycle, subject)
+	rules := h.configuration.Lifecycle
+	if h.configuration.Link != nil {
+		// The suspended rules of a replica stand for those of its primary, which keeps the same versions in its trash.
+		rules = h.configuration.StoredLifecycle
+	}
+	check := h.readClock().CheckVersionAge(rules, subject)
 	return check.RuleID, check.IsDue
 }
 

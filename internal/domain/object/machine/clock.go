@@ -144,7 +144,12 @@ func (c Clock) GetTrashCutoff(bucket catalog.BucketID) int64 {
 // CheckExpiry applies rules to version, which has newerCount newer versions in value. DueAt is
 // no earlier than the end of whatever else has kept the version, so that the breakers do not take that wait for a backlog.
 func (c Clock) CheckExpiry(rules *lifecycle.Configuration, name string, value *Value, version *Descriptor, newerCount int) dueCheck {
-	check := c.CheckVersionAge(rules, version.MakeLifecycleVersion(name, newerCount, value.hasOneVersion()))
+	subject := version.MakeLifecycleVersion(name, newerCount, value.hasOneVersion())
+	check := c.CheckVersionAge(rules, subject)
+	if bound := value.NoncurrentBound; check.IsDue && bound != nil && newerCount > 0 && version.Timestamp < bound.Below {
+		subject.NoncurrentSince = slices.MaxFunc([]time.Time{subject.NoncurrentSince, ConvertTimestamp(bound.Since)}, time.Time.Compare)
+		check = c.CheckVersionAge(rules, subject)
+	}
 	if !check.IsDue {
 		return check
 	}

@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -file format.go -io=false -tests=false -unexported
 //msgp:vartuple Value Descriptor PageRef Page OpenUpload Part Manifest TimestampRange
-//msgp:vartuple UploadPageRef UploadPage partCounter
+//msgp:vartuple UploadPageRef UploadPage partCounter NoncurrentBound
 //msgp:limit arrays:65536 maps:16
 
 // Value is the value of the record of an object key.
@@ -40,9 +40,18 @@ type Value struct {
 	UploadPages []UploadPageRef
 	// ImportMark is nil unless an import has been open since the previous update, or has relocated a version.
 	ImportMark *ImportMark
+	// NoncurrentBound is nil unless a client of another site has deleted a version between two others. It needs rpc.GateSiteHistories.
+	NoncurrentBound *NoncurrentBound
 
 	// RecordVersion is that of the record from which the value was decoded.
 	RecordVersion version.Version `msg:"-"`
+}
+
+// NoncurrentBound means that the versions with a Timestamp below Below may have been current at the other site of a link until
+// Since, which is cluster time in Unix microseconds. It also covers versions in pages, whose NoncurrentSince cannot change.
+type NoncurrentBound struct {
+	Below int64
+	Since int64
 }
 
 // TimestampRange includes both ends.

@@ -356,6 +356,59 @@ func (z *Manifest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z NoncurrentBound) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Below)
+	o = msgp.AppendInt64(o, z.Since)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NoncurrentBound) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Below, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Below")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Since, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z NoncurrentBound) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *OpenUpload) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -1041,8 +1094,8 @@ func (z *UploadPageRef) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Value) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendInt64(o, z.LastTimestamp)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
 	for za0001 := range z.Versions {
@@ -1117,6 +1170,14 @@ func (z *Value) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ImportMark")
 			return
 		}
+	}
+	if z.NoncurrentBound == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt64(o, z.NoncurrentBound.Below)
+		o = msgp.AppendInt64(o, z.NoncurrentBound.Since)
 	}
 	return
 }
@@ -1435,6 +1496,51 @@ func (z *Value) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.NoncurrentBound = nil
+		} else {
+			if z.NoncurrentBound == nil {
+				z.NoncurrentBound = new(NoncurrentBound)
+			}
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NoncurrentBound")
+				return
+			}
+			for zb0013 > 0 {
+				z.NoncurrentBound.Below, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "NoncurrentBound", "Below")
+					return
+				}
+				if zb0013--; zb0013 == 0 {
+					break
+				}
+				z.NoncurrentBound.Since, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "NoncurrentBound", "Since")
+					return
+				}
+				if zb0013--; zb0013 == 0 {
+					break
+				}
+				for ; zb0013 > 0; zb0013-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1477,6 +1583,11 @@ func (z *Value) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.ImportMark.Msgsize()
+	}
+	if z.NoncurrentBound == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Int64Size + msgp.Int64Size
 	}
 	return
 }

@@ -175,7 +175,7 @@ func (v *Value) HasOnlyObsoleteMark(bucket *catalog.Bucket) bool {
 
 // CheckImport returns the refusal of version, which v does not hold. undoesExpiry is ImportCondition.UndoesExpiry.
 func (v *Value) CheckImport(version *Descriptor, undoesExpiry bool) error {
-	mark, modifiedAt, digest := cmp.Or(v.ImportMark, &ImportMark{}), version.Attributes.Source.ModifiedAt, version.ComputeSourceDigest()
+	mark, modifiedAt, digest := cmp.Or(v.ImportMark, &ImportMark{}), version.Attributes.Source.ModifiedAt, v.FindMarkDigest(version)
 	removedThrough := mark.RemovedThrough
 	if version.Attributes.Source.IsReplica && !version.IsDeleteMarker {
 		// The issuer reads the version at the other site after it has read the key, so no removal from there has preceded the key's Sequence.

@@ -33,6 +33,21 @@ func (mark *ImportMark) findRemoved(digest uint64) *removedSource {
 	return nil
 }
 
+// FindMarkDigest returns the digest under which the mark of v would list version. The ID of an absent null version reveals
+// no digest, so the entry of its mirrored expiry has another. A linked bucket gets no new null version.
+func (v *Value) FindMarkDigest(version *Descriptor) uint64 {
+	digest := version.ComputeSourceDigest()
+	if !version.IsNull || v.ImportMark == nil || v.ImportMark.hasRemoved(digest) {
+		return digest
+	}
+	for _, removed := range v.ImportMark.Removed {
+		if removed.IsNull && removed.Cause == removedByOtherSiteExpiry {
+			return removed.Digest
+		}
+	}
+	return digest
+}
+
 // hasDeleted is hasRemoved without the expiries of either site, which are valid only in the history in which they were due.
 func (mark *ImportMark) hasDeleted(digest uint64) bool {
 	return slices.ContainsFunc(mark.Removed, func(removed removedSource) bool {

@@ -72,7 +72,12 @@ func (t *transaction) setLinkMode(bucket *catalog.Bucket, mode controlapi.LinkMo
 			mode.PreviousRun)
 	}
 	updated, link := *bucket.Import, *bucket.Import.Link
-	link.IsPrimary = mode.IsPrimary
+	if link.IsPrimary != mode.IsPrimary {
+		link.IsPrimary, link.TrippedAt = mode.IsPrimary, 0
+		if mode.IsPrimary && !updated.IsPaused && t.current.ClusterVersion.Permits(rpc.GateSiteHistories) {
+			link.TrippedAt = t.current.FindTripTime(bucket)
+		}
+	}
 	updated.Run, updated.IsPaused, updated.IsDryRun, updated.Link = t.current.Revision+1, mode.IsPaused, mode.IsDryRun, &link
 	return bucket.WithImport(&updated), nil
 }
