@@ -132,8 +132,14 @@ func TestFailbackCommand(t *testing.T) {
 	a, b := startUnlinkedSites(t)
 	a.linkAfterRefusal()
 
-	t.Log("a dry run leaves an adoption running")
+	t.Log("after a failover, either site can repeat the link, which keeps the roles")
 	b.requireCommand("failover", "--yes")
+	for _, site := range []*linkedSite{a, b} {
+		site.requireCommand("link", site.listLinkFlags()...)
+		site.requireRoles(admin.RolePrimary, admin.RolePrimary)
+	}
+
+	t.Log("a dry run leaves an adoption running")
 	unreplicated := a.putVersion("unreplicated", s3.PutObjectInput{})
 	a.setMode(controlapi.LinkMode{IsPaused: true})
 	b.setMode(controlapi.LinkMode{IsPrimary: true})

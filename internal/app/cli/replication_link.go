@@ -85,16 +85,18 @@ func (s *linkedSite) inspectBucket(ctx context.Context, client *admin.Client, na
 // selectLinkID returns a new ID unless the sites are linked to each other.
 func (f *linkFlags) selectLinkID() (string, error) {
 	primary, replica := f.primary.Bucket.Import.FindLink(), f.replica.Bucket.Import.FindLink()
+	areLinked := primary != nil && replica != nil && primary.ID == replica.ID
 	switch {
 	case formatIdentity(f.primary.Site) == formatIdentity(f.replica.Site):
 		return "", errors.New("a bucket cannot be its own replica")
 	case f.primary.properties.IsUnversioned || f.primary.properties.IsSuspended || f.replica.properties.IsSuspended:
 		return "", errors.New("replication needs enabled versioning")
-	case primary != nil && !primary.IsPrimary || replica != nil && replica.IsPrimary:
+	// After a failover both sites are primaries, and the failback may need another key or endpoint.
+	case primary != nil && !primary.IsPrimary || replica != nil && replica.IsPrimary && !areLinked:
 		return "", errors.New("only one site is writable: run this command at the primary, or run `ringstore replication failback` first")
 	case f.primary.Bucket.Import.IsOpen() && primary == nil:
 		return "", errors.New("the bucket has an open import: finish it first")
-	case primary != nil && replica != nil && primary.ID == replica.ID:
+	case areLinked:
 		return primary.ID, nil
 	case !f.replica.isEmpty:
 		return "", fmt.Errorf("the replica bucket=%q is not empty", f.replica.Bucket.Name)
@@ -143,10 +145,11 @@ func (f *linkFlags) linkSites(in *invocation) error {
 		return err
 	}
 	parity := cmp.Or(f.primary.Bucket.Import.FindLink(), &catalog.Link{}).TimestampParity
-	change := f.makeChange(&f.primary, catalog.Link{ID: id, TimestampParity: 1 - parity})
+	isPeerPrimary := f.replica.Role() == admin.RolePrimary
+	change := f.makeChange(&f.primary, catalog.Link{ID: id, TimestampParity: 1 - parity, IsPrimary: isPeerPrimary})
 	change.Start.Link.BeganAsReplica = f.replica.Map.ClusterVersion.Permits(rpc.GateSiteHistories)
 	// A site in the middle of a failback may have changes of its own, and stays fenced.
-	startsBackfill := f.replica.isEmpty || f.replica.Role() == admin.RoleReplica
+	startsBackfill := f.replica.isEmpty && !isPeerPrimary || f.replica.Role() == admin.RoleReplica
 	change.Start.IsPaused = f.replica.Role() != admin.RoleReplica
 	wasLinked := f.replica.Role() != ""
 	if err := f.replica.ApplyChange(ctx, change); err != nil {

@@ -94,6 +94,26 @@ func (d *keyDeletions) checkDeletion(deletion Deletion) error {
 	return d.key.CheckDeletionOrder(object.SiteDeletion(deletion), d.history)
 }
 
+// checkMissedWrite defers all deletions, and the key with keyIndex in its message, if object.KeyImport.CheckMissedWrite fails.
+func (d *keyDeletions) checkMissedWrite(keyIndex int) {
+	if d.expiredWrite == 0 || d.bucket.Import.IsReplica() {
+		return
+	}
+	var deletions []object.SiteDeletion
+	for _, deletion := range d.pending {
+		deletions = append(deletions, object.SiteDeletion(deletion))
+	}
+	var id object.VersionID
+	err := d.retryStep(func() (err error) {
+		id, err = d.key.CheckMissedWrite(d.expiredWrite, d.history, deletions)
+		return err
+	})
+	if err != nil {
+		d.reportFailedVersion(keyIndex, id, err)
+		d.deferDeletions(errEarlierMarkerWaits)
+	}
+}
+
 // applyDeletion changes nothing unless budget covers deletion.
 func (d *keyDeletions) applyDeletion(deletion Deletion, budget *deletionBudget) (needsPermit bool, _ error) {
 	if d.key.IgnoresDeletion(object.SiteDeletion(deletion), d.expiredWrite) {

@@ -102,6 +102,7 @@ func (s *Server) handleApplyChanges(_ rpc.Peer, request *changesRequest) (*batch
 			if lacksMarker {
 				remaining[index].deferDeletions(errEarlierMarkerWaits)
 			}
+			remaining[index].checkMissedWrite(index)
 			remaining[index].applyDeletions(&deletionBudget{})
 			return w.checkActive()
 		})

@@ -12,6 +12,7 @@ const (
 	pagesFieldIndex      = 2
 	trashFieldIndex      = 4
 	trashPagesFieldIndex = 5
+	importMarkFieldIndex = 9
 
 	versionBlobFieldIndex = 8
 	attributesFieldIndex  = 11
@@ -30,8 +31,8 @@ func (v *Value) encodeForDigest() []byte {
 	fields[trashFieldIndex] = trimElements(fields[trashFieldIndex], v.Trash, trimDescriptor)
 	fields[pagesFieldIndex] = trimElements(fields[pagesFieldIndex], v.Pages, trimPageRef)
 	fields[trashPagesFieldIndex] = trimElements(fields[trashPagesFieldIndex], v.TrashPages, trimPageRef)
-	// The last field is the ImportMark, which the digest does not cover.
-	return appendArray([]byte{formatVersion}, fields[:len(fields)-1])
+	// The digest covers neither the ImportMark nor a later field.
+	return appendArray([]byte{formatVersion}, fields[:importMarkFieldIndex])
 }
 
 // trimElements applies trim to each tuple of the array encoded, which is the encoding of elements.
