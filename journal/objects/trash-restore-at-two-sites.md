@@ -8,7 +8,7 @@ than the link showed `COMPLETED`. At the replica it revived what clients had del
 **Cause.** The replica stored neither the origin of a marker nor the reason of a removal. The plan assumed that a trashed version cannot return in another way. Only the mark showed that a version was restored.
 
 **Fix.** The replica stores the primary's trash entries, and a restore marks the markers that it removes. The plan skips an entry whose ID is present or has a later entry.
-A restored version names the link in a field that was unused. A mirrored DELETE counts as a client's, except at a primary whose breaker is tripped or whose removals are paused, as in the runbook.
+A restored version names the link in a field that was unused. A mirrored DELETE counts as a client's, except [after a failover during a trip](paused-removals-revived-mirrored-deletes.md), as in the runbook.
 
 **Cost.** Other mirrored deletes need `--undelete`, including the expiries that an earlier release has mirrored.
 

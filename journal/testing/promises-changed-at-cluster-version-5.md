@@ -42,7 +42,7 @@ The table has each documented promise that a fix has weakened or changed. Purely
 | In a failback, the new primary's tags and locks win | Locks merge, so a hold that only one site has released returns. Tags that only the old site has edited win, and those that both may have edited fail the command | A failback [released a hold](../objects/failback-released-hold.md), [reverted tags](../objects/adoption-of-tags.md) and [chose without a finding](../objects/tag-conflicts-in-a-failback.md) |
 | Tags and locks do not change `x-amz-replication-status` | It returns to `PENDING` | [`COMPLETED` ignored a missing lock](../objects/completed-ignored-locks.md) |
 | A failback ends only for a failed version, and otherwise waits | It also fails for any difference, and after a minute without progress | It [revived versions](../objects/dropped-mirrored-deletes.md), or [could leave both sites read-only](../objects/failback-unbounded-wait.md) |
-| `failover` and `trash restore` return mirrored deletes | Without a tripped breaker or paused removals, those of clients need `--undelete` | [A restore revived what clients had deleted](../objects/trash-restore-at-two-sites.md) |
+| `failover` and `trash restore` return mirrored deletes | Unless the failover answers a tripped breaker, those of clients need `--undelete` | [A restore revived what clients had deleted](../objects/trash-restore-at-two-sites.md), also [during a pause](../objects/paused-removals-revived-mirrored-deletes.md) |
 | After a restore, `removals resume` continues the catalog's orders, and its cluster version stays | An unconfirmed restore suspends or cancels them, and activates the highest version | [An old backup revived and destroyed objects](../controller/restored-orders.md) |
 | A recovery does not wait for a device that never started | After a forced restore every device counts as started | [The backup can predate its first start](../controller/restore-forgot-first-start.md) |
 | `Layout` says which zones and sites the lists survive | It claims only two nodes until the recent objects are confirmed, and below cluster version 5 | [Recent objects were unreadable without a site](../operations/site-verdict-of-recent-objects.md) |
@@ -70,6 +70,10 @@ The table has each documented promise that a fix has weakened or changed. Purely
 | A restore of the trash is not replicated, and no backfill returns a removed version | A backfill fetches an expired version that the primary has restored | [The replica served an older one](../objects/restored-version-never-replicated.md) |
 | A removed delete marker goes at the replica too | It stays until the version below it has arrived | [The replica served an overwritten version](../objects/removed-marker-exposed-overwritten-version.md) |
 | A failed controller can be removed at once | After 3 s without an answer | [One missed probe counted as a failure](../controller/one-missed-probe-counted-as-a-failure.md) |
+| A noncurrent version expires `NoncurrentDays` after its successor | After a switch of sites, up to that much later | [An undelete can arrive with the overwrite](../objects/undelete-that-arrived-with-overwrite.md) |
+| A failback adopts or declines every change of the old site | It fails for a version that an expired write has replaced | [That version became current](../objects/failback-after-expired-overwrite.md) |
+| A repeated import or backfill reads only the metadata of a stored version | Also its copies, and it fails if their bytes are lost | A run succeeded although the only intact copy was at the source |
+| A stopping gateway answers the requests that it has read | It ends ffmpeg's persistent connection without a response, so ffmpeg can add a version | ffmpeg lost a segment, and [reads no response](../../docs/http.md#ffmpeg) |
 
 The docs of the fourth release also promised more than its code did. These promises are weaker, and the behavior is unchanged or better.
 
