@@ -688,7 +688,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [`mc mv` took a failed long copy for a success](s3/mc-took-copy-error-for-success.md)
 - [Behind the example nginx, ffmpeg lost a segment after every 1,000 requests](s3/nginx-ended-connection-of-ffmpeg.md)
 - [Open: an unused cold ring stays](s3/open-details-of-uploads-and-logs.md)
-- [Open: a stopping gateway discards the backlog of a fast ffmpeg](s3/open-stop-discards-ffmpeg-backlog.md)
+- [Open: a stopping gateway discards the backlog of a fast ffmpeg](s3/stop-discarded-ffmpeg-backlog.md)
 - [Serving ordinary clients](s3/ordinary-clients.md)
 - [GetObjectAttributes and partNumber numbered parts differently](s3/part-number-gaps.md)
 - [Partly open: the checksum of an empty body in a URL was not verified](s3/presigned-empty-checksum.md)

@@ -18,7 +18,7 @@ The model tester's reproduction misses no segment through that port. HAProxy fir
 
 **HTTPS.** Without `-http_persistent 1`, 3 to 32 of 120 segments were missing if HAProxy ended TLS 1.3, with the earlier example too, and also with `no-tls-tickets`.
 None was missing with TLS 1.2, or with a gateway that ended TLS itself. The likely cause is a session ticket that arrives after the handshake and is unread when ffmpeg closes.
-The example now limits the version. That has no Go test, because it is a comment there.
+The example now limits the version. `TestUploadOverHTTPSOfHAProxyOutlastsItsClient` follows that comment, and fails without the limit.
 
 **Limit.** A proxy that relays responses still loses those uploads, and no gateway can prevent it: they are discarded on the client's host. A gateway of an earlier release refuses the header.
 

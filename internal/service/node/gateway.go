@@ -30,6 +30,9 @@ import (
 // firstRequestDelay is the time in which the last connections of a stopping gateway can begin their request.
 const firstRequestDelay = 500 * time.Millisecond
 
+// backlogTimeout follows shutdown_timeout, and bounds the time to store the uploads that ffmpeg has sent and cannot repeat.
+const backlogTimeout = 10 * time.Minute
+
 // clients is the client side of a node or gateway.
 type clients struct {
 	*client.Stack
@@ -140,5 +143,7 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 	if err := server.Shutdown(shutdownContext); !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
-	return server.Close()
+	backlogContext, cancelBacklogs := context.WithTimeout(context.WithoutCancel(ctx), backlogTimeout)
+	defer cancelBacklogs()
+	return server.FinishBacklogs(backlogContext)
 }

@@ -71,8 +71,8 @@ func (c *call) answer() {
 	}
 }
 
-func (c *call) run() error {
-	defer c.request.releaseUnawaitedKey()
+func (c *call) run() (err error) {
+	defer func() { c.request.releaseUnawaitedKey(err) }()
 	if err := cmp.Or(c.request.applyForwardedHeaders(c.handler.trustedProxies), c.request.parseTarget(c.handler.domains)); err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (c *call) run() error {
 			return errSlowDown
 		}
 	}
-	err := c.target.authorizer.repeatComparison(c.handleOperation())
+	err = c.target.authorizer.repeatComparison(c.handleOperation())
 	c.permit.ReleaseSlots(object.GetCode(err) == object.CodeNoSuchKey)
 	return c.requester.explainImplicitCondition(c.target.confirmRefusal(err))
 }

@@ -33,6 +33,9 @@ func TestDelayedRequests(t *testing.T) {
 		"pipelined-ffmpeg-uploads": testPipelinedFFmpegUploads, "reordered-ffmpeg-uploads": testReorderedFFmpegUploads,
 		"persistent-ffmpeg-deletes": testPersistentFFmpegDeletes,
 		"persistent-ffmpeg-backlog": testPersistentFFmpegBacklog,
+		"received-ffmpeg-backlog":   testReceivedFFmpegBacklog,
+		"reconnected-ffmpeg":        testReconnectedFFmpegDeletes,
+		"refused-ffmpeg-successor":  testRefusedFFmpegSuccessor,
 		"lagging-ffmpeg-delete":     testLaggingFFmpegDelete,
 	} {
 		t.Run(name, func(t *testing.T) {

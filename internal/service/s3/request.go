@@ -25,7 +25,7 @@ type request struct {
 	bucketName, key string
 	signature       sigv4.Signature
 	operation       *operation
-	// unawaitedKey is set while the request holds its commitMutex.
+	// unawaitedKey is set while the request holds its lock.
 	unawaitedKey *unawaitedKey
 	// predecessor is nil unless the gateway has ordered the request after that unawaited write, which may have been received later.
 	predecessor *http1.Arrival

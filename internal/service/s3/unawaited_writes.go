@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"slices"
 	"sync"
 
 	"ringstore/internal/cluster/catalog"
@@ -9,7 +10,8 @@ import (
 )
 
 // ffmpeg sends the next upload of a playlist without waiting for the previous response, so the two can arrive less than a millisecond
-// apart. Only their gateway can order them. It commits one such write of a key at a time, and refuses one whose successor is ready.
+// apart. Only their gateway can order them. It commits one such write of a key at a time, the latest first, and refuses one whose
+// successor may have taken effect.
 
 // maxUnawaitedKeyCount bounds the keys whose latest unawaited write a gateway remembers.
 const maxUnawaitedKeyCount = 16384
@@ -18,23 +20,33 @@ var errSuperseded = newError(object.CodeSlowDown, "A later request has supersede
 
 // unawaitedKey orders the writes of one key whose client awaits no response.
 type unawaitedKey struct {
-	// commitMutex is held from the first commit attempt of a request until its end.
-	commitMutex sync.Mutex
-
 	mutex sync.Mutex
-	// latest is among the requests that have reached their commit.
+	// isLocked is set from the first commit attempt of a request until its end. That request owns history.
+	isLocked bool
+	waiters  []unawaitedWaiter
+	history  unawaitedHistory
+	// previousHistory is restored if that request has no effect.
+	previousHistory unawaitedHistory
+}
+
+type unawaitedWaiter struct {
+	arrival http1.Arrival
+	granted chan struct{}
+}
+
+// unawaitedHistory covers the requests that were superseded, or may have taken effect.
+type unawaitedHistory struct {
 	latest http1.Arrival
 	// latestUpload and latestDeletion are the last of their kind to have reached their commit.
 	latestUpload, latestDeletion http1.Arrival
 	// isUploadRepeated means that the connection of latestUpload had uploaded the key before.
 	isUploadRepeated bool
-	// committed is the last request to have started its commit. commitMutex guards it.
+	uploadCount      uint64
+	// committed is the last request to have started its commit.
 	committed http1.Arrival
 }
 
-func (k *unawaitedKey) recordArrival(arrival http1.Arrival, isDeletion bool) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
+func (k *unawaitedHistory) recordArrival(arrival http1.Arrival, isDeletion bool) {
 	if !arrival.Precedes(k.latest) {
 		k.latest = arrival
 	}
@@ -42,16 +54,21 @@ func (k *unawaitedKey) recordArrival(arrival http1.Arrival, isDeletion bool) {
 		k.latestDeletion = arrival
 	} else {
 		k.latestUpload, k.isUploadRepeated = arrival, arrival.SharesConnection(k.latestUpload)
+		k.uploadCount++
 	}
 }
 
+// isQueuedBefore reports whether deletion is meant for upload, which has waited in the backlog of its connection.
+// After a reconnection, that connection can be the newer one. It then counts only if no other upload explains deletion.
+func (k *unawaitedHistory) isQueuedBefore(upload, deletion http1.Arrival) bool {
+	return upload.WasQueuedDuring(deletion) && (upload.HasOlderConnection(deletion) || k.uploadCount == 1)
+}
+
 // isSuperseded reports whether a later request has reached its commit.
-func (k *unawaitedKey) isSuperseded(arrival http1.Arrival) bool {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
+func (k *unawaitedHistory) isSuperseded(arrival http1.Arrival) bool {
 	// With `-http_persistent 1`, ffmpeg deletes a segment on another connection, which can overtake the upload.
 	// It deletes only what it has uploaded, so the DELETE follows the first upload, whatever their times of receipt are.
-	if !k.isUploadRepeated && k.latestUpload.WasQueuedDuring(k.latestDeletion) {
+	if !k.isUploadRepeated && k.isQueuedBefore(k.latestUpload, k.latestDeletion) {
 		switch arrival {
 		case k.latestUpload:
 			return true
@@ -62,34 +79,75 @@ func (k *unawaitedKey) isSuperseded(arrival http1.Arrival) bool {
 	return arrival.Precedes(k.latest)
 }
 
-// acquireUnawaitedKey precedes each commit attempt. The wait lasts for at most one other commit.
+func (k *unawaitedKey) lockHistory(arrival http1.Arrival) {
+	k.mutex.Lock()
+	if !k.isLocked {
+		k.isLocked = true
+		k.mutex.Unlock()
+		return
+	}
+	granted := make(chan struct{})
+	k.waiters = append(k.waiters, unawaitedWaiter{arrival, granted})
+	k.mutex.Unlock()
+	<-granted
+}
+
+// unlockHistory prefers a waiter that is superseded, and then the latest, whose commit supersedes the others.
+func (k *unawaitedKey) unlockHistory() {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.isLocked = len(k.waiters) > 0
+	if !k.isLocked {
+		return
+	}
+	nextIndex := 0
+	for index, waiter := range k.waiters {
+		if waiter.arrival.Precedes(k.history.latest) {
+			nextIndex = index
+			break
+		}
+		if k.waiters[nextIndex].arrival.Precedes(waiter.arrival) {
+			nextIndex = index
+		}
+	}
+	close(k.waiters[nextIndex].granted)
+	k.waiters = slices.Delete(k.waiters, nextIndex, nextIndex+1)
+}
+
+// acquireUnawaitedKey precedes each commit attempt.
 func (a *authorizer) acquireUnawaitedKey() error {
 	request := a.requester.request
 	if !request.exchange.IsResponseOptional || request.operation.subresource != "" || request.key == "" || request.unawaitedKey != nil {
 		return nil
 	}
 	key := a.requester.handler.unawaitedKeys.FindOrAdd(catalog.MakeObjectKey(a.bucket.ID, a.key), new(unawaitedKey), 1)
-	arrival := request.exchange.DescribeArrival()
-	key.recordArrival(arrival, request.Method == "DELETE")
-	if key.isSuperseded(arrival) {
+	arrival, history, isDeletion := request.exchange.DescribeArrival(), &key.history, request.Method == "DELETE"
+	key.lockHistory(arrival)
+	key.previousHistory = *history
+	history.recordArrival(arrival, isDeletion)
+	if history.isSuperseded(arrival) {
+		key.unlockHistory()
 		return errSuperseded
 	}
-	key.commitMutex.Lock()
 	request.unawaitedKey = key
-	if key.isSuperseded(arrival) {
-		request.releaseUnawaitedKey()
-		return errSuperseded
-	}
-	if previous := key.committed; previous.Precedes(arrival) || request.Method == "DELETE" && previous.WasQueuedDuring(arrival) {
+	if previous := history.committed; previous.Precedes(arrival) || isDeletion && history.isQueuedBefore(previous, arrival) {
 		request.predecessor = &previous
 	}
-	key.committed = arrival
+	history.committed = arrival
 	return nil
 }
 
-func (r *request) releaseUnawaitedKey() {
-	if r.unawaitedKey != nil {
-		r.unawaitedKey.commitMutex.Unlock()
-		r.unawaitedKey = nil
+// releaseUnawaitedKey ends a request whose result is err. A refused one supersedes no other.
+func (r *request) releaseUnawaitedKey(err error) {
+	key := r.unawaitedKey
+	if key == nil {
+		return
 	}
+	if err != nil {
+		if code := convertError(err).Code; code == object.CodeSlowDown || getStatus(code) < 500 {
+			key.history = key.previousHistory
+		}
+	}
+	r.unawaitedKey = nil
+	key.unlockHistory()
 }

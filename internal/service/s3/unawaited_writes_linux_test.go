@@ -34,8 +34,8 @@ func (f *fixture) waitUntilStored(key string) {
 	testutil.WaitUntil(f.T, time.Minute, key+" is stored", func() bool { return f.send("HEAD", "/"+key, "").status == 200 })
 }
 
-// startDelayingGateway also returns a function that opens a connection whose firstRequest has started, and waits for resumeRequests.
-func (f *fixture) startDelayingGateway() (gateway *fixture, dialDelayed func(firstRequest string) (sendRequests func(...string), resumeRequests func())) {
+// startDelayingGateway also returns a function that opens a connection whose first request has started, and waits for resumeRequests.
+func (f *fixture) startDelayingGateway() (gateway *fixture, dialDelayed func(...string) (sendRequests func(...string), resumeRequests func())) {
 	f.putPolicy(formatObjectStatement("Allow", "*", ""))
 	var nextDelay atomic.Pointer[chan struct{}]
 	delayed, started := *f, make(chan struct{})
@@ -46,10 +46,10 @@ func (f *fixture) startDelayingGateway() (gateway *fixture, dialDelayed func(fir
 		}
 	}}
 	delayed.startServer(ServerOptions{MaxRequestAge: time.Hour})
-	return &delayed, func(firstRequest string) (func(...string), func()) {
+	return &delayed, func(firstRequests ...string) (func(...string), func()) {
 		resumed, sendRequests := make(chan struct{}), delayed.dialPersistentFFmpeg()
 		nextDelay.Store(&resumed)
-		sendRequests(firstRequest)
+		sendRequests(firstRequests...)
 		<-started
 		return sendRequests, sync.OnceFunc(func() { close(resumed) })
 	}
@@ -75,6 +75,56 @@ func testPersistentFFmpegDeletes(f *fixture) {
 	time.Sleep(2 * clientTimeout)
 	sendUploads("PUT later")
 	f.waitUntilStored("later")
+}
+
+// testReconnectedFFmpegDeletes opens the connection of the deletions first, as ffmpeg does when it leaves a stopping gateway.
+func testReconnectedFFmpegDeletes(f *fixture) {
+	delayed, dialDelayed := f.startDelayingGateway()
+	delayed.dialPersistentFFmpeg()("PUT earlier-job")
+	f.waitUntilStored("earlier-job")
+	sendDeletions := delayed.dialPersistentFFmpeg()
+	sendDeletions("DELETE before-connection", "PUT end-of-earlier-deletions")
+	f.waitUntilStored("end-of-earlier-deletions")
+	time.Sleep(4 * http1.ArrivalResolution)
+	sendUploads, resumeUploads := dialDelayed("PUT first")
+	defer resumeUploads()
+	sendDeletions("DELETE second", "DELETE earlier-job", "PUT end-of-deletions")
+	f.waitUntilStored("end-of-deletions")
+	sendUploads("PUT second", "PUT earlier-job", "PUT before-connection", "PUT end-of-backlog")
+	resumeUploads()
+	f.waitUntilStored("end-of-backlog")
+	f.send("GET", "/second", "").expect("404 NoSuchKey")
+	f.send("GET", "/earlier-job", "").expect("200", "video")
+	f.send("GET", "/before-connection", "").expect("200", "video")
+}
+
+// testRefusedFFmpegSuccessor delays an upload until the next one of its key has failed its condition.
+func testRefusedFFmpegSuccessor(f *fixture) {
+	// The PUT of another client would overtake a write of ffmpeg that arrives directly after it.
+	time.Sleep(clientTimeout)
+	delayed, dialDelayed := f.startDelayingGateway()
+	_, resumeUploads := dialDelayed("PUT key", "PUT end-of-backlog")
+	defer resumeUploads()
+	time.Sleep(4 * http1.ArrivalResolution)
+	delayed.send("PUT", "/key", "refused", "user-agent: Lavf/62.3.100", "if-none-match: *").expect("412 PreconditionFailed")
+	resumeUploads()
+	f.waitUntilStored("end-of-backlog")
+	f.send("GET", "/key", "").expect("200", "video")
+}
+
+// testReceivedFFmpegBacklog lets another client replace a key whose upload waits at the gateway, while later ones still arrive.
+func testReceivedFFmpegBacklog(f *fixture) {
+	delayed, dialDelayed := f.startDelayingGateway()
+	// A connection that precedes Serve has no timestamps of packets.
+	delayed.send("HEAD", "/key", "").expect("200")
+	sendUploads, resumeUploads := dialDelayed("PUT first", "PUT second")
+	defer resumeUploads()
+	f.send("PUT", "/second", "edited").expect("200")
+	time.Sleep(4 * http1.ArrivalResolution)
+	sendUploads("PUT end-of-backlog")
+	resumeUploads()
+	f.waitUntilStored("end-of-backlog")
+	f.send("GET", "/second", "").expect("200", "edited")
 }
 
 // testPersistentFFmpegBacklog lets another client replace a key whose last upload is still in the backlog of a connection.
@@ -130,7 +180,7 @@ func TestPipelinedUploadDoesNotSupersedeItsDelete(t *testing.T) {
 	time.Sleep(4 * http1.ArrivalResolution)
 	sendUploads("PUT second")
 	close(resumed)
-	var key unawaitedKey
+	var key unawaitedHistory
 	key.recordArrival(<-arrivals, false)
 	key.recordArrival(deletion, true)
 	checkEqual(f, "the DELETE is superseded", key.isSuperseded(deletion), false)

@@ -80,6 +80,11 @@ func (e *Exchange) recordStart() {
 	e.headReceivedAt, e.headTimestamp = now.Add(-waitDuration), c.socket.timestamp
 	c.socket.clock.arrivedAt = sched.Earliest(c.socket.clock.arrivedAt, e.headReceivedAt)
 	age := c.progress.computeRequestAge(waitDuration, now, e.latestPausedDuration)
+	if c.withheld.isPipelining {
+		// This client awaits no response, so it has not abandoned a request that has waited behind its earlier ones.
+		c.progress.recordInputAge(waitDuration, e.latestPausedDuration)
+		age = min(age, e.latestPausedDuration-c.progress.pausedBeforeInput)
+	}
 	e.initialPausedDuration = e.latestPausedDuration - age - c.measureSuspensions()
 }
 

@@ -51,6 +51,9 @@ func (e *Exchange) Read(destination []byte) (byteCount int, err error) {
 			e.readErr = err
 		}
 	}
+	if e.ReceivedBytes == 0 {
+		e.connection.isPersistent.Store(e.mayWithholdResponse())
+	}
 	startedAt := time.Now()
 	switch {
 	case e.readErr != nil:

@@ -1,12 +1,9 @@
 package http1
 
 import (
-	"context"
 	"errors"
 	"io"
 	"os"
-	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,31 +60,4 @@ func TestDrainingServerKeepsConnectionWithBacklog(t *testing.T) {
 	if _, err := client.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("error=%v, expected an open connection without input", err)
 	}
-}
-
-func TestEndOfShutdownServesUploadsThatTheClientHasSent(t *testing.T) {
-	const uploadCount = 4
-	var servedCount atomic.Int32
-	started, resumed := make(chan struct{}), make(chan struct{})
-	server := &Server{Handle: func(e *Exchange) {
-		if servedCount.Add(1) == 1 {
-			close(started)
-			<-resumed
-		}
-		handleOptionalUpload(e)
-	}}
-	client := startServer(t, server)()
-	testutil.MustSucceed(io.WriteString(client, strings.Repeat(formatPersistentUpload(8<<10), uploadCount)))
-	select {
-	case <-started:
-	case <-time.After(testTimeout):
-		t.Fatal("the first upload has not started")
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	// A gateway calls Close if a connection outlasts its shutdown.
-	testutil.RequireNoError(t, server.Close())
-	close(resumed)
-	testutil.RequireNoError(t, server.Shutdown(ctx))
-	testutil.ExpectFailure(t, "the end of a shutdown discards the uploads that wait in the socket buffers", servedCount.Load() < uploadCount)
 }

@@ -45,5 +45,16 @@ func (e *Exchange) MeasureReceipts() (sinceHead, sinceLastByte time.Duration) {
 	if e.mayWithholdResponse() {
 		sinceHead = 0
 	}
-	return sinceHead, max(sinceLastByte, time.Microsecond)
+	return sinceHead, max(sinceLastByte, e.measureShutdownAge(), time.Microsecond)
+}
+
+// estimateReceiptTime returns when the kernel received the last byte that has been read, or a later time. A step of the wall clock
+// cannot date a request before the previous one of its connection, which would then overtake it.
+func (e *Exchange) estimateReceiptTime() time.Time {
+	c := e.connection
+	receivedAt := c.socket.readReceiptTime()
+	if _, age := e.MeasureReceipts(); age > 0 {
+		receivedAt = time.Now().Add(-age)
+	}
+	return receivedAt.Add(max(c.previousReceivedAt.Sub(receivedAt), 0))
 }

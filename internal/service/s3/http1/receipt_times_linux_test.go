@@ -35,3 +35,16 @@ func TestReceiptsExcludeNoDelayOfTheServer(t *testing.T) {
 		return !measured.latest.Before(startedAt) && !measured.earliest.After(sentAt)
 	})
 }
+
+func TestStepOfWallClockDatesNoUploadBeforeThePreviousOne(t *testing.T) {
+	server, startedAt := newBacklogServer(t), time.Now()
+	testutil.MustSucceed(io.WriteString(startServer(t, server.Server)(), formatPersistentUpload(1)+formatPersistentUpload(2)))
+	server.receiveRequest(1)
+	e := server.receiveRequest(2)
+	// The clock has advanced by an hour since the kernel stamped the packet.
+	e.headTimestamp = time.Now().Add(-time.Hour).UnixNano()
+	e.connection.socket.timestamp = e.headTimestamp
+	if _, age := e.MeasureAge(); age > time.Since(startedAt)+time.Minute {
+		t.Errorf("age=%v exceeds that of the connection", age)
+	}
+}

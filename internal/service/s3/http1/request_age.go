@@ -1,6 +1,10 @@
 package http1
 
-import "time"
+import (
+	"time"
+
+	"ringstore/internal/base/sched"
+)
 
 const (
 	// minSampledWait is the wait for input from which the kernel is asked when that input arrived.
@@ -77,6 +81,11 @@ func (e *Exchange) MeasureAge() (sinceFirstByte, sinceLastByte time.Duration) {
 		// This client repeats no refused request, so only a certain delay counts.
 		completedAt = completedAt.Add(max(c.socket.readReceiptTime().Sub(completedAt), 0))
 	}
+	if c.withheld.isPipelining && e.mayWithholdResponse() {
+		// The latest receipt of the socket is that of a later request.
+		completedAt = sched.Earliest(completedAt, e.estimateReceiptTime())
+	}
 	now := time.Now().Add(c.measureSuspensions())
-	return max(now.Sub(e.headReceivedAt), now.Sub(completedAt)), now.Sub(completedAt)
+	sinceLastByte = max(now.Sub(completedAt), e.measureShutdownAge())
+	return max(now.Sub(e.headReceivedAt), sinceLastByte), sinceLastByte
 }

@@ -15,6 +15,7 @@ type Arrival struct {
 	receivedAt time.Time
 	// connectionNumber ascends in the order in which the connections were established.
 	connectionNumber uint64
+	connectedAt      time.Time
 	isFirstRequest   bool
 	// isPersistent means `ffmpeg -http_persistent 1`. mayBePipelined is false if its client is seen to wait for responses.
 	isPersistent, mayBePipelined bool
@@ -28,12 +29,9 @@ func (e *Exchange) DescribeArrival() Arrival {
 	arrival := Arrival{
 		startedAt: e.headReceivedAt, completedAt: c.socket.readReceiptTime(), connectionNumber: c.number, isFirstRequest: !c.isReused,
 		isPersistent: e.mayWithholdResponse(), mayBePipelined: c.withheld.isPipelining || !c.isReused,
-		arrivedAt: c.socket.clock.arrivedAt, resumedAt: c.socket.clock.resumedAt,
+		arrivedAt: c.socket.clock.arrivedAt, resumedAt: c.socket.clock.resumedAt, connectedAt: c.connectedAt,
 	}
-	arrival.receivedAt = arrival.completedAt
-	if _, age := e.MeasureReceipts(); age > 0 {
-		arrival.receivedAt = time.Now().Add(-age)
-	}
+	arrival.receivedAt = e.estimateReceiptTime()
 	return arrival
 }
 
@@ -45,11 +43,16 @@ func (a Arrival) SharesConnection(other Arrival) bool {
 	return a.connectionNumber == other.connectionNumber
 }
 
-// WasQueuedDuring reports whether a can have been in the backlog of its persistent connection when other arrived on a newer one.
+// WasQueuedDuring reports whether a can have been in the backlog of its persistent connection when other arrived on another one.
 // That backlog extends into the client's send buffer, so no time of receipt orders the two.
 func (a Arrival) WasQueuedDuring(other Arrival) bool {
-	return a.isPersistent && a.mayBePipelined && other.isPersistent && a.connectionNumber < other.connectionNumber &&
-		a.resumedAt.Sub(other.startedAt) <= pipelineTimeout
+	wasOpen := a.HasOlderConnection(other) || !a.SharesConnection(other) && a.connectedAt.Sub(other.startedAt) <= ArrivalResolution
+	return a.isPersistent && a.mayBePipelined && other.isPersistent && wasOpen && a.resumedAt.Sub(other.startedAt) <= pipelineTimeout
+}
+
+// HasOlderConnection reports whether the connection of a was established before that of other.
+func (a Arrival) HasOlderConnection(other Arrival) bool {
+	return a.connectionNumber < other.connectionNumber
 }
 
 // Precedes reports whether the client had sent a when other began. The zero Arrival follows no other.

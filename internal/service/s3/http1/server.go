@@ -48,6 +48,11 @@ type Server struct {
 	pauses     pauseDetector
 	isDraining atomic.Bool
 	isRefusing atomic.Bool
+	// shutdownStartedAt is nil before Shutdown.
+	shutdownStartedAt atomic.Pointer[time.Time]
+	readAheadBytes    atomic.Int64
+	// finalInputTimeout defaults to defaultFinalInputTimeout.
+	finalInputTimeout time.Duration
 	// isClosing is set under mutex.
 	isClosing   atomic.Bool
 	mutex       sync.Mutex
@@ -114,7 +119,13 @@ func (s *Server) DisableKeepAlives() { s.isDraining.Store(true) }
 
 // Shutdown stops accepting connections and waits for the requests in progress until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
-	for s.stopConnections((*connection).interruptIfIdle) > 0 {
+	s.shutdownStartedAt.CompareAndSwap(nil, new(time.Now()))
+	return s.waitForConnections(ctx, (*connection).interruptIfIdle)
+}
+
+// waitForConnections repeats stopConnections until all have ended, or ctx has.
+func (s *Server) waitForConnections(ctx context.Context, stop func(*connection)) error {
+	for s.stopConnections(stop) > 0 {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -155,9 +166,16 @@ type connection struct {
 	remoteAddress string
 	proxiedClient *ProxiedClient
 	number        uint64
+	// connectedAt is an upper bound.
+	connectedAt time.Time
 	// isReused is set after the first request.
 	isReused bool
 	withheld withheldResponses
+	// isPersistent is the mayWithholdResponse of the latest request. shouldEndInput is set by FinishBacklogs.
+	isPersistent, shouldEndInput atomic.Bool
+	hasEndedOutput               bool
+	// previousReceivedAt is the estimateReceiptTime of the last finished request with mayWithholdResponse.
+	previousReceivedAt time.Time
 	// isBusy is set during a request.
 	isBusy   atomic.Bool
 	exchange Exchange
@@ -181,7 +199,7 @@ func (c *connection) interruptIfIdle() {
 
 func (c *connection) run() {
 	s := c.server
-	c.socket.input.isCanceled = c.shouldStopWaiting
+	c.socket.input.isCanceled, c.socket.onRead = c.shouldStopWaiting, c.endInputIfRequested
 	if s.MaxRequestAge > 0 {
 		c.socket.output.onAttempt, c.socket.output.attemptInterval = c.sampleOutput, s.MaxRequestAge/pauseSampleCount
 		c.progress.initialSuspendedDuration = time.Duration(s.pauses.earlierSuspendedDuration.Load())
@@ -198,7 +216,8 @@ func (c *connection) run() {
 		delete(s.connections, c)
 	}()
 	// The connection may have waited in the accept queue.
-	c.socket.clock.restartAt(c.socket.readReceiptTime())
+	c.connectedAt = c.socket.readReceiptTime()
+	c.socket.clock.restartAt(c.connectedAt)
 	if err := c.openReader(); err != nil {
 		s.Logger.Debug("http: connection ended before its first request", "remote_address", c.remoteAddress, "error", err)
 		return
@@ -216,16 +235,15 @@ func (c *connection) run() {
 			return
 		}
 		c.isReused = true
-		c.isBusy.Store(false)
 		c.detectPipelining()
+		c.isBusy.Store(false)
 	}
 }
 
 // waitForRequest sets isBusy once a request has begun. Its first call runs the TLS handshake.
 func (c *connection) waitForRequest(timeout time.Duration) bool {
 	c.initialSuspendedDuration = time.Duration(c.server.pauses.earlierSuspendedDuration.Load())
-	c.socket.limitReads(timeout, false)
-	_, err := c.reader.Peek(1)
+	err := c.peekInput(timeout)
 	if err != nil && c.server.TLSConfig != nil {
 		c.server.Logger.Debug("http: TLS connection ended", "remote_address", c.remoteAddress, "error", err)
 		if record, isNotTLS := errors.AsType[tls.RecordHeaderError](err); isNotTLS && record.Conn != nil {
@@ -235,7 +253,14 @@ func (c *connection) waitForRequest(timeout time.Duration) bool {
 		}
 	}
 	c.isBusy.Store(true)
-	return err == nil
+	return c.waitDuringShutdown(err) == nil
+}
+
+// peekInput waits up to timeout for the next byte of input.
+func (c *connection) peekInput(timeout time.Duration) error {
+	c.socket.limitReads(timeout, false)
+	_, err := c.reader.Peek(1)
+	return err
 }
 
 // serveRequest reports whether the connection can carry another request.
@@ -255,6 +280,10 @@ func (c *connection) serveRequest() bool {
 		e.recordStart()
 	}
 	c.server.Handle(e)
+	c.isPersistent.Store(e.mayWithholdResponse())
+	if e.mayWithholdResponse() {
+		c.previousReceivedAt = e.estimateReceiptTime()
+	}
 	return e.finishResponse() && !e.isLast && e.discardBody()
 }
 

@@ -31,6 +31,10 @@ type socket struct {
 	timestamp int64
 	// unreadInput precedes the input that the kernel holds.
 	unreadInput []byte
+	// hasEndedInput means that no input follows unreadInput.
+	hasEndedInput bool
+	// onRead, if not nil, precedes each Read.
+	onRead func()
 	// batch, if not nil, collects the writes.
 	batch *buffer.Buffer
 	// writtenBytes counts the output, and acceptedBytes is its value after the last Write that succeeded.
@@ -101,11 +105,21 @@ func (s *socket) limitReads(timeout time.Duration, isRenewed bool) {
 }
 
 func (s *socket) Read(destination []byte) (int, error) {
+	if s.onRead != nil {
+		s.onRead()
+	}
 	if len(s.unreadInput) > 0 {
 		byteCount := copy(destination, s.unreadInput)
 		s.unreadInput = s.unreadInput[byteCount:]
 		return byteCount, nil
 	}
+	if s.hasEndedInput {
+		return 0, io.EOF
+	}
+	return s.readFromKernel(destination)
+}
+
+func (s *socket) readFromKernel(destination []byte) (int, error) {
 	byteCount, err := s.input.transferOnce(destination)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		byteCount, err = s.readWithoutWaiting(destination)

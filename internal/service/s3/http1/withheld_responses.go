@@ -12,8 +12,6 @@ const (
 	// pipelineTimeout is the wait for the next request after which a client is assumed to wait for its response.
 	pipelineTimeout  = 250 * time.Millisecond
 	maxWithheldBytes = 16 << 10
-	// backlogTimeout is the wait for a request that the client has already sent.
-	backlogTimeout = 20 * time.Millisecond
 )
 
 var errResponsesDiscarded = errors.New("the responses to earlier requests have been discarded")
@@ -51,14 +49,13 @@ func (c *connection) sendWithheldResponses() error {
 
 // detectPipelining follows a request, and sends its withheld response unless the next request begins first.
 func (c *connection) detectPipelining() {
-	if c.server.isDraining.Load() && c.exchange.mayWithholdResponse() && !c.hasBacklog() {
+	if c.server.isDraining.Load() && !c.server.isClosing.Load() && c.exchange.mayWithholdResponse() && !c.hasBacklog() {
 		c.endOutput()
 	}
 	if len(c.withheld.data) == 0 || c.withheld.isPipelining {
 		return
 	}
-	c.socket.limitReads(pipelineTimeout, false)
-	_, err := c.reader.Peek(1)
+	err := c.peekInput(pipelineTimeout)
 	c.withheld.isPipelining = err == nil
 	if err != nil {
 		_ = c.sendWithheldResponses() // After a failure, the next read fails too.
@@ -68,13 +65,15 @@ func (c *connection) detectPipelining() {
 // endOutput takes the place of `Connection: close`, which ffmpeg does not parse. ffmpeg repeats an upload on a new connection if one
 // read after it finds the end of the input, so no response may precede that end. The uploads that it sends meanwhile are served.
 func (c *connection) endOutput() {
+	c.discardResponses()
+	c.hasEndedOutput = true
+	// The closing alert of TLS is data, after which a client that has exited would discard its send buffer.
+	_ = c.socket.CloseWrite() // After a failure, the next read fails too.
+}
+
+func (c *connection) discardResponses() {
 	c.withheld = withheldResponses{isPipelining: true, hasOverflowed: true}
-	_ = c.stream.(interface{ CloseWrite() error }).CloseWrite() // After a failure, the next read fails too.
 }
 
 // hasBacklog reports whether the next request has begun. A client that reconnected now would overtake it with later uploads.
-func (c *connection) hasBacklog() bool {
-	c.socket.limitReads(backlogTimeout, false)
-	_, err := c.reader.Peek(1)
-	return err == nil
-}
+func (c *connection) hasBacklog() bool { return c.peekInput(pipelineTimeout) == nil }

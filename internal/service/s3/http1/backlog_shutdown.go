@@ -1,0 +1,125 @@
+package http1
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+)
+
+// `ffmpeg -http_persistent 1` counts an upload as stored once its kernel has accepted it, and repeats only the one in progress.
+// So a stopping server serves all input of such a connection, while the client continues at another server or fails:
+//
+//  1. Shutdown begins. No later request of the connection is dated after that time, so it cannot undo a write at another server.
+//  2. After reconnectDelay, a connection of DELETEs is reset. ffmpeg never moves those, and fails at its next one.
+//  3. After twice that, a connection of uploads ends its output. The HLS muxer then reconnects, but the DASH muxer continues.
+//  4. FinishBacklogs resets the connections that remain.
+//
+// Before each of the last three steps, the server reads the backlog into memory, which empties the send buffer of the client.
+
+const (
+	// reconnectDelay exceeds register.MaxReordering and the errors of its clocks.
+	reconnectDelay = time.Second
+	// defaultFinalInputTimeout is the wait for input that the client has sent before it could notice the end of the output.
+	defaultFinalInputTimeout = 2 * time.Second
+	// A client that sends maxReadAheadBytes in one read-ahead is still running. maxTotalReadAheadBytes bounds all those of a Server.
+	maxReadAheadBytes      = 2 * pathBufferSize
+	maxTotalReadAheadBytes = 512 << 20
+	readAheadChunkSize     = 64 << 10
+)
+
+// FinishBacklogs follows a Shutdown that has timed out. It closes all connections, but first serves the requests
+// that clients have sent without waiting for responses. It returns an error if ctx ends before that.
+func (s *Server) FinishBacklogs(ctx context.Context) error {
+	err := s.waitForConnections(ctx, func(c *connection) {
+		if c.isPersistent.Load() {
+			c.shouldEndInput.Store(true)
+		} else {
+			_ = c.socket.Close() // It fails only for a socket that is already closed.
+		}
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("the stop has discarded uploads that ffmpeg had sent: %w", err), s.Close())
+	}
+	return nil
+}
+
+func (s *Server) getFinalInputTimeout() time.Duration {
+	return cmp.Or(s.finalInputTimeout, defaultFinalInputTimeout)
+}
+
+// measureShutdownAge returns the lowest age of e: the time since step 1, or 0.
+func (e *Exchange) measureShutdownAge() time.Duration {
+	if startedAt := e.connection.server.shutdownStartedAt.Load(); startedAt != nil && e.mayWithholdResponse() {
+		return time.Since(*startedAt)
+	}
+	return 0
+}
+
+// waitDuringShutdown follows a wait for a request that has returned waitErr, and replaces that result. It runs steps 2 and 3.
+func (c *connection) waitDuringShutdown(waitErr error) error {
+	startedAt := c.server.shutdownStartedAt.Load()
+	if startedAt == nil || !c.isPersistent.Load() || waitErr != nil && !errors.Is(waitErr, os.ErrDeadlineExceeded) {
+		return waitErr
+	}
+	isDeleting, delay := c.exchange.Method == "DELETE", reconnectDelay
+	if !isDeleting {
+		delay *= 2
+	}
+	if remaining := delay - time.Since(*startedAt); remaining > 0 && c.peekInput(remaining) == nil {
+		return nil
+	}
+	if isDeleting {
+		c.endInput(pipelineTimeout)
+	} else if !c.hasEndedOutput {
+		// A proxy that ends TLS passes the end on as data, after which a client that has exited discards its send buffer.
+		c.readAhead(pipelineTimeout)
+		c.endOutput()
+	}
+	return c.peekInput(c.server.getFinalInputTimeout())
+}
+
+// endInputIfRequested precedes each read of the socket, and runs step 4.
+func (c *connection) endInputIfRequested() {
+	if c.shouldEndInput.Load() {
+		c.endInput(c.server.getFinalInputTimeout())
+	}
+}
+
+// endInput resets the connection, so that the next write of the client fails. Reads still return what it has sent before.
+func (c *connection) endInput(timeout time.Duration) {
+	if c.socket.hasEndedInput || !c.readAhead(timeout) {
+		return
+	}
+	c.socket.hasEndedInput = true
+	c.discardResponses()
+	// Both fail only for a socket that is already closed.
+	_ = c.socket.SetLinger(0)
+	_ = c.socket.Close()
+}
+
+// readAhead moves input to socket.unreadInput until it ends, or the waits for it add up to timeout.
+// It returns false if maxTotalReadAheadBytes has stopped it.
+func (c *connection) readAhead(timeout time.Duration) bool {
+	s := c.socket
+	budget, renewal := s.input.budget, s.input.renewal
+	defer func() { s.input.budget, s.input.renewal = budget, renewal }()
+	s.limitReads(timeout, false)
+	for totalBytes := 0; totalBytes < maxReadAheadBytes; {
+		if c.server.readAheadBytes.Load() >= maxTotalReadAheadBytes {
+			return false
+		}
+		s.unreadInput = slices.Grow(s.unreadInput, readAheadChunkSize)
+		size := len(s.unreadInput)
+		byteCount, err := s.readFromKernel(s.unreadInput[size : size+readAheadChunkSize])
+		if err != nil {
+			break
+		}
+		s.unreadInput, totalBytes = s.unreadInput[:size+byteCount], totalBytes+byteCount
+		c.server.readAheadBytes.Add(int64(byteCount))
+	}
+	return true
+}
