@@ -17,6 +17,28 @@ type VersionReservation struct {
 	isCommitting bool
 	// startedAt is the time of the start of the transfer in Unix microseconds, or 0 before it.
 	startedAt atomic.Int64
+	// preparedValue is nil unless PrepareReservation has read the key.
+	preparedValue *machine.Value
+}
+
+// PrepareReservation may precede Copy and ReserveVersionID, which then waits for no node. After a failure that reads the key itself.
+func (s *Service) PrepareReservation(input *CopyInput) {
+	h, err := s.openTarget(Target{Bucket: input.Bucket, Name: input.Name})
+	// Without the gate, a version that follows this read would fail the copy.
+	if err != nil || !s.maps.Current().ClusterVersion.Permits(rpc.GateRelocatedCopy) {
+		return
+	}
+	if value, err := h.readValue(); err == nil {
+		input.Reservation.preparedValue = &value
+	}
+}
+
+// readValue returns the value of the key of h at some time since the start of the request.
+func (r *VersionReservation) readValue(h *objectRequest) (machine.Value, error) {
+	if r.preparedValue != nil {
+		return *r.preparedValue, nil
+	}
+	return h.readValue()
 }
 
 // ReserveVersionID returns the ID that the Copy of input will have if it succeeds, or "" for the null version and for a busy key.
@@ -32,7 +54,7 @@ func (s *Service) ReserveVersionID(input *CopyInput) (id VersionID, isReserved b
 		return "", false
 	}
 	selector, isBusy := &machine.Selector{IsNull: true}, false
-	value, err := h.readValue()
+	value, err := input.Reservation.readValue(&h)
 	if err != nil {
 		return "", false
 	}

@@ -22,7 +22,8 @@ func (c *call) logAccess(operationName, result string, duration time.Duration) {
 	if c.requester.credential != nil && c.requester.credential != anonymousCredential {
 		entry.AccessKeyID, entry.TenantID = c.requester.credential.ID, uint64(c.requester.credential.Tenant)
 	}
-	if session := c.requester.session; session != nil {
+	// Only the signature authenticates a session token.
+	if session := c.requester.session; session != nil && (c.requester.isAuthenticated || c.requester.verifiedSubject != "") {
 		entry.Session, entry.Subject = session.accessKeyID+"/"+session.name, session.subject
 	}
 	if r.operation != nil && r.operation.isCopy {

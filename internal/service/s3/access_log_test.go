@@ -15,7 +15,7 @@ import (
 )
 
 // startServerWithAccessLog directs f to a new gateway. checkLine waits for the line of response, which must contain each of texts.
-func (f *fixture) startServerWithAccessLog() (checkLine func(response *reply, texts ...string)) {
+func (f *fixture) startServerWithAccessLog() (checkLine func(response *reply, texts ...string) (line string)) {
 	path := filepath.Join(f.TempDir(), "access.log")
 	log, err := accesslog.Open(path)
 	testutil.RequireNoError(f, err)
@@ -34,7 +34,7 @@ func (f *fixture) startServerWithAccessLog() (checkLine func(response *reply, te
 		}
 		return ""
 	}
-	return func(response *reply, texts ...string) {
+	return func(response *reply, texts ...string) string {
 		f.Helper()
 		line := findLine(response.header.Get("x-amz-request-id"))
 		for _, text := range texts {
@@ -42,6 +42,7 @@ func (f *fixture) startServerWithAccessLog() (checkLine func(response *reply, te
 				f.Errorf("line=%q, expected JSON that contains %s", line, text)
 			}
 		}
+		return line
 	}
 }
 

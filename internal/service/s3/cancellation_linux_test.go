@@ -36,6 +36,7 @@ func TestDelayedRequests(t *testing.T) {
 		"received-ffmpeg-backlog":   testReceivedFFmpegBacklog,
 		"reconnected-ffmpeg":        testReconnectedFFmpegDeletes,
 		"refused-ffmpeg-successor":  testRefusedFFmpegSuccessor,
+		"copy-without-quorum":       testCopyHeadersNeedNoQuorum,
 		"lagging-ffmpeg-delete":     testLaggingFFmpegDelete,
 	} {
 		t.Run(name, func(t *testing.T) {

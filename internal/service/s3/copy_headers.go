@@ -3,6 +3,7 @@ package s3
 import (
 	"sync"
 
+	"ringstore/internal/base/encryption"
 	"ringstore/internal/domain/object"
 )
 
@@ -14,6 +15,8 @@ type copyHeaders struct {
 	target  object.Target
 	// uploadID is empty for CopyObject.
 	uploadID string
+	// encryption is nil until describeEncryption has succeeded. Only one goroutine at a time uses it.
+	encryption *encryption.Description
 
 	mutex         sync.Mutex
 	sourceVersion object.VersionID
@@ -31,11 +34,19 @@ func (c *copyHeaders) setSourceVersion(id object.VersionID) error {
 	return nil
 }
 
-// addTo adds the headers to a response that starts now. It omits the encryption if that cannot be read, which usually fails the copy too.
-func (c *copyHeaders) addTo(r *response) {
-	if description, err := c.objects.DescribeEncryption(c.target, c.uploadID); err == nil {
-		r.setEncryptionHeaders(description)
+// describeEncryption reports whether c.encryption is known. The copy reports the cause of a lasting failure.
+func (c *copyHeaders) describeEncryption() bool {
+	if c.encryption == nil {
+		if description, err := c.objects.DescribeEncryption(c.target, c.uploadID); err == nil {
+			c.encryption = &description
+		}
 	}
+	return c.encryption != nil
+}
+
+// addTo adds the headers to a response that starts now. describeEncryption must have succeeded.
+func (c *copyHeaders) addTo(r *response) {
+	r.setEncryptionHeaders(*c.encryption)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.areSent = true

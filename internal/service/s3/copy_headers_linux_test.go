@@ -2,11 +2,16 @@ package s3
 
 import (
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"ringstore/internal/base/encryption"
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/domain/object"
+	"ringstore/internal/replication/register"
 	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 func testLongCopyHeaders(f *fixture) {
@@ -41,4 +46,43 @@ func testLongCopyOfChangedSource(f *fixture) {
 	reply := copied.readReply().expectHeader(sourceVersionHeader, sourceVersion)
 	checkEqual(f, "the error code", reply.joinElements("Code"), "SlowDown")
 	f.send("HEAD", "/copy", "").expect("404")
+}
+
+// failingRecords loses its quorum after the next read of the object "key", if isArmed is set.
+type failingRecords struct {
+	object.Records
+	isArmed, isFailing atomic.Bool
+}
+
+func (r *failingRecords) Read(key catalog.Key, options register.ReadOptions) (register.ReadResult, error) {
+	if r.isFailing.Load() {
+		return register.ReadResult{}, rpc.Errorf(rpc.CodeUnavailable, "no quorum")
+	}
+	r.isFailing.Store(key.Name() == "key" && r.isArmed.Swap(false))
+	return r.Records.Read(key, options)
+}
+
+// testCopyHeadersNeedNoQuorum lets each copy wait for memory, and all reads fail, until its response has started.
+func testCopyHeadersNeedNoQuorum(f *fixture) {
+	body, records := strings.Repeat("x", 64<<10), new(failingRecords)
+	f.send("PUT", "?versioning", enabledVersioning).expect("200")
+	f.send("PUT", "/key", body).expect("200")
+	headerByTarget := map[string]string{"/copy": versionIDHeader, f.createUpload("/copy") + "&partNumber=1": encryptionHeader}
+	f.dependencies = connectGatewayThrough(f.T, f.cluster, func(next object.Records) object.Records {
+		records.Records = next
+		return records
+	})
+	testutil.RequireNoError(f, f.dependencies.Catalog.Sync())
+	f.dependencies.Limits = admission.Limits{MaxBufferedBytes: int64(len(body)), MaxWait: time.Hour}
+	f.startServer(ServerOptions{})
+	for target, header := range headerByTarget {
+		upload := f.startUpload("/upload", len(body))
+		records.isArmed.Store(true)
+		copied := f.sendHeaders("PUT", target, "Content-Length: 0", copySourceHeader+": "+f.bucket+"/key", "user-agent: aws-sdk-cpp/1.11.587")
+		testutil.RequireNoError(f, discardResult(copied.reader.Peek(1)))
+		checkEqual(f, "have the reads failed", records.isFailing.Swap(false), true)
+		upload.write(body)
+		upload.readReply().expect("200")
+		checkEqual(f, "has the response "+header, copied.readReply().expect("200", "<ETag>").header.Get(header) != "", true)
+	}
 }

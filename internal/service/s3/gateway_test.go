@@ -62,6 +62,8 @@ func TestGateway(t *testing.T) {
 		"upload-details": testUploadDetails, "logging-cycle": testLinkedBucketsThatLogToEachOther,
 		"logged-secrets": testLogHoldsNoSecret, "conditional-absence": testConditionalWriteHidesAbsence,
 		"denying-log-target": testDenyingLogTarget, "computed-session": testComputedSession, "stopped-clocks": testDenialAfterStoppedClocks,
+		"denied-query-rate": testDeniedQueryCallsTakeNoTokens, "silent-provider": testSilentProvider,
+		"unauthenticated-session": testUnauthenticatedSessionIsNotLogged, "replication-actions": testReplicationActions,
 		"web-identity": testWebIdentity, "tenant-keys": testTenantKeys,
 		"query-encodings": testQueryEncodings, "copy-sources": testCopySources, "part-lists": testPartListForms,
 		"condition-precedence": testConditionPrecedence,
@@ -117,6 +119,11 @@ func TestGateway(t *testing.T) {
 }
 
 func connectGateway(t *testing.T, cluster *devcluster.Cluster) Dependencies {
+	return connectGatewayThrough(t, cluster, func(records object.Records) object.Records { return records })
+}
+
+// connectGatewayThrough gives the object service the result of wrapRecords.
+func connectGatewayThrough(t *testing.T, cluster *devcluster.Cluster, wrapRecords func(object.Records) object.Records) Dependencies {
 	var administrator config.Admin
 	testutil.RequireNoError(t, config.Load(cluster.Describe().AdminConfigPath, &administrator, nil))
 	authority, err := pki.LoadAuthority(administrator.AuthorityPath)
@@ -130,7 +137,7 @@ func connectGateway(t *testing.T, cluster *devcluster.Cluster) Dependencies {
 	t.Cleanup(connection.Close)
 	blobs := blob.NewClient(connection.Environment)
 	records := register.NewClient(connection.Environment, blobs)
-	objects := object.NewService(connection.Environment, records, blobs)
+	objects := object.NewService(connection.Environment, wrapRecords(records), blobs)
 	keys := keyring.NewCache(connection.Environment, connection.Client)
 	objects.SetKeyring(keys)
 	return Dependencies{

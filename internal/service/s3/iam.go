@@ -17,11 +17,15 @@ var errorCodesOfKeyChanges = map[rpc.Code]object.Code{
 	rpc.CodeConflict: "LimitExceeded",
 }
 
-// authorizeKeyManagement also makes r.catalog reflect every key that was created before the request.
-func (r *requester) authorizeKeyManagement() error {
+func (r *requester) authorizeKeyManagement(sigv4.Fields) error {
 	if !r.isRootKey() {
 		return newError(object.CodeAccessDenied, "Only a root key may perform iam:%s.", r.request.operation.name)
 	}
+	return nil
+}
+
+// refreshKeys makes r.catalog reflect every key that was created before the request.
+func (r *requester) refreshKeys() error {
 	if err := r.syncCatalog(); err != nil {
 		return err
 	}
@@ -55,7 +59,7 @@ func addKeyMetadata(result *s3xml.Writer, key *catalog.AccessKey, now time.Time)
 }
 
 func (c *call) listAccessKeys(parameters sigv4.Fields, result *s3xml.Writer) error {
-	if err := c.requester.authorizeKeyManagement(); err != nil {
+	if err := c.requester.refreshKeys(); err != nil {
 		return err
 	}
 	label, hasLabel := parameters.Find("UserName")
@@ -73,7 +77,7 @@ func (c *call) listAccessKeys(parameters sigv4.Fields, result *s3xml.Writer) err
 }
 
 func (c *call) createAccessKey(parameters sigv4.Fields, result *s3xml.Writer) error {
-	if err := c.requester.authorizeKeyManagement(); err != nil {
+	if err := c.requester.refreshKeys(); err != nil {
 		return err
 	}
 	key := controlapi.GenerateAccessKey(c.requester.tenant())
@@ -90,7 +94,7 @@ func (c *call) createAccessKey(parameters sigv4.Fields, result *s3xml.Writer) er
 }
 
 func (c *call) deleteAccessKey(parameters sigv4.Fields, _ *s3xml.Writer) error {
-	if err := c.requester.authorizeKeyManagement(); err != nil {
+	if err := c.requester.refreshKeys(); err != nil {
 		return err
 	}
 	id := parameters.Get("AccessKeyId")

@@ -33,6 +33,9 @@ func (r *response) runWithKeepAlive(interval time.Duration, work func()) {
 	sendKeepAlive := func() {
 		data := " "
 		if !r.isKeptAlive {
+			if r.copyHeaders != nil && !r.copyHeaders.describeEncryption() {
+				return
+			}
 			id, isReserved := object.VersionID(""), true
 			if r.reserveVersionID != nil {
 				id, isReserved = r.reserveVersionID()

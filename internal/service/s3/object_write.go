@@ -78,6 +78,9 @@ func (h writeHandler) copyObject() (err error) {
 	}
 	input.Target, input.Reservation = h.target.makeObjectTarget(), &object.VersionReservation{}
 	h.response.reserveVersionID = func() (object.VersionID, bool) { return h.objects.ReserveVersionID(&input) }
+	if h.request.isFromCppSDK() {
+		h.objects.PrepareReservation(&input)
+	}
 	if input.Source, err = h.admitCopySource(nil); err != nil {
 		return err
 	}

@@ -5,8 +5,9 @@ import (
 	"slices"
 	"strings"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
-	"ringstore/internal/service/s3/access"
+	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/service/s3/sigv4"
 	"ringstore/internal/transport/rpc"
@@ -20,6 +21,8 @@ type queryAction struct {
 	operation
 	service    string
 	isUnsigned bool
+	// authorize is nil if every valid credential may call the action.
+	authorize func(r *requester, parameters sigv4.Fields) error
 	// answer adds the elements of the result.
 	answer func(c *call, parameters sigv4.Fields, result *s3xml.Writer) error
 }
@@ -27,15 +30,30 @@ type queryAction struct {
 var (
 	queryActions = []*queryAction{
 		{operation: operation{name: "GetCallerIdentity"}, service: "sts", answer: (*call).getCallerIdentity},
-		{operation: operation{name: "GetSessionToken", parameters: []string{"DurationSeconds"}}, service: "sts", answer: (*call).getSessionToken},
-		{operation: operation{name: "AssumeRole", parameters: roleParameters}, service: "sts", answer: (*call).assumeRole},
+		{
+			operation: operation{name: "GetSessionToken", parameters: []string{"DurationSeconds"}},
+			service:   "sts", authorize: (*requester).authorizeSession, answer: (*call).getSessionToken,
+		},
+		{
+			operation: operation{name: "AssumeRole", parameters: roleParameters},
+			service:   "sts", authorize: (*requester).authorizeRole, answer: (*call).assumeRole,
+		},
 		{
 			operation: operation{name: "AssumeRoleWithWebIdentity", parameters: append([]string{"WebIdentityToken"}, roleParameters...)},
 			service:   "sts", isUnsigned: true, answer: (*call).assumeRoleWithWebIdentity,
 		},
-		{operation: operation{name: "ListAccessKeys", parameters: []string{"UserName"}}, service: "iam", answer: (*call).listAccessKeys},
-		{operation: operation{name: "CreateAccessKey", parameters: []string{"UserName"}}, service: "iam", answer: (*call).createAccessKey},
-		{operation: operation{name: "DeleteAccessKey", parameters: []string{"UserName", "AccessKeyId"}}, service: "iam", answer: (*call).deleteAccessKey},
+		{
+			operation: operation{name: "ListAccessKeys", parameters: []string{"UserName"}},
+			service:   "iam", authorize: (*requester).authorizeKeyManagement, answer: (*call).listAccessKeys,
+		},
+		{
+			operation: operation{name: "CreateAccessKey", parameters: []string{"UserName"}},
+			service:   "iam", authorize: (*requester).authorizeKeyManagement, answer: (*call).createAccessKey,
+		},
+		{
+			operation: operation{name: "DeleteAccessKey", parameters: []string{"UserName", "AccessKeyId"}},
+			service:   "iam", authorize: (*requester).authorizeKeyManagement, answer: (*call).deleteAccessKey,
+		},
 	}
 	queryNamespaces = map[string]string{
 		"sts": ` xmlns="https://sts.amazonaws.com/doc/2011-06-15/"`, "iam": ` xmlns="https://iam.amazonaws.com/doc/2010-05-08/"`,
@@ -83,9 +101,10 @@ func (c *call) runQueryCall() error {
 	if !c.requester.catalog.ClusterVersion.Permits(rpc.GateCredentials) {
 		return newError(codeNotImplemented, "%s needs cluster_version=%d.", action.name, rpc.GateCredentials)
 	}
-	account := access.Anonymous
+	var account catalog.TenantID
 	if action.isUnsigned {
 		err = c.requester.findRole(parameters.Get("RoleArn"))
+		account = admission.MakeUnsignedID(dereference(c.requester.credential).Tenant)
 	} else if err = c.request.signature.ParseForService(action.service, &c.request.Request, c.request.document, c.request.startedAt); err == nil {
 		err = c.requester.findCredential()
 		account = dereference(c.requester.credential).Tenant
@@ -105,13 +124,18 @@ func (c *call) runQueryCall() error {
 	if err != nil {
 		return err
 	}
-	if err := c.applyRateLimits(); err != nil {
-		return err
-	}
 	if err := c.requester.confirmCatalog(nil); err != nil {
 		return err
 	}
 	if err := c.requester.checkCredential(c.requester.catalog); err != nil {
+		return err
+	}
+	if action.authorize != nil {
+		if err := action.authorize(&c.requester, parameters); err != nil {
+			return err
+		}
+	}
+	if err := c.applyRateLimits(); err != nil {
 		return err
 	}
 	writer := s3xml.NewWriter(action.name+"Response", queryNamespaces[action.service])

@@ -5,6 +5,7 @@ import (
 
 	"ringstore/internal/domain/importer"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/service/s3/access"
 	"ringstore/internal/service/s3/accesslog"
 )
 
@@ -23,12 +24,22 @@ func (c *call) replicateChanges() error {
 	if c.target.bucket.Import.FindLink() == nil {
 		return newError(object.CodeInvalidBucketState, "The bucket is not replicated.")
 	}
-	reply, err := c.handler.applyChanges(c.target.bucket, c.requester.credential.ID, c.request.document)
+	reply, err := importer.ApplyPermittedChanges(c.request.document, c.checkReplicationAction, func(message []byte) ([]byte, error) {
+		return c.handler.applyChanges(c.target.bucket, c.requester.credential.ID, message)
+	})
 	if err != nil {
 		return err
 	}
 	c.hasOnlyLogChanges = c.target.bucket.Configurations[loggingDocument] != nil && namesOnlyLogKeys(c.request.document)
 	return c.sendBytes(reply)
+}
+
+// checkReplicationAction is an importer.ActionCheck. The nodes refuse the message once c.target.bucket has changed.
+func (c *call) checkReplicationAction(name, action string) error {
+	a := authorizer{
+		requester: &c.requester, action: access.Action(action), bucket: c.target.bucket, key: name, sharing: c.target.authorizer.sharing,
+	}
+	return a.checkCatalog(c.requester.catalog)
 }
 
 // namesOnlyLogKeys takes an encoded importer.Changes.

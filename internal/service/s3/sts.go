@@ -51,10 +51,14 @@ func (c *call) getCallerIdentity(_ sigv4.Fields, result *s3xml.Writer) error {
 	return nil
 }
 
-func (c *call) getSessionToken(parameters sigv4.Fields, result *s3xml.Writer) error {
-	if c.requester.session != nil {
+func (r *requester) authorizeSession(sigv4.Fields) error {
+	if r.session != nil {
 		return errSessionChain
 	}
+	return nil
+}
+
+func (c *call) getSessionToken(parameters sigv4.Fields, result *s3xml.Writer) error {
 	duration, err := parseSessionDuration(parameters, defaultSessionDuration, maxSessionDuration)
 	if err != nil {
 		return err
@@ -63,13 +67,17 @@ func (c *call) getSessionToken(parameters sigv4.Fields, result *s3xml.Writer) er
 	return nil
 }
 
-func (c *call) assumeRole(parameters sigv4.Fields, result *s3xml.Writer) error {
-	if c.requester.session != nil {
-		return errSessionChain
+func (r *requester) authorizeRole(parameters sigv4.Fields) error {
+	if err := r.authorizeSession(parameters); err != nil {
+		return err
 	}
-	if expected := formatRoleARN(c.requester.credential); parameters.Get("RoleArn") != expected {
+	if expected := formatRoleARN(r.credential); parameters.Get("RoleArn") != expected {
 		return newError(object.CodeAccessDenied, "RoleArn is %.256q, but the access key can assume only %s.", parameters.Get("RoleArn"), expected)
 	}
+	return nil
+}
+
+func (c *call) assumeRole(parameters sigv4.Fields, result *s3xml.Writer) error {
 	return c.issueRoleSession(parameters, "", result)
 }
 

@@ -221,7 +221,9 @@ func testWebIdentity(f *fixture) {
 	assumeRole(role, signingKey, "exp", 1, `"Exp":99999999999`).expect("400 ExpiredTokenException")
 	assumeRole(role, signingKey, "exp", nil).expect("400 InvalidIdentityToken")
 	assumeRole(role, signingKey, "nbf", time.Now().Add(time.Hour).Unix(), `"Nbf":1`).expect("400 InvalidIdentityToken")
-	assumeRole(role, signingKey, "sub", "render:\x01").expect(denied)
+	for _, subject := range []string{"render:\x01", "render:\ufffe", "render:\uffff"} {
+		assumeRole(role, signingKey, "sub", subject).expect(denied)
+	}
 	assumeRole(role, signingKey, "jti", "1", `"Sub":"editor:7"`).expect("200", "render:7")
 	assumeRole(f.key, signingKey, "jti", "1").expect(denied)
 	trusted.Issuer += "/absent"

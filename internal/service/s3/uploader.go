@@ -125,6 +125,10 @@ func (u uploader) admitCopySource(byteRange *object.Range) (source object.CopySo
 	}
 	headers := &copyHeaders{objects: u.objects, target: u.target.makeObjectTarget(), uploadID: u.request.parameter("uploadId")}
 	u.response.copyHeaders, source.OnOpen = headers, headers.setSourceVersion
+	if u.request.isFromCppSDK() {
+		// The first keep-alive of this client cannot wait for a quorum.
+		headers.describeEncryption()
+	}
 	// This read only sizes the reservation, and serves a response that starts early. The copy reads the source again and reports its errors.
 	size, sourcePolicy := int64(object.UnknownSize), bucket.Policy
 	if current, err := u.objects.Head(object.GetInput{Target: source.Target, VersionID: versionID}); err == nil {

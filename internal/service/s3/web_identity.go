@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -31,6 +32,10 @@ const (
 	providerClockSkew = 5 * time.Minute
 	// maxSubjectLength is the limit of OpenID Connect.
 	maxSubjectLength = 255
+	// maxVerificationCount bounds the calls of one tenant that may wait for one provider.
+	maxVerificationCount = 256
+	// nonXMLCharacters are those beside the control characters that XML cannot carry.
+	nonXMLCharacters = "\ufffe\uffff"
 )
 
 var errUntrustedIdentity = newError(object.CodeAccessDenied, "The role does not exist, or does not trust this web identity.")
@@ -40,6 +45,13 @@ type providerCache struct {
 	// providers maps an issuer to its cachedProvider.
 	providers   sync.Map
 	discoveries singleflight.Group
+	// verificationCounts maps a tenantIssuer to the *atomic.Int64 that counts its calls in verifyWebIdentity.
+	verificationCounts sync.Map
+}
+
+type tenantIssuer struct {
+	tenant catalog.TenantID
+	issuer string
 }
 
 type cachedProvider struct {
@@ -101,6 +113,12 @@ func verifyIDToken(provider *oidc.Provider, encodedToken, audience string) (clai
 // verifyWebIdentity sets the requester's subject. The client is not authenticated, so it learns nothing of the provider's responses.
 func (c *call) verifyWebIdentity(encodedToken string) error {
 	trusted := c.requester.credential.WebIdentity
+	entry, _ := c.handler.providers.verificationCounts.LoadOrStore(tenantIssuer{c.requester.tenant(), trusted.Issuer}, new(atomic.Int64))
+	verificationCount := entry.(*atomic.Int64)
+	defer verificationCount.Add(-1)
+	if verificationCount.Add(1) > maxVerificationCount {
+		return newError(object.CodeSlowDown, "Too many requests wait for the identity provider.")
+	}
 	provider, err := c.handler.providers.fetchProvider(trusted.Issuer)
 	if err != nil {
 		c.response.logFailure(fmt.Errorf("discover issuer=%q: %w", trusted.Issuer, err))
@@ -115,7 +133,8 @@ func (c *call) verifyWebIdentity(encodedToken string) error {
 		return newError("InvalidIdentityToken", "The signature, issuer or audience of the ID token cannot be verified.")
 	}
 	if subject := token.Subject; subject == "" || len(subject) > maxSubjectLength || strings.Contains(subject, tokenSeparator) ||
-		strings.ContainsFunc(subject, unicode.IsControl) || !access.MatchWildcard(trusted.Subject, subject) {
+		strings.ContainsFunc(subject, unicode.IsControl) || strings.ContainsAny(subject, nonXMLCharacters) ||
+		!access.MatchWildcard(trusted.Subject, subject) {
 		return errUntrustedIdentity
 	}
 	c.requester.verifiedSubject = token.Subject

@@ -20,7 +20,8 @@ var (
 		ListAllMyBuckets ListBucket ListBucketMultipartUploads ListBucketVersions ListMultipartUploadParts
 		PutBucketAcl PutBucketCORS PutBucketLogging PutBucketObjectLockConfiguration PutBucketOwnershipControls PutBucketPolicy
 		PutBucketPublicAccessBlock PutBucketTagging PutBucketVersioning PutEncryptionConfiguration PutLifecycleConfiguration
-		PutObject PutObjectAcl PutObjectLegalHold PutObjectRetention PutObjectTagging PutObjectVersionAcl PutObjectVersionTagging`)
+		PutObject PutObjectAcl PutObjectLegalHold PutObjectRetention PutObjectTagging PutObjectVersionAcl PutObjectVersionTagging
+		PutReplicationConfiguration ReplicateDelete ReplicateObject ReplicateTags`)
 
 	// unimplementedActions belong to operations of Amazon S3 that are refused for everyone, so a Deny of one holds.
 	unimplementedActions = splitNames(`
@@ -28,8 +29,8 @@ var (
 		GetObjectTorrent GetObjectVersionForReplication GetObjectVersionTorrent
 		PutBucketNotification PutBucketRequestPayment PutBucketWebsite
 		PutAccelerateConfiguration PutAnalyticsConfiguration PutIntelligentTieringConfiguration
-		PutInventoryConfiguration PutMetricsConfiguration PutReplicationConfiguration
-		InitiateReplication ObjectOwnerOverrideToBucketOwner ReplicateDelete ReplicateObject ReplicateTags RestoreObject`)
+		PutInventoryConfiguration PutMetricsConfiguration
+		InitiateReplication ObjectOwnerOverrideToBucketOwner RestoreObject`)
 
 	// impliedActions are never evaluated, because GetObject or GetObjectVersion authorizes their operation.
 	impliedActions = splitNames(`GetObjectAttributes GetObjectVersionAttributes`)

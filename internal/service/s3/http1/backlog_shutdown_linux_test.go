@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -91,7 +92,7 @@ func (s *backlogServer) expireShutdown() (expiredContext context.Context) {
 func waitUntilReset(t *testing.T, client *net.TCPConn) {
 	testutil.WaitUntil(t, testTimeout, "the connection is reset", func() bool {
 		_, err := client.Write(nil)
-		return err != nil
+		return errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 	})
 }
 

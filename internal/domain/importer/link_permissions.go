@@ -1,0 +1,98 @@
+package importer
+
+import (
+	"cmp"
+	"slices"
+
+	"ringstore/internal/domain/object"
+	"ringstore/internal/domain/object/machine"
+)
+
+// The policy actions that a KeyChanges can need.
+const (
+	replicateObjectAction = "ReplicateObject"
+	replicateDeleteAction = "ReplicateDelete"
+	replicateTagsAction   = "ReplicateTags"
+)
+
+// ActionCheck returns an error unless the signer of a message may perform action on the key name.
+type ActionCheck func(name, action string) error
+
+// checkVersions covers all of c but c.Deleted. The message does not show which of its versions are new.
+func (c *KeyChanges) checkVersions(check ActionCheck) (err error) {
+	isMarker := func(version object.SourceVersion) bool { return version.IsDeleteMarker }
+	if slices.ContainsFunc(c.Versions, func(version object.SourceVersion) bool { return !isMarker(version) }) {
+		err = check(c.Name, replicateObjectAction)
+	}
+	if slices.ContainsFunc(c.Versions, isMarker) {
+		err = cmp.Or(err, check(c.Name, replicateDeleteAction))
+	}
+	if len(c.Edited)+len(c.PendingEdits) > 0 {
+		err = cmp.Or(err, check(c.Name, replicateTagsAction))
+	}
+	return err
+}
+
+// ApplyPermittedChanges passes message to apply without the changes that check refuses. The reply names those as failed,
+// so that the Sender defers them.
+func ApplyPermittedChanges(message []byte, check ActionCheck, apply func(message []byte) ([]byte, error)) ([]byte, error) {
+	var changes Changes
+	_, err := changes.UnmarshalMsg(message)
+	if err != nil {
+		return nil, machine.NewError(object.CodeInvalidRequest, "decode the message of the other site: %v", err)
+	}
+	var refused batchReply
+	var permitted []KeyChanges
+	var originalIndexes []int
+	var refusal error
+	for index, key := range changes.Keys {
+		versionErr := key.checkVersions(check)
+		err := versionErr
+		if err == nil && len(key.Deleted) > 0 {
+			err = check(key.Name, replicateDeleteAction)
+		}
+		if err != nil {
+			refused.Report.addReport(makeFindingReport(classifyFailure(err), key.Name, "", err))
+			for _, deletion := range key.Deleted {
+				refused.FailedDeletions = append(refused.FailedDeletions, change{key.Name, string(deletion.ID)})
+			}
+			refusal, key.Deleted = err, nil
+		}
+		if versionErr != nil {
+			refused.IncompleteKeys = append(refused.IncompleteKeys, index)
+		} else {
+			permitted, originalIndexes = append(permitted, key), append(originalIndexes, index)
+		}
+	}
+	switch {
+	case refusal == nil:
+		return apply(message)
+	case changes.Protocol == BaseProtocol:
+		// That Sender would discard the failed changes.
+		return nil, refusal
+	}
+	changes.Keys = permitted
+	if message, err = changes.MarshalMsg(nil); err != nil {
+		return nil, err
+	}
+	encoded, err := apply(message)
+	if err != nil {
+		return nil, err
+	}
+	return addRefusals(encoded, &refused, originalIndexes)
+}
+
+// addRefusals turns the encoded reply to a part of a message into that to the whole. originalIndexes maps the keys of the part.
+func addRefusals(encoded []byte, refused *batchReply, originalIndexes []int) ([]byte, error) {
+	var reply batchReply
+	if _, err := reply.UnmarshalMsg(encoded); err != nil {
+		return nil, err
+	}
+	for position, index := range reply.IncompleteKeys {
+		reply.IncompleteKeys[position] = originalIndexes[index]
+	}
+	reply.IncompleteKeys = append(reply.IncompleteKeys, refused.IncompleteKeys...)
+	reply.FailedDeletions = append(reply.FailedDeletions, refused.FailedDeletions...)
+	reply.Report.addReport(refused.Report)
+	return reply.MarshalMsg(nil)
+}
