@@ -8,7 +8,7 @@ var credentialGroups = []mutationGroup{
 		{"session-policy-limits-buckets", "service/s3", "evaluateRules", "!r.sessionPolicy.Allows(request)", "false"},
 		{"session-policy-limits-tenant-actions", "service/s3", "authorizeTenantAction", "!r.isTenantActionInSession(action)", "false"},
 		{"session-is-no-root-key", "service/s3", "isRootKey", " && r.session == nil", ""},
-		{"session-obtains-no-role", "service/s3", "assumeRole", "c.requester.session != nil", "false"},
+		{"session-obtains-no-role", "service/s3", "authorizeRole", "r.authorizeSession(parameters)", "error(nil)"},
 		{"web-identity-needs-subject", "service/s3", "verifyWebIdentity", "!access.MatchWildcard(trusted.Subject, subject)", "access.Anonymous != 0"},
 	}},
 	{[]string{"internal/service/controller/state"}, []mutation{

@@ -155,7 +155,7 @@ var gatewayGroups = []mutationGroup{
 		{"delete-of-earlier-job-discards-nothing", "service/s3", "isQueuedBefore", "k.uploadCount == 1", "true"},
 		{"delete-before-connection-discards-nothing", "service/s3/http1", "WasQueuedDuring",
 			"a.connectedAt.Sub(other.startedAt) <= ArrivalResolution", "true"},
-		{"site-changes-need-actions", "service/s3", "checkReplicationAction", "access.Action(action)", "c.target.authorizer.action"},
+		{"site-changes-need-actions", "service/s3", "checkReplicationAction", "access.Action(action)", `access.Action("PutBucketTagging")`},
 		{"query-call-is-charged-last", "service/s3", "runQueryCall", "c.requester.confirmCatalog(nil)", "c.applyRateLimits()"},
 		{"role-has-account-of-tenant", "service/s3", "runQueryCall", "admission.MakeUnsignedID(dereference(c.requester.credential).Tenant)",
 			"admission.MakeUnsignedID(^account)"},

@@ -8,7 +8,7 @@ var repeatedChangeGroups = []mutationGroup{
 		{"denying-log-target-is-refused", "service/s3", "checkLogTarget", "h.checkLogTargetDenial(target, bucket)", "nil"},
 		{"denial-ignores-catalog-lease", "service/s3", "confirmEntry", "bucket == nil", "bucket == nil || r.hadCatalogLease"},
 		{"long-copy-keeps-named-source", "service/s3", "setSourceVersion", "c.areSent &&", "false &&"},
-		{"long-copy-names-source", "service/s3", "runWithKeepAlive", "r.copyHeaders != nil", "false"},
+		{"long-copy-names-source", "service/s3", "runWithKeepAlive", "r.copyHeaders.addTo(r)", "_ = r"},
 	}},
 }
 

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"net/url"
 	"strings"
 	"time"
@@ -51,11 +52,14 @@ func (r *request) parameter(name string) string { return r.Query.Get(name) }
 
 // parseTarget decodes the path and the query. It is the only place that does, and it never normalizes a key.
 func (r *request) parseTarget(domains []string) (err error) {
+	r.HostBucket = findHostBucket(r.header("host"), domains)
 	if r.Path, err = url.PathUnescape(r.RawPath); err != nil || !strings.HasPrefix(r.Path, "/") {
+		// The log of the bucket gets the refusal.
+		firstSegment, _, _ := strings.Cut(strings.TrimPrefix(r.RawPath, "/"), "/")
+		r.bucketName = cmp.Or(r.HostBucket, firstSegment)
 		return newError("InvalidURI", "The path %.128q is not a valid absolute path.", r.RawPath)
 	}
 	resource := r.Path[1:]
-	r.HostBucket = findHostBucket(r.header("host"), domains)
 	if r.HostBucket != "" {
 		resource = r.HostBucket + r.Path
 	}
