@@ -19,8 +19,17 @@ Exempting requests that are not late by their unloaded latency missed the overlo
 
 **The first burst.** When 512 requests arrive, nodes that finish all in 200 ms and nodes that need 6.4 s look the same, because nothing has finished yet.
 Starting them all is late on the second, and a started write cannot become a `SlowDown`. Holding some back delays a sole tenant on the first, which `TestSoleTenantNeverWaits` forbids.
-So no rule meets both that test and `TestLatencyOfAdmittedRequestsInOverload`, which stays an expected failure. A slow start from 16 requests would trade the one for the other; it was not built.
+So no rule meets both that test and `TestLatencyOfAdmittedRequestsInOverload`, which stays an expected failure. A slow start trades the one for the other.
 
 **Slow transfers.** One tenant may hold 3/4 of the memory, and a transfer that advances has no time limit. Both are promises. While the first tenant uses them, any second one can get at most a quarter,
 and it gets 3/16 so that a third gets something. An equal share needs cutting transfers in progress, which is worse than a 503 without effect.
 Smaller buffers for slow clients would only change the number of transfers that fill the share. `TestSlowTransfersRefuseAnotherTenantBelowItsFairShare` stays an expected failure.
+
+## Failed attempt: a slow start
+
+A model built it for the first burst. At most 64 requests start, each quick completion adds one while others wait, and an overload refuses a waiter after 4 s.
+In the model of the tests, no request of the burst then takes over 5 s. But 512 requests of 200 ms on idle nodes take 800 ms, and requests of 2.5 s fall below 90% of their throughput.
+By reading, 64 requests that wait for one paused node would also delay all others of a sole tenant by a second at a time. It was not kept.
+
+No window gives the bound for all nodes. If requests take 3 s, nodes that serve 4 at once and nodes that serve 512 look the same for 3 s. The first need all but 4 to be refused, because
+a second round ends after 6 s. So the bound would make a gateway refuse most of a burst on idle nodes.

@@ -12,4 +12,8 @@ but 10 of the first tenant's were cut off after their 200. That trades a refusal
 
 **Not built.** A download could return its memory between extents and queue again. It cannot be refused after its 200, so that wait would have no bound.
 
+**Why admission alone cannot fix it.** Suppose that a tenant holds a share s of the memory in transfers that advance, and n others arrive. Without cutting a transfer they get at most 1 - s together.
+An equal share for each needs s <= 1/(n+1) before they arrive, so a sole tenant could use almost nothing. Granting more than is free gives up the bound on memory.
+What remains is a download that frees its read-ahead while its client is slow, and stays charged to its tenant in full. That changes the reader of blobs, and was not built.
+
 **Test.** `TestSlowTransfersRefuseAnotherTenantBelowItsFairShare`, an expected failure.
