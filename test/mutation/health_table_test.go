@@ -51,7 +51,7 @@ var healthGroups = []mutationGroup{
 		{"counts-precede-checkpoint", "service/daemon", "processChanges", "saveBeforeCheckpoint(partition)", "save()"},
 		{"stop-awaits-misplaced-objects", "domain/repair", "mayLackCopies", "entry.Incomplete.Misplaced > 0 &&", "false &&"},
 		{"move-evidence-is-complete", "domain/repair", "finishMoves", "if !state.hasIncompleteObjects {", "if true {"},
-		{"lost-blob-excuses-only-itself", "domain/repair", "omitLostBlobs", "return !isLost[id]", "return false"},
+		{"lost-blob-excuses-only-itself", "domain/repair", "omitBlobs", "return !isLost[id]", "return false"},
 	}},
 	{[]string{"internal/domain/removal"}, []mutation{
 		{"dropped-page-is-lost", "domain/removal", "findLostPages", "!= repair.Lost", "< repair.Unavailable"},

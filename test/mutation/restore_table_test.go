@@ -119,11 +119,17 @@ var restoreGroups = []mutationGroup{
 		{"evidence-of-versioning-is-stored", "service/node", "listEvidence",
 			"listed = append(listed, catalog.BucketEvidence{Bucket: bucket.ID})", ""},
 		{"evidence-of-ended-import-is-stored", "service/node", "listEvidence", "listed = append(listed, bucket.DescribeImport())", ""},
+		{"evidence-of-finished-bucket-is-stored", "domain/removal", "buildRemoval", "c.reason == ReasonFinishedBucket && ", "false && "},
+		{"evidence-of-returned-bucket-is-deleted", "service/node", "storeEvidence", "evidence.IsObsolete(m)", "m == nil"},
+		{"restore-discards-finished-buckets", "service/controller/state", "suspendOrders", "snapshot.FinishedDroppedBuckets = nil", ""},
 	}},
 	{[]string{"internal/service/daemon"}, []mutation{
 		{"dropped-bucket-is-repaired", "cluster/catalog", "IsBucketUnrepaired",
 			"!m.ClusterVersion.Permits(rpc.GateBucketRecovery) && ", "rpc.GateBucketRecovery > 0 && "},
 		{"dropped-bucket-keeps-its-policy", "domain/repair", "inspectEntries", "i.policy = placement.Partition.Policy()", ""},
+		{"omitted-blob-needs-finished-bucket", "cluster/catalog", "IsDroppedBucketFinished", "found && ", "(found || true) && "},
+		{"omitted-blob-has-no-version", "domain/object", "MayHaveVersions", "len(value.Versions)+len(value.Pages) > 0", "false"},
+		{"finished-bucket-has-no-lost-blob", "domain/repair", "omitBlobsOfFinishedBucket", "inspected.omitBlobs(isRemoved)", ""},
 	}},
 	{[]string{"internal/domain/object"}, []mutation{
 		{"age-offset-delays-expiry", "domain/object/machine", "MakeLifecycleVersion", "d.ModifiedAt().Add(offset)", "d.ModifiedAt()"},

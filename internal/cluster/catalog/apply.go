@@ -69,6 +69,10 @@ func (m *Map) applyProperties(delta *Delta) {
 	m.NodeIDFloor = max(m.NodeIDFloor, ring.NodeID(delta.NodeIDFloor))
 	m.SkippedEpochs = append(slices.Clip(m.SkippedEpochs), delta.SkippedEpochs...)
 	m.Announcement = cmp.Or(delta.Announcement, m.Announcement)
+	if len(delta.FinishedDroppedBuckets) > 0 {
+		m.FinishedDroppedBuckets = slices.Concat(m.FinishedDroppedBuckets, delta.FinishedDroppedBuckets)
+		slices.Sort(m.FinishedDroppedBuckets)
+	}
 	if delta.Controllers != nil {
 		m.Controllers = *delta.Controllers
 	}

@@ -7,10 +7,12 @@ package catalog
 // catalog. It needs rpc.GateBucketEvidence.
 type BucketEvidence struct {
 	Bucket BucketID
-	// ImportID, unless it is 0, and MarkID identify an import or link that has reached ImportState. Otherwise the bucket has had
-	// versioning enabled.
+	// ImportID, unless it is 0, and MarkID identify an import or link that has reached ImportState. Without it and IsFinished, the
+	// bucket has had versioning enabled.
 	ImportID, MarkID Revision
 	ImportState      ImportState
+	// IsFinished means that copies were removed because the bucket was deleted or purged.
+	IsFinished bool
 }
 
 // DescribeImport requires b.Import. A link that a purge order has aborted passes its ID to the next one, but not its MarkID.
@@ -22,10 +24,24 @@ func (b *Bucket) DescribeImport() BucketEvidence {
 	return evidence
 }
 
+// IsObsolete reports whether m has returned the finished bucket of e to its clients, as a restore of an earlier backup does.
+func (e BucketEvidence) IsObsolete(m *Map) bool {
+	bucket := m.FindBucket(e.Bucket)
+	return e.IsFinished && bucket != nil && !bucket.IsFinished()
+}
+
+// IsMissingFromMap is IsMissingFrom for every kind of evidence.
+func (e BucketEvidence) IsMissingFromMap(m *Map) bool {
+	if e.IsFinished {
+		return m.IsBucketDropped(e.Bucket) && !m.IsDroppedBucketFinished(e.Bucket)
+	}
+	return e.IsMissingFrom(m.FindBucket(e.Bucket))
+}
+
 // IsMissingFrom reports whether bucket, which may be nil, predates e.
 func (e BucketEvidence) IsMissingFrom(bucket *Bucket) bool {
 	switch {
-	case bucket == nil || bucket.IsFinished():
+	case e.IsFinished || bucket == nil || bucket.IsFinished():
 		return false
 	case e.ImportID == 0:
 		return bucket.Configurations[VersioningDocument] == nil

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *BucketEvidence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Bucket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Bucket")
@@ -31,6 +31,7 @@ func (z *BucketEvidence) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ImportState")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsFinished)
 	return
 }
 
@@ -75,6 +76,14 @@ func (z *BucketEvidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsFinished, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFinished")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -89,6 +98,6 @@ func (z *BucketEvidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BucketEvidence) Msgsize() (s int) {
-	s = 1 + z.Bucket.Msgsize() + z.ImportID.Msgsize() + z.MarkID.Msgsize() + z.ImportState.Msgsize()
+	s = 1 + z.Bucket.Msgsize() + z.ImportID.Msgsize() + z.MarkID.Msgsize() + z.ImportState.Msgsize() + msgp.BoolSize
 	return
 }

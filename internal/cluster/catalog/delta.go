@@ -55,6 +55,8 @@ type Delta struct {
 	BarrierRevision uint64 `msg:",omitempty"`
 	// LastDroppedBucket is a BucketID, or 0 if it does not change. msgp would not omit the named type.
 	LastDroppedBucket uint64 `msg:",omitempty"`
+	// FinishedDroppedBuckets adds IDs to those of the Map.
+	FinishedDroppedBuckets []BucketID `msg:",omitempty"`
 	// NodeIDFloor is a ring.NodeID, or 0 if it does not change.
 	NodeIDFloor uint32 `msg:",omitempty"`
 	// SkippedEpochs adds ranges to those of the Map.
@@ -172,6 +174,8 @@ func (m *Map) Snapshot() *Delta {
 		SkippedEpochs:     m.SkippedEpochs,
 		Announcement:      m.Announcement,
 		RevokedIdentities: m.listRevokedIdentities(),
+
+		FinishedDroppedBuckets: m.FinishedDroppedBuckets,
 	}
 }
 

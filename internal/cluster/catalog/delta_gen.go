@@ -109,8 +109,8 @@ func (z *CommitAnnouncement) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(27)
-	var zb0001Mask uint32 /* 27 bits */
+	zb0001Len := uint32(28)
+	var zb0001Mask uint32 /* 28 bits */
 	_ = zb0001Mask
 	if z.Hashes == nil {
 		zb0001Len--
@@ -196,21 +196,25 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.NodeIDFloor == 0 {
+	if z.FinishedDroppedBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.SkippedEpochs == nil {
+	if z.NodeIDFloor == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Announcement == nil {
+	if z.SkippedEpochs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.RevokedIdentities == nil {
+	if z.Announcement == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
+	}
+	if z.RevokedIdentities == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -493,33 +497,45 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.LastDroppedBucket)
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
-			// string "NodeIDFloor"
-			o = append(o, 0xab, 0x4e, 0x6f, 0x64, 0x65, 0x49, 0x44, 0x46, 0x6c, 0x6f, 0x6f, 0x72)
-			o = msgp.AppendUint32(o, z.NodeIDFloor)
-		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
-			// string "SkippedEpochs"
-			o = append(o, 0xad, 0x53, 0x6b, 0x69, 0x70, 0x70, 0x65, 0x64, 0x45, 0x70, 0x6f, 0x63, 0x68, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedEpochs)))
-			for za0015 := range z.SkippedEpochs {
-				// map header, size 2
-				// string "After"
-				o = append(o, 0x82, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
-				o, err = z.SkippedEpochs[za0015].After.MarshalMsg(o)
+			// string "FinishedDroppedBuckets"
+			o = append(o, 0xb6, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x64, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedDroppedBuckets)))
+			for za0015 := range z.FinishedDroppedBuckets {
+				o, err = z.FinishedDroppedBuckets[za0015].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "SkippedEpochs", za0015, "After")
-					return
-				}
-				// string "Before"
-				o = append(o, 0xa6, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
-				o, err = z.SkippedEpochs[za0015].Before.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "SkippedEpochs", za0015, "Before")
+					err = msgp.WrapError(err, "FinishedDroppedBuckets", za0015)
 					return
 				}
 			}
 		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "NodeIDFloor"
+			o = append(o, 0xab, 0x4e, 0x6f, 0x64, 0x65, 0x49, 0x44, 0x46, 0x6c, 0x6f, 0x6f, 0x72)
+			o = msgp.AppendUint32(o, z.NodeIDFloor)
+		}
 		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "SkippedEpochs"
+			o = append(o, 0xad, 0x53, 0x6b, 0x69, 0x70, 0x70, 0x65, 0x64, 0x45, 0x70, 0x6f, 0x63, 0x68, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedEpochs)))
+			for za0016 := range z.SkippedEpochs {
+				// map header, size 2
+				// string "After"
+				o = append(o, 0x82, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+				o, err = z.SkippedEpochs[za0016].After.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "SkippedEpochs", za0016, "After")
+					return
+				}
+				// string "Before"
+				o = append(o, 0xa6, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
+				o, err = z.SkippedEpochs[za0016].Before.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "SkippedEpochs", za0016, "Before")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Announcement"
 			o = append(o, 0xac, 0x41, 0x6e, 0x6e, 0x6f, 0x75, 0x6e, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74)
 			if z.Announcement == nil {
@@ -536,21 +552,21 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Partitions"
 				o = append(o, 0xaa, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Announcement.Partitions)))
-				for za0016 := range z.Announcement.Partitions {
-					o, err = z.Announcement.Partitions[za0016].MarshalMsg(o)
+				for za0017 := range z.Announcement.Partitions {
+					o, err = z.Announcement.Partitions[za0017].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Announcement", "Partitions", za0016)
+						err = msgp.WrapError(err, "Announcement", "Partitions", za0017)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "RevokedIdentities"
 			o = append(o, 0xb1, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x49, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x74, 0x69, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedIdentities)))
-			for za0017 := range z.RevokedIdentities {
-				o = msgp.AppendString(o, z.RevokedIdentities[za0017])
+			for za0018 := range z.RevokedIdentities {
+				o = msgp.AppendString(o, z.RevokedIdentities[za0018])
 			}
 		}
 	}
@@ -1112,6 +1128,29 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LastDroppedBucket")
 				return
 			}
+		case "FinishedDroppedBuckets":
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FinishedDroppedBuckets")
+				return
+			}
+			if zb0017 > z84f24992limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.FinishedDroppedBuckets) >= int(zb0017) {
+				z.FinishedDroppedBuckets = (z.FinishedDroppedBuckets)[:zb0017]
+			} else {
+				z.FinishedDroppedBuckets = make([]BucketID, zb0017)
+			}
+			for za0015 := range z.FinishedDroppedBuckets {
+				bts, err = z.FinishedDroppedBuckets[za0015].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FinishedDroppedBuckets", za0015)
+					return
+				}
+			}
 		case "NodeIDFloor":
 			z.NodeIDFloor, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
@@ -1119,52 +1158,52 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "SkippedEpochs":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SkippedEpochs")
 				return
 			}
-			if zb0017 > z84f24992limitArrays {
+			if zb0018 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SkippedEpochs) >= int(zb0017) {
-				z.SkippedEpochs = (z.SkippedEpochs)[:zb0017]
+			if cap(z.SkippedEpochs) >= int(zb0018) {
+				z.SkippedEpochs = (z.SkippedEpochs)[:zb0018]
 			} else {
-				z.SkippedEpochs = make([]EpochRange, zb0017)
+				z.SkippedEpochs = make([]EpochRange, zb0018)
 			}
-			for za0015 := range z.SkippedEpochs {
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0016 := range z.SkippedEpochs {
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "SkippedEpochs", za0015)
+					err = msgp.WrapError(err, "SkippedEpochs", za0016)
 					return
 				}
-				for zb0018 > 0 {
-					zb0018--
+				for zb0019 > 0 {
+					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "SkippedEpochs", za0015)
+						err = msgp.WrapError(err, "SkippedEpochs", za0016)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "After":
-						bts, err = z.SkippedEpochs[za0015].After.UnmarshalMsg(bts)
+						bts, err = z.SkippedEpochs[za0016].After.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "SkippedEpochs", za0015, "After")
+							err = msgp.WrapError(err, "SkippedEpochs", za0016, "After")
 							return
 						}
 					case "Before":
-						bts, err = z.SkippedEpochs[za0015].Before.UnmarshalMsg(bts)
+						bts, err = z.SkippedEpochs[za0016].Before.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "SkippedEpochs", za0015, "Before")
+							err = msgp.WrapError(err, "SkippedEpochs", za0016, "Before")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "SkippedEpochs", za0015)
+							err = msgp.WrapError(err, "SkippedEpochs", za0016)
 							return
 						}
 					}
@@ -1181,14 +1220,14 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Announcement == nil {
 					z.Announcement = new(CommitAnnouncement)
 				}
-				var zb0019 uint32
-				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Announcement")
 					return
 				}
-				for zb0019 > 0 {
-					zb0019--
+				for zb0020 > 0 {
+					zb0020--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Announcement")
@@ -1202,25 +1241,25 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					case "Partitions":
-						var zb0020 uint32
-						zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0021 uint32
+						zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Announcement", "Partitions")
 							return
 						}
-						if zb0020 > z84f24992limitArrays {
+						if zb0021 > z84f24992limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Announcement.Partitions) >= int(zb0020) {
-							z.Announcement.Partitions = (z.Announcement.Partitions)[:zb0020]
+						if cap(z.Announcement.Partitions) >= int(zb0021) {
+							z.Announcement.Partitions = (z.Announcement.Partitions)[:zb0021]
 						} else {
-							z.Announcement.Partitions = make([]ring.PartitionID, zb0020)
+							z.Announcement.Partitions = make([]ring.PartitionID, zb0021)
 						}
-						for za0016 := range z.Announcement.Partitions {
-							bts, err = z.Announcement.Partitions[za0016].UnmarshalMsg(bts)
+						for za0017 := range z.Announcement.Partitions {
+							bts, err = z.Announcement.Partitions[za0017].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Announcement", "Partitions", za0016)
+								err = msgp.WrapError(err, "Announcement", "Partitions", za0017)
 								return
 							}
 						}
@@ -1234,25 +1273,25 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RevokedIdentities":
-			var zb0021 uint32
-			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RevokedIdentities")
 				return
 			}
-			if zb0021 > z84f24992limitArrays {
+			if zb0022 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokedIdentities) >= int(zb0021) {
-				z.RevokedIdentities = (z.RevokedIdentities)[:zb0021]
+			if cap(z.RevokedIdentities) >= int(zb0022) {
+				z.RevokedIdentities = (z.RevokedIdentities)[:zb0022]
 			} else {
-				z.RevokedIdentities = make([]string, zb0021)
+				z.RevokedIdentities = make([]string, zb0022)
 			}
-			for za0017 := range z.RevokedIdentities {
-				z.RevokedIdentities[za0017], bts, err = msgp.ReadStringBytes(bts)
+			for za0018 := range z.RevokedIdentities {
+				z.RevokedIdentities[za0018], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RevokedIdentities", za0017)
+					err = msgp.WrapError(err, "RevokedIdentities", za0018)
 					return
 				}
 			}
@@ -1377,22 +1416,26 @@ func (z *Delta) Msgsize() (s int) {
 	} else {
 		s += z.Controllers.Msgsize()
 	}
-	s += 10 + msgp.Uint64Size + 16 + msgp.Uint64Size + 18 + msgp.Uint64Size + 12 + msgp.Uint32Size + 14 + msgp.ArrayHeaderSize
-	for za0015 := range z.SkippedEpochs {
-		s += 1 + 6 + z.SkippedEpochs[za0015].After.Msgsize() + 7 + z.SkippedEpochs[za0015].Before.Msgsize()
+	s += 10 + msgp.Uint64Size + 16 + msgp.Uint64Size + 18 + msgp.Uint64Size + 23 + msgp.ArrayHeaderSize
+	for za0015 := range z.FinishedDroppedBuckets {
+		s += z.FinishedDroppedBuckets[za0015].Msgsize()
+	}
+	s += 12 + msgp.Uint32Size + 14 + msgp.ArrayHeaderSize
+	for za0016 := range z.SkippedEpochs {
+		s += 1 + 6 + z.SkippedEpochs[za0016].After.Msgsize() + 7 + z.SkippedEpochs[za0016].Before.Msgsize()
 	}
 	s += 13
 	if z.Announcement == nil {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + z.Announcement.Epoch.Msgsize() + 11 + msgp.ArrayHeaderSize
-		for za0016 := range z.Announcement.Partitions {
-			s += z.Announcement.Partitions[za0016].Msgsize()
+		for za0017 := range z.Announcement.Partitions {
+			s += z.Announcement.Partitions[za0017].Msgsize()
 		}
 	}
 	s += 18 + msgp.ArrayHeaderSize
-	for za0017 := range z.RevokedIdentities {
-		s += msgp.StringPrefixSize + len(z.RevokedIdentities[za0017])
+	for za0018 := range z.RevokedIdentities {
+		s += msgp.StringPrefixSize + len(z.RevokedIdentities[za0018])
 	}
 	return
 }

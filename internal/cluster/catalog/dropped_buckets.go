@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/transport/rpc"
 )
@@ -14,6 +16,13 @@ func (m *Map) IsBucketDropped(id BucketID) bool {
 	}
 	highest, _, _ := m.buckets.Max()
 	return id <= max(highest, m.LastDroppedBucket)
+}
+
+// IsDroppedBucketFinished reports whether id is dropped, and a device has removed copies of it after its deletion or purge. That permits
+// no removal, because a restore may have returned the bucket to its clients while that device was absent.
+func (m *Map) IsDroppedBucketFinished(id BucketID) bool {
+	_, found := slices.BinarySearch(m.FinishedDroppedBuckets, id)
+	return found && m.IsBucketDropped(id)
 }
 
 // CheckStoredKey is CheckKey for the replication of existing records. Without access, it also accepts a key of a dropped bucket.

@@ -49,6 +49,8 @@ type Map struct {
 	TrashFreezes []TrashFreeze
 	// LastDroppedBucket is the highest bucket ID that a restore of the controllers has skipped, from rpc.ClusterVersion3.
 	LastDroppedBucket BucketID
+	// FinishedDroppedBuckets is ordered, and holds the candidates for IsDroppedBucketFinished. It needs rpc.GateBucketEvidence.
+	FinishedDroppedBuckets []BucketID
 	// NodeIDFloor is above the IDs of the nodes that a forced restore may have dropped, from rpc.ClusterVersion3.
 	NodeIDFloor ring.NodeID
 	// SkippedEpochs holds the ring epochs that each restore has skipped, from rpc.ClusterVersion3.

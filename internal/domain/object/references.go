@@ -211,3 +211,10 @@ func (s *Service) ListVersionBlobs(key catalog.Key, record *register.Record) []V
 	}
 	return listed
 }
+
+// MayHaveVersions is false only if the latest record of the object key has no version and no delete marker, as in a deleted bucket.
+func (s *Service) MayHaveVersions(key catalog.Key) bool {
+	var value machine.Value
+	read, err := s.records.Read(key, register.ReadOptions{})
+	return err != nil || value.DecodeRecord(read.Record) != nil || len(value.Versions)+len(value.Pages) > 0
+}

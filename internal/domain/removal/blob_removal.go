@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/replication/blob"
@@ -218,8 +219,14 @@ func (i *inspection) commitRemoval(permit controlapi.Permit, candidates []*candi
 // buildRemoval is the only function that moves a blob to the trash or frees its bytes.
 func (i *inspection) buildRemoval(batch *storage.Batch, candidates []*candidate) []Entry {
 	var trashed [trashQueueCount][]blob.Name
+	var finishedBucket catalog.BucketID
 	entries, now := make([]Entry, 0, len(candidates)), i.Maps.ClusterTime().UnixMilli()
 	for _, c := range candidates {
+		// The records outlast these copies, and a restore may drop the catalog entry that explains that.
+		if c.reason == ReasonFinishedBucket && c.Owner.Bucket() != finishedBucket && i.m.ClusterVersion.Permits(rpc.GateBucketEvidence) {
+			finishedBucket = c.Owner.Bucket()
+			jobs.AddEvidence(batch, catalog.BucketEvidence{Bucket: finishedBucket, IsFinished: true})
+		}
 		switch {
 		case !i.isCandidateUnchanged(c):
 			i.markUnsettled(i.placement.Partition)

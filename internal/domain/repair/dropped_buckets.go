@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"slices"
 	"sync"
 
 	"ringstore/internal/cluster/catalog"
@@ -32,4 +33,22 @@ func (i *Inspector) selectObjects(key catalog.Key) *object.Service {
 		return i.droppedObjects[ring.Hot]()
 	}
 	return i.droppedObjects[i.policy]()
+}
+
+// omitBlobsOfFinishedBucket omits the blobs that the cleanup of a deleted or purged bucket has made unreadable before a restore dropped it.
+// Such a bucket has left only uploads and trash. A key with a version shows that a restore has returned the bucket to its clients since.
+func (i *Inspector) omitBlobsOfFinishedBucket(inspected *Object) {
+	if !i.environment.Maps.Current().IsDroppedBucketFinished(inspected.Key.Bucket()) || !slices.ContainsFunc(inspected.Blobs, isRemoved) {
+		return
+	}
+	if !i.selectObjects(inspected.Key).MayHaveVersions(inspected.Key.ObjectKey()) {
+		inspected.omitBlobs(isRemoved)
+	}
+}
+
+// isRemoved reports whether a blob is unreadable, and a primary that answers lacks its copy.
+func isRemoved(status *blob.Status) bool {
+	return !status.IsReadable() && slices.ContainsFunc(status.ListPrimariesWithoutCopy(), func(device ring.DeviceID) bool {
+		return !slices.Contains(status.SilentDevices, device)
+	})
 }

@@ -304,6 +304,9 @@ func (i *Inspector) dropRetiredBlobs(partition ring.PartitionID, objects []Objec
 	if keys == nil {
 		return nil, nil
 	}
+	for _, inspected := range incomplete {
+		i.omitBlobsOfFinishedBucket(inspected)
+	}
 	entries, err := i.records.ReadBatch(partition, keys, i.readOptions)
 	if err != nil {
 		return nil, err

@@ -185,18 +185,25 @@ func (s *Server) copyStalledPage(state *moveState, synchronizeErr error) (err er
 func omitLostBlobs(m *catalog.Map, objects []Object, clusterTime time.Time) []Object {
 	objects = slices.Clone(objects)
 	for index := range objects {
-		inspected, isLost := &objects[index], map[blob.ID]bool{}
-		inspected.Blobs = slices.DeleteFunc(slices.Clone(inspected.Blobs), func(status *blob.Status) bool {
-			if computeBlobHealth(m, status) == Lost && !hasRecentOutage(m, status, clusterTime) {
-				isLost[status.Ref.ID] = true
-			}
-			return isLost[status.Ref.ID]
+		objects[index].omitBlobs(func(status *blob.Status) bool {
+			return computeBlobHealth(m, status) == Lost && !hasRecentOutage(m, status, clusterTime)
 		})
-		if len(isLost) > 0 && !slices.ContainsFunc(inspected.unreadable, func(id blob.ID) bool { return !isLost[id] }) {
-			inspected.Err = nil
-		}
 	}
 	return objects
+}
+
+// omitBlobs replaces o.Blobs, and clears an Err that has concerned only selected blobs.
+func (o *Object) omitBlobs(isSelected func(*blob.Status) bool) {
+	isLost := map[blob.ID]bool{}
+	o.Blobs = slices.DeleteFunc(slices.Clone(o.Blobs), func(status *blob.Status) bool {
+		if isSelected(status) {
+			isLost[status.Ref.ID] = true
+		}
+		return isLost[status.Ref.ID]
+	})
+	if len(isLost) > 0 && !slices.ContainsFunc(o.unreadable, func(id blob.ID) bool { return !isLost[id] }) {
+		o.Err = nil
+	}
 }
 
 // requireRedundancy fails unless objects are fully redundant on the target list. It first adds the

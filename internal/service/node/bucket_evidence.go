@@ -3,7 +3,6 @@ package node
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,6 +11,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/object/machine"
@@ -20,28 +20,13 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-const (
-	// After storage.PrefixNode and evidenceTag, a key holds the big-endian fields of a catalog.BucketEvidence. Its value is one byte.
-	evidenceTag = 'v'
-	// evidenceRetryInterval is the time after which a failed pass is repeated, and a disk that was added gets its first.
-	evidenceRetryInterval = time.Second
-)
+// evidenceRetryInterval is the time after which a failed pass is repeated, and a disk that was added gets its first.
+const evidenceRetryInterval = time.Second
 
 var enabledVersioningDocument = machine.Encode(object.VersioningEnabled)
 
-func makeEvidenceKey(evidence catalog.BucketEvidence) []byte {
-	// The fields have fixed sizes, so this cannot fail.
-	key, _ := binary.Append([]byte{storage.PrefixNode, evidenceTag}, binary.BigEndian, evidence)
-	return key
-}
-
-func readEvidence(disk register.Disk) (stored []catalog.BucketEvidence, _ error) {
-	lower, upper := []byte{storage.PrefixNode, evidenceTag}, []byte{storage.PrefixNode, evidenceTag + 1}
-	err := (&jobs.Disk{Disk: disk}).IterateValues(lower, upper, func(key, _ []byte) (bool, error) {
-		stored = append(stored, catalog.BucketEvidence{})
-		_, err := binary.Decode(key[len(lower):], binary.BigEndian, &stored[len(stored)-1])
-		return true, err
-	})
+func readEvidence(disk register.Disk) ([]catalog.BucketEvidence, error) {
+	stored, err := (&jobs.Disk{Disk: disk}).ListEvidence()
 	if err != nil {
 		return nil, fmt.Errorf("read the evidence of the buckets: %w", err)
 	}
@@ -58,6 +43,12 @@ func listEvidence(m *catalog.Map) (listed []catalog.BucketEvidence) {
 			listed = append(listed, bucket.DescribeImport())
 		}
 	}
+	// The devices that have removed the copies may be replaced before the next restore.
+	for _, id := range m.FinishedDroppedBuckets {
+		if m.IsDroppedBucketFinished(id) {
+			listed = append(listed, catalog.BucketEvidence{Bucket: id, IsFinished: true})
+		}
+	}
 	return listed
 }
 
@@ -66,9 +57,10 @@ func (s *DiskSet) reportEvidence(controller *controlapi.Client, stored []catalog
 	m, isListed := s.environment.Maps.Current(), map[catalog.BucketEvidence]bool{}
 	var missing []catalog.BucketEvidence
 	for _, evidence := range stored {
-		if evidence.IsMissingFrom(m.FindBucket(evidence.Bucket)) && !isListed[evidence] {
+		if evidence.IsMissingFromMap(m) && !isListed[evidence] {
 			missing, isListed[evidence] = append(missing, evidence), true
-			slog.Warn("a disk proves a change that the catalog lacks", "bucket_id", evidence.Bucket, "ends_import", evidence.ImportID != 0)
+			slog.Warn("a disk proves a change that the catalog lacks", "bucket_id", evidence.Bucket, "ends_import", evidence.ImportID != 0,
+				"ends_bucket", evidence.IsFinished)
 		}
 	}
 	for batch := range slices.Chunk(missing, controlapi.MaxEvidenceCount) {
@@ -80,19 +72,24 @@ func (s *DiskSet) reportEvidence(controller *controlapi.Client, stored []catalog
 	return nil
 }
 
-// storeEvidence adds current to disk, and returns what disk held.
+// storeEvidence adds current to disk, deletes what is obsolete, and returns what disk held.
 func (s *DiskSet) storeEvidence(current []catalog.BucketEvidence, disk register.Disk) ([]catalog.BucketEvidence, error) {
 	stored, err := readEvidence(disk)
 	if err != nil {
 		return nil, err
 	}
 	batch, isStored := &storage.Batch{UsesReserve: true}, map[catalog.BucketEvidence]bool{}
+	// An earlier Map may precede a deletion that stored reflects.
+	m := s.environment.Maps.Current()
 	for _, evidence := range stored {
 		isStored[evidence] = true
+		if evidence.IsObsolete(m) {
+			batch.Delete(jobs.MakeEvidenceKey(evidence))
+		}
 	}
 	for _, evidence := range current {
 		if !isStored[evidence] {
-			batch.Set(makeEvidenceKey(evidence), []byte{jobs.FormatVersion})
+			jobs.AddEvidence(batch, evidence)
 		}
 	}
 	if len(batch.Operations) == 0 {
@@ -106,10 +103,11 @@ type EvidenceRecorder struct {
 	Disks      *DiskSet
 	Controller *controlapi.Client
 
-	// revision, evidence and devices are those of the latest complete pass.
-	revision catalog.Revision
-	evidence []catalog.BucketEvidence
-	devices  []controlapi.DevicePosition
+	// revision, restoreEpoch, evidence and devices are those of the latest complete pass.
+	revision     catalog.Revision
+	restoreEpoch ring.Epoch
+	evidence     []catalog.BucketEvidence
+	devices      []controlapi.DevicePosition
 	// recoveredCount counts the dropped buckets that had returned then. Their evidence is missing, like that after a restore.
 	recoveredCount int
 }
@@ -130,7 +128,7 @@ func (r *EvidenceRecorder) RecordEvidence() error {
 			recoveredCount++
 		}
 	}
-	if !hasSameDevices || !slices.Equal(current, r.evidence) || recoveredCount != r.recoveredCount {
+	if !hasSameDevices || !slices.Equal(current, r.evidence) || recoveredCount != r.recoveredCount || m.GetRestoreEpoch() != r.restoreEpoch {
 		stored, err := mapDisks(r.Disks.environment.Runtime, disks, func(disk register.Disk) ([]catalog.BucketEvidence, error) {
 			return r.Disks.storeEvidence(current, disk)
 		})
@@ -138,7 +136,7 @@ func (r *EvidenceRecorder) RecordEvidence() error {
 			return err
 		}
 	}
-	r.revision, r.evidence, r.devices, r.recoveredCount = m.Revision, current, devices, recoveredCount
+	r.revision, r.restoreEpoch, r.evidence, r.devices, r.recoveredCount = m.Revision, m.GetRestoreEpoch(), current, devices, recoveredCount
 	return nil
 }
 

@@ -15,7 +15,7 @@ func (s *State) selectMissingEvidence(report *controlapi.EvidenceReport) *contro
 		return nil
 	}
 	missing := slices.DeleteFunc(slices.Clone(report.Evidence), func(evidence catalog.BucketEvidence) bool {
-		return !evidence.IsMissingFrom(s.current.FindBucket(evidence.Bucket))
+		return !evidence.IsMissingFromMap(s.current)
 	})
 	if len(missing) == 0 {
 		return nil
@@ -27,6 +27,10 @@ func (s *State) selectMissingEvidence(report *controlapi.EvidenceReport) *contro
 func (t *transaction) adoptEvidence(report *controlapi.EvidenceReport) {
 	updated := map[catalog.BucketID]*catalog.Bucket{}
 	for _, evidence := range report.Evidence {
+		if evidence.IsFinished && evidence.IsMissingFromMap(t.current) {
+			delta := t.editCatalog()
+			delta.FinishedDroppedBuckets = append(delta.FinishedDroppedBuckets, evidence.Bucket)
+		}
 		bucket, found := updated[evidence.Bucket]
 		if !found {
 			bucket = t.current.FindBucket(evidence.Bucket)

@@ -27,6 +27,8 @@ func (s *State) suspendOrders(snapshot *catalog.Delta) {
 		}
 	}
 	clear(s.persistent.AllowedPurges)
+	// Those buckets may have been recovered since. The devices report the others again.
+	snapshot.FinishedDroppedBuckets = nil
 	// A replaced disk may have returned and voted since, and a copy of it would then pass for it.
 	for index, device := range snapshot.Devices {
 		if device.Replaced != nil {
