@@ -13,6 +13,6 @@ After 3 s of such refusals, a gateway or daemon starts again within its process.
 **Rejected.** Raising the controllers' revision past the gateway's: each node would then need a snapshot, and lose the hashes that show a fork.
 
 **Cost.** That gateway closes its client connections once. After a second restore, a node that has not yet fetched the new catalog refuses the gateways that have.
-A discarded revision that is less than 8,192 ahead passes the nodes until its gateway reaches a controller. That needs clocks that are late by the time between the two restores, within 4 s. A clock that precedes the backup gets [a jitter](equal-restore-revisions.md).
+A discarded revision that was less than 8,192 ahead passed the nodes, until [requests named their lineage](equal-restore-revisions.md).
 
 **Tests.** `TestRequestOfSilentGatewayIsRefusedAfterRestoreWithLateClock`, `TestGatewayReplacesDiscardedCatalog` and `TestLeaderThatMayLackChangesDiscardsNoCatalog`.

@@ -47,7 +47,7 @@ var accessGroups = []mutationGroup{
 		{"unknown-header-is-denied", "service/s3/access", "holds", "if !isDenial {", "if true {"},
 		{"unknown-header-is-not-allowed", "service/s3/access", "holds", "if !isDenial {", "if false {"},
 		{"bucket-change-is-reauthorized", "service/s3", "changeBucket", "err := t.authorizeChange()", "err := error(nil)"},
-		{"bucket-change-names-tenant", "service/s3", "changeBucket", "catalog.Access{Tenant: t.requester.tenant(), ", "catalog.Access{"},
+		{"bucket-change-names-tenant", "service/s3", "changeBucket", "MakeAccess(t.requester.tenant())", "MakeAccess(0)"},
 		{"xml-refuses-stray-text", "service/s3/s3xml", "parseElement", `len(bytes.Trim(token, " \t\r\n")) > 0`, "false"},
 		{"xml-refuses-missing-element", "service/s3/s3xml", "checkCompleteness", "counts[index] < s.members[index].minCount", "false"},
 		{"xml-bounds-tokens", "service/s3/s3xml", "ReadByte", "len(s.document)-s.Len() > s.limit", "false"},

@@ -103,9 +103,15 @@ var restoreGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/controller/state"}, []mutation{
 		{"discarded-revision-is-refused", "cluster/catalog", "CheckKey", "access.Revision > m.Revision+ChainLength", "false"},
+		{"request-names-lineage", "cluster/catalog", "CheckKey", "m.CheckLineage(access)", "error(nil)"},
+		{"bucket-change-names-lineage", "service/controller/state", "changeBucket", "t.current.CheckLineage(change.Access)", "error(nil)"},
+		{"lineage-is-random", "service/controller/state", "restore", "t.command.ID, ", ""},
 		{"evidence-names-its-link", "cluster/catalog", "IsMissingFrom", " && held.MarkID == e.MarkID", ""},
 		{"evidence-keeps-later-versioning", "cluster/catalog", "IsMissingFrom",
 			"bucket.Configurations[VersioningDocument] == nil", "true"},
+	}},
+	{[]string{"internal/replication/register"}, []mutation{
+		{"proposal-names-lineage", "replication/register", "checkAccess", "m.CheckLineage(access)", "nil"},
 	}},
 	{[]string{"internal/cluster/controlapi"}, []mutation{
 		{"discard-needs-lasting-refusal", "cluster/controlapi", "recordPoll",

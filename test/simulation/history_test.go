@@ -93,7 +93,7 @@ func (o *operation) Authorize(m *catalog.Map) (catalog.Access, error) {
 	case bucket.State == catalog.BucketDeleting && o.kind != kindGet && o.kind != kindListVersions:
 		return catalog.Access{}, &object.Error{Code: object.CodeSlowDown}
 	}
-	return catalog.Access{Tenant: tenantID, Revision: m.Revision}, nil
+	return m.MakeAccess(tenantID), nil
 }
 
 func (h *history) beginOperation(o *operation) object.Target {

@@ -73,6 +73,9 @@ func (m *Map) applyProperties(delta *Delta) {
 		m.FinishedDroppedBuckets = slices.Concat(m.FinishedDroppedBuckets, delta.FinishedDroppedBuckets)
 		slices.Sort(m.FinishedDroppedBuckets)
 	}
+	if delta.Lineage != nil {
+		m.Lineage = *delta.Lineage
+	}
 	if delta.Controllers != nil {
 		m.Controllers = *delta.Controllers
 	}

@@ -61,6 +61,8 @@ type Delta struct {
 	NodeIDFloor uint32 `msg:",omitempty"`
 	// SkippedEpochs adds ranges to those of the Map.
 	SkippedEpochs []EpochRange `msg:",omitempty"`
+	// Lineage needs rpc.GateCatalogLineage.
+	Lineage *Lineage `msg:",omitempty"`
 	// Announcement needs rpc.GateCommitAnnouncement.
 	Announcement *CommitAnnouncement `msg:",omitempty"`
 
@@ -71,6 +73,12 @@ type Delta struct {
 // EpochRange is a range of ring epochs that excludes both ends.
 type EpochRange struct {
 	After, Before ring.Epoch
+}
+
+// Lineage identifies the history that a restore has started at Revision. Two restores can issue the same revisions, but not the same ID.
+type Lineage struct {
+	ID       uint64
+	Revision Revision
 }
 
 // CommitAnnouncement holds, in order, the only partitions whose moves the ring epoch Epoch may commit.
@@ -148,6 +156,10 @@ func (m *Map) Snapshot() *Delta {
 	if m.Controllers.Version > 0 {
 		controllers = new(m.Controllers)
 	}
+	var lineage *Lineage
+	if m.Lineage.ID != 0 {
+		lineage = new(m.Lineage)
+	}
 	return &Delta{
 		Revision:          m.Revision,
 		Controllers:       controllers,
@@ -172,6 +184,7 @@ func (m *Map) Snapshot() *Delta {
 		LastDroppedBucket: uint64(m.LastDroppedBucket),
 		NodeIDFloor:       uint32(m.NodeIDFloor),
 		SkippedEpochs:     m.SkippedEpochs,
+		Lineage:           lineage,
 		Announcement:      m.Announcement,
 		RevokedIdentities: m.listRevokedIdentities(),
 

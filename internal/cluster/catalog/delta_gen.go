@@ -109,8 +109,8 @@ func (z *CommitAnnouncement) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(28)
-	var zb0001Mask uint32 /* 28 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.Hashes == nil {
 		zb0001Len--
@@ -208,13 +208,17 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Announcement == nil {
+	if z.Lineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.RevokedIdentities == nil {
+	if z.Announcement == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
+	}
+	if z.RevokedIdentities == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -536,6 +540,25 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "Lineage"
+			o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+			if z.Lineage == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "ID"
+				o = append(o, 0x82, 0xa2, 0x49, 0x44)
+				o = msgp.AppendUint64(o, z.Lineage.ID)
+				// string "Revision"
+				o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+				o, err = z.Lineage.Revision.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Lineage", "Revision")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Announcement"
 			o = append(o, 0xac, 0x41, 0x6e, 0x6e, 0x6f, 0x75, 0x6e, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74)
 			if z.Announcement == nil {
@@ -561,7 +584,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "RevokedIdentities"
 			o = append(o, 0xb1, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x49, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x74, 0x69, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedIdentities)))
@@ -1209,6 +1232,52 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Lineage":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Lineage = nil
+			} else {
+				if z.Lineage == nil {
+					z.Lineage = new(Lineage)
+				}
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lineage")
+					return
+				}
+				for zb0020 > 0 {
+					zb0020--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lineage")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "ID":
+						z.Lineage.ID, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Lineage", "ID")
+							return
+						}
+					case "Revision":
+						bts, err = z.Lineage.Revision.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Lineage", "Revision")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Lineage")
+							return
+						}
+					}
+				}
+			}
 		case "Announcement":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1220,14 +1289,14 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Announcement == nil {
 					z.Announcement = new(CommitAnnouncement)
 				}
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Announcement")
 					return
 				}
-				for zb0020 > 0 {
-					zb0020--
+				for zb0021 > 0 {
+					zb0021--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Announcement")
@@ -1241,20 +1310,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					case "Partitions":
-						var zb0021 uint32
-						zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0022 uint32
+						zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Announcement", "Partitions")
 							return
 						}
-						if zb0021 > z84f24992limitArrays {
+						if zb0022 > z84f24992limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Announcement.Partitions) >= int(zb0021) {
-							z.Announcement.Partitions = (z.Announcement.Partitions)[:zb0021]
+						if cap(z.Announcement.Partitions) >= int(zb0022) {
+							z.Announcement.Partitions = (z.Announcement.Partitions)[:zb0022]
 						} else {
-							z.Announcement.Partitions = make([]ring.PartitionID, zb0021)
+							z.Announcement.Partitions = make([]ring.PartitionID, zb0022)
 						}
 						for za0017 := range z.Announcement.Partitions {
 							bts, err = z.Announcement.Partitions[za0017].UnmarshalMsg(bts)
@@ -1273,20 +1342,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RevokedIdentities":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RevokedIdentities")
 				return
 			}
-			if zb0022 > z84f24992limitArrays {
+			if zb0023 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokedIdentities) >= int(zb0022) {
-				z.RevokedIdentities = (z.RevokedIdentities)[:zb0022]
+			if cap(z.RevokedIdentities) >= int(zb0023) {
+				z.RevokedIdentities = (z.RevokedIdentities)[:zb0023]
 			} else {
-				z.RevokedIdentities = make([]string, zb0022)
+				z.RevokedIdentities = make([]string, zb0023)
 			}
 			for za0018 := range z.RevokedIdentities {
 				z.RevokedIdentities[za0018], bts, err = msgp.ReadStringBytes(bts)
@@ -1424,6 +1493,12 @@ func (z *Delta) Msgsize() (s int) {
 	for za0016 := range z.SkippedEpochs {
 		s += 1 + 6 + z.SkippedEpochs[za0016].After.Msgsize() + 7 + z.SkippedEpochs[za0016].Before.Msgsize()
 	}
+	s += 8
+	if z.Lineage == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 3 + msgp.Uint64Size + 9 + z.Lineage.Revision.Msgsize()
+	}
 	s += 13
 	if z.Announcement == nil {
 		s += msgp.NilSize
@@ -1506,6 +1581,71 @@ func (z *EpochRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EpochRange) Msgsize() (s int) {
 	s = 1 + 6 + z.After.Msgsize() + 7 + z.Before.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "ID"
+	o = append(o, 0x82, 0xa2, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.ID)
+	// string "Revision"
+	o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Revision":
+			bts, err = z.Revision.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revision")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Lineage) Msgsize() (s int) {
+	s = 1 + 3 + msgp.Uint64Size + 9 + z.Revision.Msgsize()
 	return
 }
 

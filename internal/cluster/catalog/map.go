@@ -55,6 +55,8 @@ type Map struct {
 	NodeIDFloor ring.NodeID
 	// SkippedEpochs holds the ring epochs that each restore has skipped, from rpc.ClusterVersion3.
 	SkippedEpochs []EpochRange
+	// Lineage is zero until the first restore under rpc.GateCatalogLineage.
+	Lineage Lineage
 	// Announcement is the latest one, or nil before the first.
 	Announcement *CommitAnnouncement
 	// Targets is ordered by ID, and includes the removed ones.

@@ -9,7 +9,8 @@ import (
 )
 
 //go:generate go tool msgp -file route.go -io=false -tests=false
-//msgp:tuple Route Access
+//msgp:tuple Route
+//msgp:ignore Access
 
 // Route addresses a data request to one device in one placement of a partition.
 type Route struct {
@@ -27,6 +28,8 @@ type Route struct {
 type Access struct {
 	Tenant   TenantID
 	Revision Revision
+	// LineageID is the Map.Lineage.ID of that revision.
+	LineageID uint64
 }
 
 // AnyTenant, from rpc.ClusterVersion3, is the Tenant of an Access that a restricting change of any tenant voids.
@@ -103,7 +106,11 @@ func (m *Map) CheckKey(route Route, key Key, access Access) error {
 		return nil
 	}
 	// A restore with late clocks can stay below the revisions that followed an earlier one. Those precede its restricting changes.
-	if access.Revision > m.Revision+ChainLength && m.GetRestoreEpoch() != 0 {
+	if err := m.CheckLineage(access); err != nil {
+		return err
+	}
+	// Before rpc.GateCatalogLineage, only their distance shows them.
+	if access.Revision > m.Revision+ChainLength && m.GetRestoreEpoch() != 0 && m.Lineage.ID == 0 {
 		return m.refuseStale("request_revision=%d is far above revision=%d, and may be one that a restore has discarded", access.Revision, m.Revision)
 	}
 	required := bucket.Revision

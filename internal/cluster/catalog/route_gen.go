@@ -7,56 +7,6 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Access) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Tenant.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Tenant")
-		return
-	}
-	o, err = z.Revision.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Revision")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Access) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Tenant.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tenant")
-		return
-	}
-	bts, err = z.Revision.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Revision")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Access) Msgsize() (s int) {
-	s = 1 + z.Tenant.Msgsize() + z.Revision.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5

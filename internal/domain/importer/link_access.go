@@ -16,5 +16,5 @@ func (a senderAuthorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
 		m.FindTenant(bucket.Tenant).IsSuspended {
 		return catalog.Access{}, machine.NewError(object.CodeImportFenced, "access_key=%q or its permission has changed", a.request.AccessKeyID)
 	}
-	return catalog.Access{Tenant: bucket.Tenant, Revision: m.Revision}, nil
+	return m.MakeAccess(bucket.Tenant), nil
 }

@@ -92,7 +92,7 @@ func (a *runAuthorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
 	if a.sender != nil {
 		return a.sender.Authorize(m)
 	}
-	return catalog.Access{Tenant: bucket.Tenant, Revision: m.Revision}, nil
+	return m.MakeAccess(bucket.Tenant), nil
 }
 
 // OpenImport reads all versions of target for the catalog.Import.Run run. target.Authorizer may be nil. Only a node may write.

@@ -439,7 +439,7 @@ func (d *draft) addInternalChange(m *catalog.Map) error {
 	}
 	d.record.Stage = StageExecution
 	// Voters that know a later change of the bucket refuse the proposal, as they do that of a client.
-	if access := (catalog.Access{Revision: m.Revision}); !slices.Contains(d.accesses, access) {
+	if access := m.MakeAccess(0); !slices.Contains(d.accesses, access) {
 		d.accesses = append(d.accesses, access)
 	}
 	return nil

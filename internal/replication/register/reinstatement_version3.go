@@ -236,7 +236,8 @@ func (c *coordinator) confirmRevision(key catalog.Key, revision catalog.Revision
 	if maps.Current().FindBucket(key.Bucket()) == nil || maps.HoldsCatalogLease() {
 		return nil
 	}
-	request := readRequest{Keys: []catalog.Key{key}, Access: catalog.Access{Tenant: catalog.AnyTenant, Revision: revision}}
+	access := catalog.Access{Tenant: catalog.AnyTenant, Revision: revision, LineageID: maps.Current().Lineage.ID}
+	request := readRequest{Keys: []catalog.Key{key}, Access: access}
 	_, err := c.fetchWithAccess(request, false)
 	return err
 }

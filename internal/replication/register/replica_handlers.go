@@ -149,7 +149,7 @@ func checkAccesses(m *catalog.Map, route catalog.Route, request *acceptRequest) 
 		}
 		// A coordinator must know that a bucket is being deleted before it completes an old proposal.
 		if bucket := m.FindBucket(p.Key.Bucket()); bucket != nil && bucket.State != catalog.BucketActive {
-			if err := checkAccess(m, route, p.Key, catalog.Access{Revision: route.Revision}); err != nil {
+			if err := checkAccess(m, route, p.Key, catalog.Access{Revision: route.Revision, LineageID: m.Lineage.ID}); err != nil {
 				return err
 			}
 		}
@@ -160,7 +160,7 @@ func checkAccesses(m *catalog.Map, route catalog.Route, request *acceptRequest) 
 // checkAccess is Map.CheckStoredKey for a key that has already passed it under an earlier Map.
 func checkAccess(m *catalog.Map, route catalog.Route, key catalog.Key, access catalog.Access) error {
 	if access.Revision >= m.Revision {
-		return nil
+		return m.CheckLineage(access)
 	}
 	return m.CheckStoredKey(route, key, access)
 }

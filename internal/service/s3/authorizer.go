@@ -93,7 +93,7 @@ func (a *authorizer) makeTarget() object.Target {
 }
 
 func (a *authorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
-	return catalog.Access{Tenant: a.requester.tenant(), Revision: m.Revision}, a.checkCatalog(m)
+	return m.MakeAccess(a.requester.tenant()), a.checkCatalog(m)
 }
 
 func (a *authorizer) checkCatalog(m *catalog.Map) error {

@@ -32,7 +32,7 @@ func (o *operation) isAnsweredFromCatalog() bool {
 type tenantAccess catalog.TenantID
 
 func (a tenantAccess) Authorize(m *catalog.Map) (catalog.Access, error) {
-	return catalog.Access{Tenant: catalog.TenantID(a), Revision: m.Revision}, nil
+	return m.MakeAccess(catalog.TenantID(a)), nil
 }
 
 // readQuorum brings the gateway's catalog up to every change of tenant or bucket that a whole quorum cannot have missed.

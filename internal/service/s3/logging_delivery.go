@@ -93,7 +93,7 @@ func (w *logWrite) putObject() (err error) {
 
 // Authorize implements register.Authorizer, so that a change of the target applies to a write in progress.
 func (w *logWrite) Authorize(m *catalog.Map) (catalog.Access, error) {
-	return catalog.Access{Tenant: w.Tenant, Revision: m.Revision}, w.checkDelivery(m)
+	return m.MakeAccess(w.Tenant), w.checkDelivery(m)
 }
 
 func (w *logWrite) checkDelivery(m *catalog.Map) error {

@@ -83,7 +83,7 @@ func (t *target) changeBucket(change controlapi.BucketChange) (*controlapi.Chang
 		if err := cmp.Or(t.request.checkCanceled(), t.checkArrivalOrder(&change)); err != nil {
 			return nil, err
 		}
-		change.Access = catalog.Access{Tenant: t.requester.tenant(), Revision: t.requester.catalog.Revision}
+		change.Access = t.requester.catalog.MakeAccess(t.requester.tenant())
 		reply, err := t.commitBucketChange(change)
 		if rpc.GetCode(err) != rpc.CodeStaleMap {
 			return reply, err

@@ -197,6 +197,9 @@ const (
 	// GateBucketEvidence makes the devices store that a bucket has had versioning, or that its import has ended, and return that to a restored catalog.
 	GateBucketEvidence = Gate(ClusterVersion5)
 
+	// GateCatalogLineage gives each restored catalog a random ID, which the requests that it authorizes carry.
+	GateCatalogLineage = Gate(ClusterVersion5)
+
 	// GateAgeOffset stores by how much the clock of an imported version's source was behind.
 	GateAgeOffset = Gate(ClusterVersion5)
 

@@ -221,7 +221,7 @@ type Authorizer struct{}
 
 // Authorize implements register.Authorizer.
 func (Authorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
-	return catalog.Access{Tenant: catalogtest.Tenant, Revision: m.Revision}, nil
+	return m.MakeAccess(catalogtest.Tenant), nil
 }
 
 type discardingFeed struct{}

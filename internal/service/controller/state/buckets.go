@@ -23,6 +23,9 @@ func (t *transaction) changeBucket(change *controlapi.BucketChange) error {
 		return rpc.Errorf(rpc.CodeStaleMap, "the change was authorized at revision=%d, and the keys of tenant=%q changed at revision=%d",
 			change.Access.Revision, tenant.Name, tenant.Revision)
 	}
+	if err := t.current.CheckLineage(change.Access); err != nil {
+		return err
+	}
 	return executeSelected(
 		bindOperation(change.Create, t.createBucket),
 		bindOperation(change.Configure, t.configureBucket),

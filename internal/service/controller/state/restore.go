@@ -113,6 +113,10 @@ func (t *transaction) restore(encoded []byte) error {
 		t.migrateFormat1()
 	}
 	t.activateVersion(t.command.ActivateVersion)
+	if max(t.current.ClusterVersion, rpc.ClusterVersion(t.delta.ClusterVersion)).Permits(rpc.GateCatalogLineage) {
+		// The ID of the request is random, so this does not depend on any clock.
+		t.delta.Lineage = &catalog.Lineage{ID: max(1, computeDigest(t.command.ID, encoded)), Revision: t.delta.Revision}
+	}
 	t.restoreControllers(t.command.Controllers)
 	t.resetWitnesses(t.command.Participants)
 	return nil

@@ -26,7 +26,7 @@ func TestRequestOfSilentGatewayIsRefusedAfterRestoreWithLateClock(t *testing.T) 
 	key := catalog.MakeObjectKey(d.CreateBucket(d.CreateTenant("studio"), "footage"), "master")
 	backup := d.Snapshot().Encode()
 	restoreUnconfirmed(d, backup, 2*time.Hour)
-	heldRevision := d.Map().Revision
+	heldRevision, heldAccess := d.Map().Revision, d.Map().MakeAccess(d.Map().FindBucket(key.Bucket()).Tenant)
 	restoreUnconfirmed(d, backup, 3*time.Hour)
 	if d.Map().Revision <= heldRevision {
 		t.Errorf("revision=%d with a correct clock, expected one above %d", d.Map().Revision, heldRevision)
@@ -34,9 +34,16 @@ func TestRequestOfSilentGatewayIsRefusedAfterRestoreWithLateClock(t *testing.T) 
 	restoreUnconfirmed(d, backup, time.Hour)
 	m := d.Map()
 	route := catalog.Route{Partition: testutil.MustSucceed(m.Locate(key)).Partition}
-	for revision, expected := range map[catalog.Revision]rpc.Code{heldRevision: rpc.CodeStaleMap, m.Revision + 1: 0} {
-		if err := m.CheckKey(route, key, catalog.Access{Tenant: m.FindBucket(key.Bucket()).Tenant, Revision: revision}); rpc.GetCode(err) != expected {
-			t.Errorf("request_revision=%d at revision=%d has error=%v, expected code=%v", revision, m.Revision, err, expected)
+	nextAccess := m.MakeAccess(heldAccess.Tenant)
+	nextAccess.Revision++
+	// A restore before cluster version 5 has no lineage.
+	withoutLineage := *m
+	withoutLineage.Lineage = catalog.Lineage{}
+	for access, expected := range map[catalog.Access]rpc.Code{heldAccess: rpc.CodeStaleMap, nextAccess: 0} {
+		for _, m := range []*catalog.Map{m, &withoutLineage} {
+			if err := m.CheckKey(route, key, access); rpc.GetCode(err) != expected {
+				t.Errorf("access=%+v at revision=%d lineage=%+v has error=%v, expected code=%v", access, m.Revision, m.Lineage, err, expected)
+			}
 		}
 	}
 }
