@@ -200,6 +200,9 @@ const (
 	// GateCatalogLineage gives each restored catalog a random ID, which the requests that it authorizes carry.
 	GateCatalogLineage = Gate(ClusterVersion5)
 
+	// GateDeferredBacklogs makes the removals that have left a breaker's window during a deferral count only against the deferred work.
+	GateDeferredBacklogs = Gate(ClusterVersion5)
+
 	// GateAgeOffset stores by how much the clock of an imported version's source was behind.
 	GateAgeOffset = Gate(ClusterVersion5)
 

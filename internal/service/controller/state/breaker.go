@@ -54,6 +54,8 @@ type breaker struct {
 	Overdue, Scheduled [breakerIntervalCount]volume
 	// Paced holds the removals of controlapi.RemovalPacedOrphan, which are not in Counts. It is indexed like Counts.
 	Paced [breakerIntervalCount]volume
+	// Deferral is zero unless work was deferred within the window.
+	Deferral deferral
 
 	// Days holds all scheduled expiry by age in lifecycle days. Days[0] began at the cluster time DayStart.
 	Days     [breakerDayCount]volume
@@ -69,6 +71,7 @@ type breaker struct {
 // advanceWindow drops the intervals that have left the window at windowTime.
 func (b *breaker) advanceWindow(windowTime int64) {
 	interval := max(windowTime/breakerInterval.Milliseconds(), b.Interval)
+	b.advanceDeferral(interval)
 	for age := range min(interval-b.Interval, breakerIntervalCount) {
 		index := (interval - age) % breakerIntervalCount
 		b.Counts[index], b.ByteCounts[index], b.Overdue[index], b.Scheduled[index], b.Paced[index] = 0, 0, volume{}, volume{}, volume{}
@@ -109,8 +112,9 @@ func (b *breaker) sumCounts() (total volume) {
 
 // sumHourly returns what counts against the hourly limit. A wrong rule expires both overdue and scheduled versions, and
 // must not get the higher daily limit for its backlog. So scheduled expiry counts too, up to the volume of the overdue one.
-func (b *breaker) sumHourly() volume {
-	total, overdue, scheduled := b.sumCounts(), sumVolumes(b.Overdue[:]), sumVolumes(b.Scheduled[:])
+func (b *breaker) sumHourly(expired expiredCounts) volume {
+	total, scheduled := b.sumCounts().add(expired.Total, 1), sumVolumes(b.Scheduled[:])
+	overdue := sumVolumes(b.Overdue[:]).add(expired.Overdue, 1)
 	return total.add(scheduled.lower(overdue), 1)
 }
 
@@ -156,8 +160,11 @@ func (s *State) chargeBreaker(
 ) (exceeded string, combinedLimit volume) {
 	b.advanceWindow(s.persistent.ClusterTime - s.persistent.SkippedTime)
 	b.addHourly(b.Interval, removal.Class, charged)
-	hourlyLimit := s.getBreakerLimit(tenant, 0)
-	exceeded = describeExceededLimit("hourly", charged, b.sumHourly(), hourlyLimit)
+	if b.findBacklog(removal) >= 0 {
+		b.recordBacklog(removal)
+	}
+	hourlyLimit, expired := s.getBreakerLimit(tenant, 0), b.selectExpiredCounts(removal)
+	exceeded = describeExceededLimit("hourly", charged, b.sumHourly(expired), hourlyLimit)
 	isScheduled, hasCombinedLimit := removal.Class.IsScheduled(), s.current.ClusterVersion >= rpc.ClusterVersion3
 	if !isScheduled && !hasCombinedLimit {
 		return exceeded, volume{}
@@ -187,7 +194,8 @@ func (s *State) chargeBreaker(
 	// The limits do not add up: a window has the hourly one, or what was left of the daily one when it began.
 	recent := sumVolumes(b.Scheduled[:]).lower(b.Today)
 	combinedLimit = hourlyLimit.raise(dailyLimit.add(b.Today, -1).add(recent, 1))
-	return cmp.Or(exceeded, describeExceededLimit("combined", charged, b.sumCounts().add(recent, 1), combinedLimit)), combinedLimit
+	total := b.sumCounts().add(expired.Total, 1)
+	return cmp.Or(exceeded, describeExceededLimit("combined", charged, total.add(recent, 1), combinedLimit)), combinedLimit
 }
 
 func describeExceededLimit(period string, charged, total, limit volume) string {
@@ -261,7 +269,7 @@ func (t *transaction) chargeBreakers(request *controlapi.PermitRequest) error {
 				t.commitsDespiteError = true
 				return rpc.Errorf(rpc.CodeConflict, "the circuit breaker of %s has tripped: %s", t.describeBreakerOwner(tenant), limit)
 			}
-			if err := t.checkPace(&breakers[index], tenant, removal.Class, charged, combinedLimit); err != nil {
+			if err := t.checkPace(&breakers[index], tenant, removal, charged, combinedLimit); err != nil {
 				return err
 			}
 			updated[tenant] = breakers[index]

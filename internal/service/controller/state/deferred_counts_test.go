@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/controlapi"
-	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
 
-func TestDeferredRemovalsLeaveTheWindowOnTime(t *testing.T) {
+// newDeferredExpiry removes half of the limit of 10,000, and then waits 65 minutes for paced orphans to leave the window.
+func newDeferredExpiry(t *testing.T) breakerFixture {
 	f := newBreakerFixture(t, 0, 0)
 	f.requestPermit(controlapi.RemovalPacedOrphan, 5000, 0, 0)
 	f.requestPermit(controlapi.RemovalExpiry, 5000, 0, 0)
@@ -18,11 +18,38 @@ func TestDeferredRemovalsLeaveTheWindowOnTime(t *testing.T) {
 		f.AdvanceTime(5 * time.Minute)
 	}
 	f.requestPermit(controlapi.RemovalExpiry, 1, 0, 0)
-	f.AdvanceTime(30 * time.Minute)
-	// The last 90 minutes hold one removal, and the limit is 10,000.
-	f.requestPermit(controlapi.RemovalExpiry, 6000, 0, rpc.CodeConflict)
-	testutil.ExpectFailure(t, "removals before a deferral trip the breaker after 95 minutes", f.Map().IsBreakerTripped(1))
+	return f
+}
 
-	f.resetBreaker(controlapi.BreakerReset{Tenant: 1})
-	f.requestPermit(controlapi.RemovalExpiry, 6000, 0, 0)
+func TestDeferredRemovalsLeaveTheWindowOnTime(t *testing.T) {
+	f := newDeferredExpiry(t)
+	f.AdvanceTime(30 * time.Minute)
+	f.requireTripAfter(controlapi.RemovalExpiry, 9999)
+}
+
+func TestRemovalsBeforeADeferralCountAgainstNoOtherWork(t *testing.T) {
+	f := newDeferredExpiry(t)
+	f.requireTripAfter(controlapi.RemovalOrphan, 9999)
+
+	f = newDeferredExpiry(t)
+	f.bucket = f.CreateBucket(1, "other")
+	f.requireTripAfter(controlapi.RemovalExpiry, 9999)
+}
+
+func TestSlowBacklogTripsAfterOneLimit(t *testing.T) {
+	f := newDeferredExpiry(t)
+	for range 4 {
+		f.AdvanceTime(10 * time.Minute)
+		f.requestPermit(controlapi.RemovalExpiry, 1000, 0, 0)
+	}
+	f.requireTripAfter(controlapi.RemovalExpiry, 999)
+}
+
+func TestRemovalsBeforeADeferralCountForOneMoreWindow(t *testing.T) {
+	f := newDeferredExpiry(t)
+	for range 6 {
+		f.AdvanceTime(10 * time.Minute)
+		f.requestPermit(controlapi.RemovalExpiry, 1, 0, 0)
+	}
+	f.requireTripAfter(controlapi.RemovalExpiry, 9993)
 }

@@ -11,11 +11,12 @@ import (
 
 // checkPace defers a removal, without a trip, if the window exceeds a limit only because of paced orphans or of the
 // previous day's scheduled expiry. b is the breaker of tenant with charged added.
-func (s *State) checkPace(b *breaker, tenant catalog.TenantID, class controlapi.RemovalClass, charged, combinedLimit volume) error {
+func (s *State) checkPace(b *breaker, tenant catalog.TenantID, removal controlapi.BucketRemoval, charged, combinedLimit volume) error {
 	if s.current.ClusterVersion < rpc.ClusterVersion3 {
 		return nil
 	}
-	total, limit := b.sumCounts().add(sumVolumes(b.Paced[:]), 1), s.getBreakerLimit(tenant, 0)
+	class, limit := removal.Class, s.getBreakerLimit(tenant, 0)
+	total := b.sumCounts().add(sumVolumes(b.Paced[:]), 1).add(b.selectExpiredCounts(removal).Total, 1)
 	scheduled := sumVolumes(b.Scheduled[:])
 	switch today := scheduled.lower(b.Today); {
 	case s.current.Settings.LifecycleDay <= time.Duration(breakerIntervalCount)*breakerInterval:
@@ -42,14 +43,19 @@ func (s *State) checkPace(b *breaker, tenant catalog.TenantID, class controlapi.
 	if hasHourlyLimit {
 		stored := s.persistent.Breakers[tenant]
 		stored.advanceWindow(b.Interval * breakerInterval.Milliseconds())
-		stored.moveCountsToNewestInterval()
+		if s.current.ClusterVersion.Permits(rpc.GateDeferredBacklogs) {
+			stored.Deferral.Interval = stored.Interval
+			stored.recordBacklog(removal)
+		} else {
+			stored.moveCountsToNewestInterval()
+		}
 		s.persistent.Breakers[tenant] = stored
 	}
 	return rpc.Errorf(rpc.CodeConflict, "%s for %s: %s", controlapi.PacingMessage, s.describeBreakerOwner(tenant), exceeded)
 }
 
 // moveCountsToNewestInterval keeps the removals of deferred work in the window until the paced orphans have left it. So a
-// mistake that is deferred still trips the breaker after one limit.
+// mistake that is deferred still trips the breaker after one limit. It applies before rpc.GateDeferredBacklogs.
 func (b *breaker) moveCountsToNewestInterval() {
 	newest, total, overdue := b.Interval%breakerIntervalCount, b.sumCounts(), sumVolumes(b.Overdue[:])
 	clear(b.Counts[:])
