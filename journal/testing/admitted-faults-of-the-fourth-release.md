@@ -58,7 +58,7 @@ and the journal of cluster version 5, by reading. Rows that described one fault 
 | The first page after such a pause waits 5 s | Limit | It is late, not wrong. [A shorter wait omits writes](../listing/exited-primary.md). |
 | Below cluster version 4, a page omits a write after a shard's move | No fix | [Entry](../protocol/version-3-losses-have-no-fix.md) |
 | `status` counts degraded objects beside a slow node | Fixed | [Entry](../repair/slow-holder-counted-as-missing-copy.md) |
-| Its estimate counts transitioned objects as replicated | Open | `TestEstimateOfDegradedColdClassObjects` |
+| Its estimate counts transitioned objects as replicated | [Fixed](../operations/estimate-of-cold-class-objects.md) | `TestEstimateOfDegradedColdClassObjects` |
 | It omits a cold blob that has lost its anchor and fragments | Fixed | [Entry](../repair/blob-without-anchor-was-not-counted.md) |
 | A quota is checked against a usage that lacks a suspected primary's updates | Limit | Quotas are soft, and follow the listings after a fault. |
 | A replica holds another value under the same record version | Limit | Checksums exclude that for a disk, so it takes a node that lies. The weekly comparison corrects it. |

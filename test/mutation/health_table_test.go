@@ -2,6 +2,11 @@ package mutation_test
 
 var healthGroups = []mutationGroup{
 	{[]string{"internal/service/controller/state"}, []mutation{
+		{"cold-class-counts-need-version5", "service/controller/state", "selectChangedCounts", "entry.ColdClassCount = 0", "_ = entry"},
+		{"estimate-includes-cold-classes", "service/controller/state", "addDegradedEstimate",
+			"s.persistent.ColdClassCounts[bucket.ID]", "int64(0)"},
+	}},
+	{[]string{"internal/service/controller/state"}, []mutation{
 		{"comparison-time-needs-version-3", "service/controller/state", "ApplyReports", "m.ClusterVersion >= rpc.ClusterVersion3", "true"},
 		{"restore-keeps-comparison-time", "service/controller/state", "RetainComparisonTimes", "survey.GetComparedAt()", "0*survey.ComparedAt"},
 	}},

@@ -232,4 +232,6 @@ type ObjectCounts struct{ Buckets []BucketObjectCount }
 type BucketObjectCount struct {
 	Bucket           catalog.BucketID
 	Count, ByteCount uint64
+	// ColdClassCount is the share of Count that has a cold storage class. The leader ignores it before rpc.GateColdClassCounts.
+	ColdClassCount uint64
 }

@@ -18,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *BucketObjectCount) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Bucket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Bucket")
@@ -27,6 +27,7 @@ func (z *BucketObjectCount) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Count)
 	o = msgp.AppendUint64(o, z.ByteCount)
+	o = msgp.AppendUint64(o, z.ColdClassCount)
 	return
 }
 
@@ -63,6 +64,14 @@ func (z *BucketObjectCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ColdClassCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ColdClassCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -77,7 +86,7 @@ func (z *BucketObjectCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BucketObjectCount) Msgsize() (s int) {
-	s = 1 + z.Bucket.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Bucket.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -1102,15 +1111,11 @@ func (z *ObjectCounts) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x81, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
 	for za0001 := range z.Buckets {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Buckets[za0001].Bucket.MarshalMsg(o)
+		o, err = z.Buckets[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Buckets", za0001, "Bucket")
+			err = msgp.WrapError(err, "Buckets", za0001)
 			return
 		}
-		o = msgp.AppendUint64(o, z.Buckets[za0001].Count)
-		o = msgp.AppendUint64(o, z.Buckets[za0001].ByteCount)
 	}
 	return
 }
@@ -1154,44 +1159,10 @@ func (z *ObjectCounts) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Buckets = make([]BucketObjectCount, zb0002)
 			}
 			for za0001 := range z.Buckets {
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Buckets[za0001].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Buckets", za0001)
 					return
-				}
-				for zb0003 > 0 {
-					bts, err = z.Buckets[za0001].Bucket.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Buckets", za0001, "Bucket")
-						return
-					}
-					if zb0003--; zb0003 == 0 {
-						break
-					}
-					z.Buckets[za0001].Count, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Buckets", za0001, "Count")
-						return
-					}
-					if zb0003--; zb0003 == 0 {
-						break
-					}
-					z.Buckets[za0001].ByteCount, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Buckets", za0001, "ByteCount")
-						return
-					}
-					if zb0003--; zb0003 == 0 {
-						break
-					}
-					for ; zb0003 > 0; zb0003-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
 				}
 			}
 		default:
@@ -1210,7 +1181,7 @@ func (z *ObjectCounts) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *ObjectCounts) Msgsize() (s int) {
 	s = 1 + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Buckets {
-		s += 1 + z.Buckets[za0001].Bucket.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+		s += z.Buckets[za0001].Msgsize()
 	}
 	return
 }
@@ -1749,15 +1720,11 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x81, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.ObjectCounts.Buckets)))
 				for za0005 := range z.ObjectCounts.Buckets {
-					// array header, size 3
-					o = append(o, 0x93)
-					o, err = z.ObjectCounts.Buckets[za0005].Bucket.MarshalMsg(o)
+					o, err = z.ObjectCounts.Buckets[za0005].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "ObjectCounts", "Buckets", za0005, "Bucket")
+						err = msgp.WrapError(err, "ObjectCounts", "Buckets", za0005)
 						return
 					}
-					o = msgp.AppendUint64(o, z.ObjectCounts.Buckets[za0005].Count)
-					o = msgp.AppendUint64(o, z.ObjectCounts.Buckets[za0005].ByteCount)
 				}
 			}
 		}
@@ -2054,44 +2021,10 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							z.ObjectCounts.Buckets = make([]BucketObjectCount, zb0010)
 						}
 						for za0005 := range z.ObjectCounts.Buckets {
-							var zb0011 uint32
-							zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+							bts, err = z.ObjectCounts.Buckets[za0005].UnmarshalMsg(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "ObjectCounts", "Buckets", za0005)
 								return
-							}
-							for zb0011 > 0 {
-								bts, err = z.ObjectCounts.Buckets[za0005].Bucket.UnmarshalMsg(bts)
-								if err != nil {
-									err = msgp.WrapError(err, "ObjectCounts", "Buckets", za0005, "Bucket")
-									return
-								}
-								if zb0011--; zb0011 == 0 {
-									break
-								}
-								z.ObjectCounts.Buckets[za0005].Count, bts, err = msgp.ReadUint64Bytes(bts)
-								if err != nil {
-									err = msgp.WrapError(err, "ObjectCounts", "Buckets", za0005, "Count")
-									return
-								}
-								if zb0011--; zb0011 == 0 {
-									break
-								}
-								z.ObjectCounts.Buckets[za0005].ByteCount, bts, err = msgp.ReadUint64Bytes(bts)
-								if err != nil {
-									err = msgp.WrapError(err, "ObjectCounts", "Buckets", za0005, "ByteCount")
-									return
-								}
-								if zb0011--; zb0011 == 0 {
-									break
-								}
-								for ; zb0011 > 0; zb0011-- {
-									bts, err = msgp.Skip(bts)
-									if err != nil {
-										err = msgp.WrapError(err)
-										return
-									}
-								}
 							}
 						}
 					default:
@@ -2185,7 +2118,7 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += 1 + 8 + msgp.ArrayHeaderSize
 		for za0005 := range z.ObjectCounts.Buckets {
-			s += 1 + z.ObjectCounts.Buckets[za0005].Bucket.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+			s += z.ObjectCounts.Buckets[za0005].Msgsize()
 		}
 	}
 	s += 20 + msgp.Uint32Size + 7

@@ -177,6 +177,8 @@ type Usage struct {
 	NoncurrentCount, NoncurrentByteCount, UploadCount, PartByteCount int64
 	// ColdClassByteCount is the share of ByteCount and NoncurrentByteCount that has a cold storage class.
 	ColdClassByteCount int64
+	// ColdClassCount is about the number of those versions. The blocks that an earlier release has written lack it.
+	ColdClassCount int64
 }
 
 // Add adds other to u if sign is 1, and subtracts it if sign is -1.
@@ -188,6 +190,7 @@ func (u *Usage) Add(other Usage, sign int64) {
 	u.UploadCount += sign * other.UploadCount
 	u.PartByteCount += sign * other.PartByteCount
 	u.ColdClassByteCount += sign * other.ColdClassByteCount
+	u.ColdClassCount += sign * other.ColdClassCount
 }
 
 type shardRequest struct{ Address shardAddress }

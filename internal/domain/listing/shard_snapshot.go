@@ -190,7 +190,7 @@ func (v *snapshot) computeBlockUsage(index int, from, upper string) (Usage, erro
 		return true
 	})
 	if sequence == 0 && !v.isTruncatedAt(upper) {
-		return v.directory.blocks[index].Usage, nil
+		return v.directory.blocks[index].Usage.withColdClassCount(), nil
 	}
 	if cached := v.directory.usageCache[index].Load(); cached != nil && cached.upper == upper && cached.sequence == sequence {
 		return cached.usage, nil
@@ -206,11 +206,20 @@ func (v *snapshot) computeBlockUsage(index int, from, upper string) (Usage, erro
 	return computed.usage, err
 }
 
+// withColdClassCount completes the usage of a block that an earlier release has written.
+func (u Usage) withColdClassCount() Usage {
+	if u.ColdClassCount == 0 {
+		u.ColdClassCount = table.EstimateVersionCount(u.ColdClassByteCount, u.ObjectCount+u.NoncurrentCount, u.ByteCount+u.NoncurrentByteCount)
+	}
+	return u
+}
+
 // decodeUsage requires an entry that is not a tombstone.
 func decodeUsage(e table.Entry) Usage {
 	hidden := e.DecodeHiddenUsage()
 	usage := Usage{
 		0, e.Size(), hidden.NoncurrentCount, hidden.NoncurrentByteCount, hidden.UploadCount, hidden.PartByteCount, e.ColdClassByteCount(),
+		e.EstimateColdClassCount(),
 	}
 	if e.IsShownIn(table.ObjectView) {
 		usage.ObjectCount = 1

@@ -143,7 +143,8 @@ func (c *objectCounter) RunStep(m *catalog.Map) (cost int, firstErr error) {
 		}
 		report.Buckets = append(report.Buckets, controlapi.BucketObjectCount{
 			Bucket: bucket, Count: uint64(max(usage.ObjectCount+usage.NoncurrentCount+usage.UploadCount, 0)),
-			ByteCount: uint64(max(usage.ByteCount+usage.NoncurrentByteCount+usage.PartByteCount, 0)),
+			ByteCount:      uint64(max(usage.ByteCount+usage.NoncurrentByteCount+usage.PartByteCount, 0)),
+			ColdClassCount: uint64(max(usage.ColdClassCount, 0)),
 		})
 	}
 	err := c.Controller.Report(controlapi.Report{ObjectCounts: report})

@@ -20,6 +20,7 @@ type Usage struct {
 	PartByteCount       int64 `json:"upload_bytes"`
 	// ColdClassByteCount is the share of ByteCount and NoncurrentByteCount that is erasure-coded because of its storage class.
 	ColdClassByteCount int64 `json:"cold_class_bytes"`
+	ColdClassCount     int64 `json:"-"`
 }
 
 func (u *Usage) add(other Usage) { (*listing.Usage)(u).Add(listing.Usage(other), 1) }

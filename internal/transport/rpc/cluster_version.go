@@ -203,6 +203,9 @@ const (
 	// GateDeferredBacklogs makes the removals that have left a breaker's window during a deferral count only against the deferred work.
 	GateDeferredBacklogs = Gate(ClusterVersion5)
 
+	// GateColdClassCounts makes the controllers store how many versions of each bucket have a cold storage class.
+	GateColdClassCounts = Gate(ClusterVersion5)
+
 	// GateAgeOffset stores by how much the clock of an imported version's source was behind.
 	GateAgeOffset = Gate(ClusterVersion5)
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"time"
 
 	"ringstore/internal/base/checksum"
@@ -147,6 +148,23 @@ func (e Entry) ColdClassByteCount() int64 {
 		return 0
 	}
 	return int64(binary.BigEndian.Uint64(e[e.findDetailsEnd()+1:]))
+}
+
+// EstimateColdClassCount returns the number of versions with a cold storage class. Only the size of the noncurrent ones is stored.
+func (e Entry) EstimateColdClassCount() (count int64) {
+	byteCount, hidden := e.ColdClassByteCount(), e.DecodeHiddenUsage()
+	if e.decodeStorageClass().IsCold() {
+		count, byteCount = 1, byteCount-e.Size()
+	}
+	return count + EstimateVersionCount(byteCount, hidden.NoncurrentCount, hidden.NoncurrentByteCount)
+}
+
+// EstimateVersionCount returns how many of totalCount equal versions with totalByteCount hold byteCount, rounded up.
+func EstimateVersionCount(byteCount, totalCount, totalByteCount int64) int64 {
+	if byteCount <= 0 {
+		return 0
+	}
+	return int64(math.Ceil(float64(totalCount) * float64(byteCount) / float64(max(totalByteCount, byteCount))))
 }
 
 func (e Entry) decodeStorageClass() lifecycle.StorageClass {

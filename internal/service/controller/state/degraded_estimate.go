@@ -27,7 +27,9 @@ func (s *State) addDegradedEstimate(status *controlapi.Status) {
 		return
 	}
 	for bucket := range m.AllBucketsByName() {
-		objectCounts[bucket.Policy] += float64(s.persistent.BucketVolumes[bucket.ID].ObjectCount)
+		coldClassCount := s.persistent.ColdClassCounts[bucket.ID]
+		objectCounts[bucket.Policy] += float64(s.persistent.BucketVolumes[bucket.ID].ObjectCount - coldClassCount)
+		objectCounts[ring.Cold] += float64(coldClassCount)
 	}
 	estimate := -statistics.LostObjectCount - status.Redundancy.MisplacedObjectCount
 	for policy, count := range partitionCounts {

@@ -8,7 +8,7 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 func TestStatusEstimatesTheObjectsThatRepairHasNotReached(t *testing.T) {
@@ -68,13 +68,25 @@ func TestStatusEstimatesTheObjectsThatRepairHasNotReached(t *testing.T) {
 	}
 }
 
-// The report of a bucket has no count of its cold-class objects. Here all have that class, and so a fragment on each of the 12 nodes.
+// A cold-class object has a fragment on each of the 12 nodes, and a replicated one a copy on 3 of them.
 func TestEstimateOfDegradedColdClassObjects(t *testing.T) {
 	const objectCount = 1200
 	s := New()
 	s.current = catalogtest.SetNodeDown(catalogtest.NewMap(catalogtest.Options{NodeCount: 12, PartitionCount: 16}), 1, true)
-	s.persistent.BucketVolumes[catalogtest.HotBucket] = volume{ObjectCount: objectCount}
-	var status controlapi.Status
-	s.AddEvidence(&status)
-	testutil.ExpectFailure(t, "the estimate counts cold-class objects as replicated", status.Statistics.DegradedObjectCount < objectCount/2)
+	estimateCount := func(coldClassCount uint64) int64 {
+		counts := []controlapi.BucketObjectCount{{Bucket: catalogtest.HotBucket, Count: objectCount, ColdClassCount: coldClassCount}}
+		s.recordBucketCounts(s.selectChangedCounts(counts))
+		var status controlapi.Status
+		s.AddEvidence(&status)
+		return status.Statistics.DegradedObjectCount
+	}
+	for _, c := range [][2]int64{{objectCount, objectCount}, {objectCount / 2, objectCount/2 + objectCount/8}, {0, objectCount / 4}} {
+		if count := estimateCount(uint64(c[0])); count != c[1] {
+			t.Errorf("cold_class_count=%d: degraded_count=%d, expected %d", c[0], count, c[1])
+		}
+	}
+	s.current.ClusterVersion = rpc.ClusterVersion4
+	if estimateCount(objectCount); len(s.persistent.ColdClassCounts) > 0 {
+		t.Errorf("cold_class_counts=%v at cluster version 4, expected none", s.persistent.ColdClassCounts)
+	}
 }

@@ -79,6 +79,8 @@ type persistentState struct {
 	// ObjectCounts holds the reports from before rpc.ClusterVersion3, and BucketVolumes the later ones.
 	ObjectCounts  map[ring.NodeID][]TenantObjectCount
 	BucketVolumes map[catalog.BucketID]volume
+	// ColdClassCounts holds the shares of BucketVolumes that have a cold storage class, from rpc.GateColdClassCounts.
+	ColdClassCounts map[catalog.BucketID]int64
 	// PermitCharges holds what recent permits have cost, from rpc.ClusterVersion3.
 	PermitCharges map[controlapi.RequestID]permitCharge
 	Purges        map[catalog.BucketID]*purgeProgress
@@ -136,6 +138,7 @@ func New() *State {
 			Breakers:        map[catalog.TenantID]breaker{},
 			ObjectCounts:    map[ring.NodeID][]TenantObjectCount{},
 			BucketVolumes:   map[catalog.BucketID]volume{},
+			ColdClassCounts: map[catalog.BucketID]int64{},
 			PermitCharges:   map[controlapi.RequestID]permitCharge{},
 			RevokedKeys:     map[string]bool{},
 			Purges:          map[catalog.BucketID]*purgeProgress{},
