@@ -150,7 +150,7 @@ and the journal of cluster version 5, by reading. Rows that described one fault 
 | A paused node applies mirrored deletes after its permit | Fixed | [Entry](../objects/mirrored-delete-permit.md) |
 | The first burst of an overload waits over 5 s instead of getting 503 | Open | `TestLatencyOfAdmittedRequestsInOverload`. [An overload by few connections](../gateway/overload-by-few-connections.md) is fixed. |
 | Slow transfers take another tenant's memory | Open | `TestSlowTransfersRefuseAnotherTenantBelowItsFairShare` |
-| A breaker trips below its limit | Open | `TestDeferredRemovalsLeaveTheWindowOnTime` |
+| A breaker trips below its limit | [Fixed](../removals/deferred-removals-stay-in-window.md) | `TestDeferredRemovalsLeaveTheWindowOnTime` |
 | A restore postpones the weekly comparison | Fixed | [Entry](../repair/comparison-lost-in-restore.md) |
 | One slow transfer delays a bucket's replication | Open | `TestSlowTransferDelaysOtherKeys` |
 | The docs claim a bound on every queue, and omit that nodes ran out of memory | Fixed | The claim is gone, and the README's limits name both results of that run. |

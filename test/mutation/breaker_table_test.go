@@ -28,7 +28,7 @@ var breakerGroups = []mutationGroup{
 			"b.getStageOverlap(), -1", "b.getStageOverlap(), 0"},
 		{"stage-overlap-ends-at-midnight", "service/controller/state", "advanceDay",
 			"b.TodayMarkers, b.TodayHiddenVersions = volume{}, volume{}", ""},
-		{"limits-do-not-add-up", "service/controller/state", "chargeBreaker", "total.add(recent, 1)", "b.sumCounts()"},
+		{"limits-do-not-add-up", "service/controller/state", "chargeBreaker", "total.add(recent, 1)", "total"},
 		{"expiry-raises-no-combined-limit", "service/controller/state", "chargeBreaker",
 			"limitBeforeExpiry.lower(b.AdmittedLimit)", "limitBeforeExpiry"},
 		{"window-excludes-time-gaps", "service/controller/state", "chargeBreaker", " - s.persistent.SkippedTime", ""},
