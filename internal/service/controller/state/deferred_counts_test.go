@@ -8,9 +8,14 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// newDeferredExpiry removes half of the limit of 10,000, and then waits 65 minutes for paced orphans to leave the window.
 func newDeferredExpiry(t *testing.T) breakerFixture {
 	f := newBreakerFixture(t, 0, 0)
+	f.deferExpiry()
+	return f
+}
+
+// deferExpiry removes half of the limit of 10,000, and then waits 65 minutes for paced orphans to leave the window.
+func (f breakerFixture) deferExpiry() {
 	f.requestPermit(controlapi.RemovalPacedOrphan, 5000, 0, 0)
 	f.requestPermit(controlapi.RemovalExpiry, 5000, 0, 0)
 	for range 13 {
@@ -18,7 +23,6 @@ func newDeferredExpiry(t *testing.T) breakerFixture {
 		f.AdvanceTime(5 * time.Minute)
 	}
 	f.requestPermit(controlapi.RemovalExpiry, 1, 0, 0)
-	return f
 }
 
 func TestDeferredRemovalsLeaveTheWindowOnTime(t *testing.T) {
@@ -52,4 +56,11 @@ func TestRemovalsBeforeADeferralCountForOneMoreWindow(t *testing.T) {
 		f.requestPermit(controlapi.RemovalExpiry, 1, 0, 0)
 	}
 	f.requireTripAfter(controlapi.RemovalExpiry, 9993)
+}
+
+func TestDeferralAtClusterVersion4CountsAgainstAllWork(t *testing.T) {
+	f := newBreakerFixture(t, 0, 0)
+	f.Map().ClusterVersion = rpc.ClusterVersion4
+	f.deferExpiry()
+	f.requireTripAfter(controlapi.RemovalOrphan, 4999)
 }
