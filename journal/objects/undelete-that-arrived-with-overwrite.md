@@ -2,14 +2,14 @@
 
 **Found by** a model tester.
 
-**Symptom.** A client removed a delete marker and overwrote the key during a short outage of the link. After a switch, a rule of 30 noncurrent days removed the first version after 8.
+**Symptom.** A client removed a delete marker and overwrote the key during a short outage of the link. After a switch, a rule of 30 noncurrent days removed the first version after 8. So it did after two runs of an import, and below an expiry's marker that a failback had declined.
 
-**Cause.** The replica applies versions before deletes, so the version below the marker was never current there, and kept the marker's date.
+**Cause.** The overwrite arrived above the marker, so the version below never became current at the destination, and kept the marker's date.
 
-**Fix.** A client's mirrored delete of a noncurrent version stores its position and the time of its arrival in the record. No older version expires by an earlier start.
+**Fix.** A version that arrives directly above one which its source lacks stores its position and the time in the record. No older version expires by an earlier start.
 
-**Rejected.** Raising `NoncurrentSince` of the neighbor, which a page cannot store, and whose equality with a marker is a proof elsewhere. Applying deletes first, which [exposes overwritten versions](removed-marker-exposed-overwritten-version.md). Comparing the dates of the delete and the overwrite, which a wrong clock defeats.
+**Rejected.** The first fix stored that bound at each mirrored delete. The tester then showed the import, which deletes nothing. Raising `NoncurrentSince` of the neighbor fails in a page, and its equality with a marker is a proof elsewhere. Applying deletes first [exposes overwritten versions](removed-marker-exposed-overwritten-version.md).
 
-**Cost.** After a switch, the older versions of such a key expire up to one `NoncurrentDays` late. Each record is one byte longer.
+**Cost.** The older versions of such a key expire up to one `NoncurrentDays` late. Each record is one byte longer.
 
-**Test.** `TestNoncurrentAgeStartsAfterUndeleteThatArrivesWithOverwrite`, also with the version in a page.
+**Test.** `TestNoncurrentAgeStartsAfterUndeleteThatArrivesWithOverwrite`, also with the version in a page, and `TestNoncurrentAgeIgnoresDeclinedMarker`.

@@ -70,7 +70,7 @@ The table has each documented promise that a fix has weakened or changed. Purely
 | A restore of the trash is not replicated, and no backfill returns a removed version | A backfill fetches an expired version that the primary has restored | [The replica served an older one](../objects/restored-version-never-replicated.md) |
 | A removed delete marker goes at the replica too | It stays until the version below it has arrived | [The replica served an overwritten version](../objects/removed-marker-exposed-overwritten-version.md) |
 | A failed controller can be removed at once | After 3 s without an answer | [One missed probe counted as a failure](../controller/one-missed-probe-counted-as-a-failure.md) |
-| A noncurrent version expires `NoncurrentDays` after its successor | After a switch of sites, up to that much later | [An undelete can arrive with the overwrite](../objects/undelete-that-arrived-with-overwrite.md) |
+| A noncurrent version expires `NoncurrentDays` after its successor | Up to that much later if a version has arrived above one that its source has removed | [An undelete can arrive with the overwrite](../objects/undelete-that-arrived-with-overwrite.md) |
 | A failback adopts or declines every change of the old site | It fails for a version that an expired write has replaced | [That version became current](../objects/failback-after-expired-overwrite.md) |
 | A repeated import or backfill reads only the metadata of a stored version | Also its copies, and it fails if their bytes are lost | A run succeeded although the only intact copy was at the source |
 | A stopping gateway answers the requests that it has read | It ends ffmpeg's persistent connection without a response, so ffmpeg can add a version | ffmpeg lost a segment, and [reads no response](../../docs/http.md#ffmpeg) |

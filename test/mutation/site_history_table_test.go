@@ -3,7 +3,7 @@ package mutation_test
 var siteHistoryGroups = []mutationGroup{
 	{[]string{"test/simulation"}, []mutation{
 		{"primary-ignores-mirrored-expiry", "domain/object", "IgnoresDeletion", "deletion.IsExpiry && ", "false && "},
-		{"expiry-after-missed-write-applies", "domain/object", "IgnoresDeletion", "expiredWrite != 0", "false"},
+		{"expiry-after-missed-write-applies", "domain/object", "IgnoresDeletion", " && !k.hasMissedWrite(expiredWrite)", ""},
 		{"declined-marker-is-removed", "domain/object", "declineMarker", "request.Mirror.DeclinedID = marker.ID", ""},
 		{"version-lies-above-local-expiry", "domain/object", "findGap", "isLocal && !stored.IsExpiryMarker() && k", "isLocal && k"},
 		{"replica-fetches-its-expired-versions", "domain/object", "PlanVersionWithMetadata", "hasExpired && h.bucket.Import.IsReplica()", "false"},
@@ -42,7 +42,7 @@ var siteHistoryGroups = []mutationGroup{
 		{"restore-needs-failover-during-trip", "cluster/catalog", "HasFailedOverDuringTrip",
 			"link.TrippedAt != 0 && link.TrippedAt == m.FindTripTime(bucket)", "m.IsTrashFrozen(bucket)"},
 		{"restore-at-replica-applies-its-rules", "domain/object", "findDueRule", "h.configuration.Link != nil", "false"},
-		{"mirrored-delete-bounds-noncurrent-age", "domain/object/machine", "CheckExpiry", "bound != nil && ", "bound != nil && false && "},
+		{"unlisted-version-starts-no-noncurrent-age", "domain/object/machine", "CheckExpiry", "bound != nil && ", "bound != nil && false && "},
 		{"locked-version-returns-in-failback", "domain/object", "planExpiredVersion", "isReturning = true", ""},
 		{"locked-version-never-returns-as-current", "domain/object", "planExpiredVersion", "gap.presentUpper == math.MaxInt64", "false && math.MaxInt64 > 0"},
 		{"missed-write-exposes-no-older-version", "domain/object", "CheckMissedWrite", "!current.IsDeleteMarker && ", "false && "},
@@ -61,6 +61,7 @@ var siteHistoryGroups = []mutationGroup{
 		{"insertion-needs-read-pages", "domain/object/machine", "promoteNewerVersions", "version.Timestamp >= u.command.Put.Import.UnreadFrom", "false"},
 		{"delete-outweighs-unknown-removal", "domain/object/machine", "noteAbsentDeletion", " && earlier.Cause == removedByClient", ""},
 		{"expired-null-version-can-return", "domain/object/machine", "mirrorDeletion", "mirror.IsNull && !mirror.IsExpiry", "mirror.IsNull"},
+		{"replica-keeps-hold-that-primary-has-lost", "domain/object", "makeMerge", "source.HasConfirmedLock && ", "false && "},
 		{"absent-null-expiry-covers-its-version", "domain/object/machine", "FindMarkDigest", "return removed.Digest", "return digest"},
 	}},
 	{[]string{"internal/domain/object/machine"}, []mutation{

@@ -326,6 +326,22 @@ func TestNoncurrentAgeStartsAfterUndeleteThatArrivesWithOverwrite(t *testing.T) 
 	}
 }
 
+func TestNoncurrentAgeIgnoresDeclinedMarker(t *testing.T) {
+	const dayCount = 30
+	s := newHistoryScenario(t)
+	first := s.addVersion(0)
+	s.waitForSite(1)
+	s.failOver()
+	s.expireAt(0, 1, 0, first, "expiry")
+	s.world.RunFor(20 * siteLifecycleDay)
+	dueAt, second := s.world.Now().Add(dayCount*siteLifecycleDay), s.addVersion(1)
+	s.failBack()
+	s.switchRoles()
+	s.setRule(0, 0, dayCount)
+	s.world.RunFor(dueAt.Sub(s.world.Now()))
+	s.waitForBothSites(first, second)
+}
+
 func TestFailbackReturnsExpiredVersionThatIsLockedAtFormerPrimary(t *testing.T) {
 	s := newHistoryScenario(t)
 	held, current := s.addVersion(0), s.addVersion(0)

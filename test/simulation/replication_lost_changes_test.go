@@ -83,3 +83,16 @@ func TestRestoreAfterFailbackAndNewLinkKeepsOrder(t *testing.T) {
 	})
 	s.waitForVersions(0, oldest, expired, adopted, current)
 }
+
+func TestBackfillRepeatsLostReleaseOfHold(t *testing.T) {
+	s := newHistoryScenario(t)
+	id := s.addVersion(0)
+	s.site.setLegalHold(id, true)
+	s.waitForSite(1)
+	s.site.s.dropRequests("stream.append")
+	s.site.setLegalHold(id, false)
+	s.changeMode(1, modeReplica)
+	if counts := s.site.waitForCounts(1); counts.Updated != 1 || counts.CountDifferences() != 0 {
+		t.Fatalf("counts=%+v, expected one update and no difference", counts)
+	}
+}

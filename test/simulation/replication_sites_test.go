@@ -156,6 +156,7 @@ func (s siteClient) OpenVersion(name string, version object.SourceVersion) (*obj
 	}
 	return &object.SourceContents{
 		Attributes: object.Attributes{Tags: output.Tags, Lock: output.Lock}, LockTime: output.LockTime, HasConfirmedTags: output.HasConfirmedTags,
-		OpenRange: func(_, _ int64) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(data.Bytes())), nil },
+		HasConfirmedLock: output.HasConfirmedLock,
+		OpenRange:        func(_, _ int64) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(data.Bytes())), nil },
 	}, func() {}, s.crossNetwork(nil)
 }

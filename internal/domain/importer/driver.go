@@ -83,7 +83,7 @@ func (d *driver) run() {
 		// The last batch sets stopped too.
 		isLast = d.stopped.Wait(d.store.runtime, d.store.runtime.Now().Add(progressInterval)) || !d.isActive()
 		progress := d.snapshotProgress()
-		if err := d.store.writeProgress(progress); err != nil {
+		if err := d.store.writeProgress(progress, func() bool { return d.findRunningBucket(d.bucket.ID, progress.Run) != nil }); err != nil {
 			slog.Debug("store the progress of an import", "bucket", d.bucket.Name, "error", err)
 		} else if progress.IsDone {
 			slog.Info("import run finished", "bucket", d.bucket.Name, "counts", progress.Report.Counts)

@@ -53,10 +53,11 @@ func (s progressStore) readProgress() (progress Progress, err error) {
 	return progress, err
 }
 
-// writeProgress keeps the progress of a later run.
-func (s progressStore) writeProgress(progress *Progress) error {
+// writeProgress keeps the progress of a higher run, unless isCurrentRun reports that of progress as the current one. After a restore
+// of the controllers, a later run can have a lower revision.
+func (s progressStore) writeProgress(progress *Progress, isCurrentRun func() bool) error {
 	return s.updateProgress(func(stored Progress) *Progress {
-		if stored.Run > progress.Run {
+		if stored.Run > progress.Run && !isCurrentRun() {
 			return nil
 		}
 		return progress

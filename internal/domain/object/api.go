@@ -116,6 +116,8 @@ type GetOutput struct {
 	ReplicationStatus string
 	// HasConfirmedTags means that the bucket is replicated, and that the other site has confirmed each change of the tags here.
 	HasConfirmedTags bool
+	// HasConfirmedLock means the same for the lock.
+	HasConfirmedLock bool
 	// LockTime is the time against which the retention is checked now. It is zero without one.
 	LockTime time.Time
 	// Body is nil for Head and if IsNotModified. Otherwise the caller closes it.

@@ -184,6 +184,7 @@ func (h *objectRequest) findVersion(id VersionID, withBlob bool) (*machine.Descr
 		value.DropVoidMark(link)
 		h.replicationStatus = value.GetReplicationStatus(link, &versions[index])
 		h.hasConfirmedTags = !value.MayHaveUnconfirmedTags(link, &versions[index])
+		h.hasConfirmedLock = !value.MayHaveUnconfirmedLock(link, &versions[index])
 	}
 	return &versions[index], copies, machine.CheckReadable(&versions[index], s)
 }
@@ -207,7 +208,7 @@ func (h *objectRequest) makeGetOutput(version *machine.Descriptor, input *GetInp
 		output.Lock = output.Lock.Resolve(output.LockTime)
 	}
 	output.Expiration, output.ReplicationStatus = h.findExpiration(version), h.replicationStatus
-	output.HasConfirmedTags = h.hasConfirmedTags
+	output.HasConfirmedTags, output.HasConfirmedLock = h.hasConfirmedTags, h.hasConfirmedLock
 	switch {
 	case input.PartNumber != 0:
 		err = h.selectPart(version, input.PartNumber, &output)

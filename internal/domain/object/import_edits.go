@@ -44,6 +44,10 @@ func (k *KeyImport) makeMerge(stored *machine.Descriptor, source *SourceContents
 		edit.Merge, conflict = k.selectPrimaryMerge(stored, source)
 	} else if link != nil {
 		edit.Merge = machine.MergeAtReplica
+		if source.HasConfirmedLock && lock.LegalHold == LegalHoldOff && stored.Attributes.Lock.LegalHold == LegalHoldOn {
+			// No client has released the hold since it arrived, so the primary has lost it, as in a rebuild.
+			edit.Attributes.Lock.LegalHold = LegalHoldUnset
+		}
 	}
 	merged = stored.Attributes
 	edit.ApplyTo(&merged)

@@ -45,6 +45,7 @@ func (k *KeyImport) PlanVersionWithMetadata(history []SourceVersion, index int, 
 	if gap.trashed != nil {
 		pending.condition.TrashedTimestamp = gap.trashed.Timestamp
 	}
+	pending.condition.FollowsUnlisted = index > 0 && gap.presentLower != gap.listedLower
 	hasExpired, isPrimary := k.value.HasOnlyLocalExpiry(digest), h.configuration.Link != nil && h.configuration.Link.IsPrimary
 	pending.condition.UndoesExpiry = hasExpired && h.bucket.Import.IsReplica() || k.IsRestoredAtPrimary(pending.listed)
 	if hasExpired && isPrimary {
@@ -85,6 +86,8 @@ type positionGap struct {
 	hasUnreplicatedWrite bool
 	// presentLower and presentUpper are the bounds without the trash.
 	presentLower, presentUpper int64
+	// listedLower is presentLower without the versions that the source lacks.
+	listedLower int64
 	// trashed is an earlier copy of the arriving version in the trash, or nil.
 	trashed *machine.Descriptor
 	// isOccupied means that a client has written a version with the ID of the arriving one.
@@ -108,7 +111,7 @@ func (k *KeyImport) findGap(history []SourceVersion, index int, version *machine
 		}
 	}
 	above, err := k.listPositionsAbove(&gap, version)
-	gap.presentLower, gap.presentUpper = gap.lower, gap.upper
+	gap.listedLower, gap.presentLower, gap.presentUpper = gap.lower, gap.lower, gap.upper
 	for _, stored := range above {
 		isLocal, isPresent := stored.Attributes.Source == nil, stored.TrashedBy == 0
 		switch {

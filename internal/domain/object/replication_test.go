@@ -144,3 +144,25 @@ func TestDeleteOfNullVersionOutlastsItsMirroredExpiry(t *testing.T) {
 		checkCode(t, f.openImport().value.CheckImport(&returning, true), CodeImportDeleted)
 	})
 }
+
+func TestReplicaReleasesHoldOnlyForUnconfirmedEdit(t *testing.T) {
+	runWithImport(t, VersioningEnabled, func(f *fixture) {
+		f.setImport(catalog.Import{Run: importRun, Link: &catalog.Link{}})
+		version := makeSourceVersion("held", sourceDate)
+		f.importHistory("", version)
+		for _, step := range []struct {
+			source      SourceContents
+			expectsHold bool
+		}{
+			{SourceContents{Attributes: Attributes{Lock: Lock{LegalHold: LegalHoldOn}}, HasConfirmedLock: true}, true},
+			{SourceContents{Attributes: Attributes{Lock: Lock{LegalHold: LegalHoldOff}}, HasConfirmedLock: true}, true},
+			{SourceContents{Attributes: Attributes{Lock: Lock{LegalHold: LegalHoldOff}}}, false},
+		} {
+			checkCode(t, f.openImport().UpdateVersion(version, &step.source), "")
+			checkEqual(t, "has_hold", f.readValue().Versions[0].Attributes.Lock.LegalHold == LegalHoldOn, step.expectsHold)
+			comparison, err := f.openImport().CompareAttributes(version, &step.source)
+			checkCode(t, err, "")
+			checkEqual(t, "is_different", comparison.KeepsLock, step.expectsHold && step.source.Attributes.Lock.LegalHold == LegalHoldOff)
+		}
+	})
+}

@@ -98,9 +98,10 @@ type objectRequest struct {
 	authorizer    register.Authorizer
 	bucket        *catalog.Bucket
 	configuration *Configuration
-	// replicationStatus and hasConfirmedTags are those of the version that findVersion has returned.
+	// replicationStatus, hasConfirmedTags and hasConfirmedLock are those of the version that findVersion has returned.
 	replicationStatus string
 	hasConfirmedTags  bool
+	hasConfirmedLock  bool
 	// knownBlob is the cached blob of the key, which a probe need not return, or zero.
 	knownBlob blob.ID
 	// probedBuffers own the copies that the last probe has returned.

@@ -97,11 +97,8 @@ func (d *delivery) runRound() error {
 	if m.IsTargetRemoved(d.target) {
 		return d.eraseQueue()
 	}
-	if count := countRebuilds(m, d.target); count > d.getHeader().RebuildCount && !d.isDeferred() {
-		return d.updateHeader(func(h *header) {
-			h.RebuildCount = count
-			h.extendGap(d.runtime.Uint64(), nil, true)
-		})
+	if stored := d.getHeader(); stored.hasUnreportedRebuild(m, d.target) && !d.isDeferred() {
+		return d.updateHeader(func(h *header) { h.recordRebuilds(m, d.target, d.runtime.Uint64()) })
 	}
 	target := m.FindTarget(d.target)
 	if err := d.discardExcess(target.MaxBacklog); err != nil {

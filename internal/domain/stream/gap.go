@@ -6,6 +6,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/event"
+	"ringstore/internal/transport/rpc"
 )
 
 const maxGapBucketCount = 1000
@@ -30,11 +31,27 @@ func (h *header) extendGap(id uint64, discarded []event.Event, isIncomplete bool
 }
 
 // countRebuilds counts the partitions that were rebuilt from a minority since target was added. Each may have lost an outbox or a segment.
-func countRebuilds(m *catalog.Map, target catalog.TargetID) (count int) {
+// latest is the revision of the last of their orders.
+func countRebuilds(m *catalog.Map, target catalog.TargetID) (count int, latest catalog.Revision) {
 	for _, order := range m.RebuildOrders {
 		if order.IsFinished && order.Revision > catalog.Revision(target) {
-			count++
+			count, latest = count+1, order.Revision
 		}
 	}
-	return count
+	return count, latest
+}
+
+// hasUnreportedRebuild reports whether recordRebuilds is due. A restore of the controllers can drop the orders that h has counted.
+func (h *header) hasUnreportedRebuild(m *catalog.Map, target catalog.TargetID) bool {
+	count, latest := countRebuilds(m, target)
+	return count > h.RebuildCount || count > 0 && h.LatestRebuild != 0 && latest != h.LatestRebuild
+}
+
+// recordRebuilds adds the gap with gapID for the rebuilds in m.
+func (h *header) recordRebuilds(m *catalog.Map, target catalog.TargetID, gapID uint64) {
+	h.RebuildCount, h.LatestRebuild = countRebuilds(m, target)
+	if !m.ClusterVersion.Permits(rpc.GateLatestRebuild) {
+		h.LatestRebuild = 0
+	}
+	h.extendGap(gapID, nil, true)
 }

@@ -48,6 +48,8 @@ type header struct {
 	Revision catalog.Revision
 	// HasDeferredQueue means that the target has a second header. It needs rpc.GateSiteProtocol1.
 	HasDeferredQueue bool
+	// LatestRebuild, unless it is 0, is the other result that belongs to RebuildCount. It needs rpc.GateLatestRebuild.
+	LatestRebuild catalog.Revision
 }
 
 // Gap stands for events that a Consumer may never receive.

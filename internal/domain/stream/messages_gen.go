@@ -571,8 +571,8 @@ func (z cursor) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.FirstStored)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -597,6 +597,11 @@ func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.HasDeferredQueue)
+	o, err = z.LatestRebuild.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LatestRebuild")
+		return
+	}
 	return
 }
 
@@ -718,6 +723,14 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.LatestRebuild.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LatestRebuild")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -738,7 +751,7 @@ func (z *header) Msgsize() (s int) {
 	} else {
 		s += z.Gap.Msgsize()
 	}
-	s += msgp.Int64Size + msgp.IntSize + z.Revision.Msgsize() + msgp.BoolSize
+	s += msgp.Int64Size + msgp.IntSize + z.Revision.Msgsize() + msgp.BoolSize + z.LatestRebuild.Msgsize()
 	return
 }
 

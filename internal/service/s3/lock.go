@@ -53,6 +53,7 @@ func (h readHandler) setLockHeaders(output *object.GetOutput) {
 	}
 	if lock.LegalHold != object.LegalHoldUnset && h.target.authorizer.mayRead(access.GetObjectLegalHold, version) {
 		h.response.setHeader(legalHoldHeader, legalHoldNames[lock.LegalHold])
+		h.setConfirmedLockHeader(output)
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	ExpiredAtHeader = "x-ringstore-expired-at"
 	// ConfirmedTagsHeader is "true" if object.GetOutput.HasConfirmedTags is.
 	ConfirmedTagsHeader = "x-ringstore-confirmed-tags"
+	// ConfirmedLockHeader is "true" if object.GetOutput.HasConfirmedLock is, and the version's legal hold is OFF.
+	ConfirmedLockHeader = "x-ringstore-confirmed-lock"
 	// AgeOffsetHeader is object.Info.AgeOffset, unless that is 0.
 	AgeOffsetHeader = "x-ringstore-age-offset"
 	// OpaqueETagHeader is "true" if the ETag is that of another store, and may be no MD5.
@@ -42,6 +44,13 @@ func (h readHandler) setOpaqueETagHeader(version *object.Attributes) {
 func (h readHandler) setConfirmedTagsHeader(output *object.GetOutput) {
 	if output.HasConfirmedTags {
 		h.response.setHeader(ConfirmedTagsHeader, "true")
+	}
+}
+
+// setConfirmedLockHeader requires the permission to read the legal hold.
+func (h readHandler) setConfirmedLockHeader(output *object.GetOutput) {
+	if output.HasConfirmedLock && output.Lock.LegalHold == object.LegalHoldOff {
+		h.response.setHeader(ConfirmedLockHeader, "true")
 	}
 }
 

@@ -274,6 +274,7 @@ func (s *Source) parseMetadata(name string, version object.SourceVersion, header
 		contents.RequiredEncryption = s.selectRequiredEncryption(mode)
 	}
 	contents.HasConfirmedTags = headers.Get(gateway.ConfirmedTagsHeader) == "true"
+	contents.HasConfirmedLock = headers.Get(gateway.ConfirmedLockHeader) == "true"
 	// The result is 0 if the header is absent or malformed.
 	ageOffset, _ := strconv.ParseUint(headers.Get(gateway.AgeOffsetHeader), 10, 32)
 	contents.AgeOffset = uint32(ageOffset)

@@ -21,6 +21,7 @@ func TestHeadersOfRingstoreSourceAreRead(t *testing.T) {
 			"etag": version.ETag, lockModeHeader: "COMPLIANCE", retainUntilHeader: "1970-01-01T00:00:02Z",
 			gateway.CompleteAttributesHeader: "true", gateway.OpaqueETagHeader: "true", gateway.ConfirmedTagsHeader: "true",
 			gateway.LockTimeHeader: "1000", gateway.GovernanceUntilHeader: "3000", gateway.AgeOffsetHeader: "4",
+			gateway.ConfirmedLockHeader: "true",
 		} {
 			writer.Header().Set(name, value)
 		}
@@ -30,8 +31,8 @@ func TestHeadersOfRingstoreSourceAreRead(t *testing.T) {
 	if !contents.IsETagOpaque || !contents.HasConfirmedTags || contents.LockTime.UnixMilli() != 1000 || contents.Attributes.Lock != expected {
 		t.Fatalf("contents=%+v, expected an opaque ETag, confirmed tags, lock_time_ms=1000 and lock=%+v", contents, expected)
 	}
-	if contents.AgeOffset != 4 {
-		t.Errorf("age_offset=%d, expected 4", contents.AgeOffset)
+	if contents.AgeOffset != 4 || !contents.HasConfirmedLock {
+		t.Errorf("age_offset=%d has_confirmed_lock=%t, expected 4 and true", contents.AgeOffset, contents.HasConfirmedLock)
 	}
 }
 

@@ -107,6 +107,9 @@ const (
 	// and lets an adopting primary decline the other site's expiries.
 	GateSiteHistories = Gate(ClusterVersion5)
 
+	// GateLatestRebuild stores in an event queue the last rebuild order for which it has had a gap.
+	GateLatestRebuild = Gate(ClusterVersion5)
+
 	// GateRequestTimeout puts the timeout of a request into its frame. It applies to a connection once both sides support it.
 	GateRequestTimeout = Gate(ClusterVersion5)
 

@@ -40,14 +40,14 @@ type Value struct {
 	UploadPages []UploadPageRef
 	// ImportMark is nil unless an import has been open since the previous update, or has relocated a version.
 	ImportMark *ImportMark
-	// NoncurrentBound is nil unless a client of another site has deleted a version between two others. It needs rpc.GateSiteHistories.
+	// NoncurrentBound is nil unless a version has arrived with ImportCondition.FollowsUnlisted. It needs rpc.GateSiteHistories.
 	NoncurrentBound *NoncurrentBound
 
 	// RecordVersion is that of the record from which the value was decoded.
 	RecordVersion version.Version `msg:"-"`
 }
 
-// NoncurrentBound means that the versions with a Timestamp below Below may have been current at the other site of a link until
+// NoncurrentBound means that the versions with a Timestamp below Below may have been current at their source until
 // Since, which is cluster time in Unix microseconds. It also covers versions in pages, whose NoncurrentSince cannot change.
 type NoncurrentBound struct {
 	Below int64

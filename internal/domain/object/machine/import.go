@@ -158,6 +158,8 @@ type ImportCondition struct {
 	UndoesExpiry bool
 	// TrashedTimestamp, unless it is 0, is that of an earlier copy of the version in the trash.
 	TrashedTimestamp int64
+	// FollowsUnlisted means that the source lacks the version directly below, so an older one may have been current there until this one.
+	FollowsUnlisted bool
 }
 
 // ComputeSourceDigest identifies an imported version among those of its key. The source may reuse the null ID.
@@ -317,6 +319,10 @@ func (u *update) importVersion() error {
 		version.AgeOffset = max(version.AgeOffset, value.Versions[index-1].AgeOffset)
 	} else if current := value.FindCurrent(); current != nil {
 		current.NoncurrentSince, current.AgeOffset = version.Timestamp, max(current.AgeOffset, version.AgeOffset)
+	}
+	if u.command.Put.Import.FollowsUnlisted && u.input.Map.ClusterVersion.Permits(rpc.GateSiteHistories) {
+		earlier := cmp.Or(value.NoncurrentBound, &NoncurrentBound{})
+		value.NoncurrentBound = &NoncurrentBound{Below: max(earlier.Below, version.Timestamp), Since: max(earlier.Since, u.projectedTime.UnixMicro())}
 	}
 	if version.IsDeleteMarker {
 		if err := u.recordImportedMarkerOrigin(&version); err != nil {

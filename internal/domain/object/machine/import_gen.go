@@ -77,8 +77,8 @@ func (z Acknowledgment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportCondition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
@@ -89,6 +89,7 @@ func (z *ImportCondition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsExpiry)
 	o = msgp.AppendBool(o, z.UndoesExpiry)
 	o = msgp.AppendInt64(o, z.TrashedTimestamp)
+	o = msgp.AppendBool(o, z.FollowsUnlisted)
 	return
 }
 
@@ -149,6 +150,14 @@ func (z *ImportCondition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FollowsUnlisted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FollowsUnlisted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -163,7 +172,7 @@ func (z *ImportCondition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportCondition) Msgsize() (s int) {
-	s = 1 + z.Run.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
+	s = 1 + z.Run.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

@@ -69,3 +69,11 @@ func (v *Value) MayHaveUnconfirmedTags(link *catalog.Link, version *Descriptor) 
 func (v *Value) MayHaveUnconfirmedTagEdit(link *catalog.Link, version *Descriptor) bool {
 	return getMarkID(link) == 0 || v.ImportMark != nil && HasPendingEdit(selectTagEdits(v.ImportMark.PendingEdits), version)
 }
+
+// MayHaveUnconfirmedLock reports whether a client here may have given version a lock that the other site lacks. Like
+// MayHaveUnconfirmedTagEdit, it is true under a link from before rpc.GateSiteHistories.
+func (v *Value) MayHaveUnconfirmedLock(link *catalog.Link, version *Descriptor) bool {
+	return getMarkID(link) == 0 || v.ImportMark != nil && slices.ContainsFunc(v.ImportMark.PendingEdits, func(edit PendingEdit) bool {
+		return edit.Digest == 0 || edit.IsLockOnly && edit.Digest == version.ComputeSourceDigest()
+	})
+}

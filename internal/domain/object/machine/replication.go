@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -110,25 +109,11 @@ func (u *update) mirrorDeletion() error {
 	if err := u.removeVersion(target, false); err != nil {
 		return err
 	}
-	if !mirror.IsExpiry && m.ClusterVersion.Permits(rpc.GateSiteHistories) {
-		u.raiseNoncurrentBound(&removed)
-	}
 	if removed.IsExpiryMarker() && removed.Attributes.Source == nil {
 		// The primary has declined this marker, so a restore must not hide the key with it again.
 		u.value.AddDeletedTimestamp(removed.Timestamp)
 	}
 	return nil
-}
-
-// raiseNoncurrentBound follows a mirrored delete of removed. Later versions arrive before it, although they may have followed it.
-// The version below removed was then current in between.
-func (u *update) raiseNoncurrentBound(removed *Descriptor) {
-	value := &u.value
-	hasOlderVersion := len(value.Pages) > 0 || len(value.Versions) > 0 && value.Versions[len(value.Versions)-1].Timestamp < removed.Timestamp
-	if removed.NoncurrentSince != 0 && hasOlderVersion {
-		earlier := cmp.Or(value.NoncurrentBound, &NoncurrentBound{})
-		value.NoncurrentBound = &NoncurrentBound{Below: max(earlier.Below, removed.Timestamp), Since: max(earlier.Since, u.projectedTime.UnixMicro())}
-	}
 }
 
 // noteRestore keeps the other site from returning the markers that request removes, and fences the imports that have read the key.
