@@ -24,7 +24,8 @@ func (c *singleRecordCoordinator) Modify(_ []catalog.Key, _ bool, _ time.Time, u
 }
 
 func TestOnlyCurrentRunReplacesProgressOfHigherRun(t *testing.T) {
-	store := progressStore{runtime: sched.System{}, coordinator: &singleRecordCoordinator{}}
+	absent := &register.Record{State: register.State{IsTombstone: true}}
+	store := progressStore{runtime: sched.System{}, coordinator: &singleRecordCoordinator{record: absent}}
 	for _, step := range []struct {
 		run, expectedRun catalog.Revision
 		isCurrent        bool
