@@ -132,6 +132,13 @@ func TestFailbackCommand(t *testing.T) {
 	a, b := startUnlinkedSites(t)
 	a.linkAfterRefusal()
 
+	t.Log("`imports finish` ends no link")
+	finish := exec.CommandContext(t.Context(), b.Nodes()[0].Command[0], "imports", "finish", linkedBucket, "--yes", "--accept-differences",
+		"--config", b.Describe().AdminConfigPath)
+	if output, err := finish.CombinedOutput(); err == nil || !strings.Contains(string(output), "is replicated") {
+		t.Fatalf("error=%v output=%s, expected a refusal", err, output)
+	}
+
 	t.Log("after a failover, either site can repeat the link, which keeps the roles")
 	b.requireCommand("failover", "--yes")
 	for _, site := range []*linkedSite{a, b} {
@@ -159,6 +166,15 @@ func TestFailbackCommand(t *testing.T) {
 	b.requireCommand("failback", "--yes")
 	b.requireRoles(admin.RolePrimary, admin.RoleReplica)
 	b.waitForVersion("queued", queued)
+
+	t.Log("so does one without a backlog")
+	a.requireCommand("failover", "--yes")
+	b.setMode(controlapi.LinkMode{IsPaused: true})
+	if output, err := a.runCommand("failback", "--yes"); err != nil || !strings.Contains(output, "Adopted by the other site") {
+		t.Fatalf("error=%v, expected an adoption:\n%s", err, output)
+	}
+	b.requireCommand("failback", "--yes")
+	b.requireRoles(admin.RolePrimary, admin.RoleReplica)
 
 	t.Log("a delete that a lock refuses stops a switch, and leaves the primary writable")
 	locked := b.putVersion("locked", s3.PutObjectInput{

@@ -48,6 +48,7 @@ var siteHistoryGroups = []mutationGroup{
 		{"missed-write-exposes-no-older-version", "domain/object", "CheckMissedWrite", "!current.IsDeleteMarker && ", "false && "},
 		{"missed-write-expires-no-retagged-version", "domain/object", "CheckMissedWrite", "!target.IsDeleteMarker && ", "false && "},
 		{"missed-write-defers-deletions", "domain/importer", "checkMissedWrite", "d.deferDeletions(errEarlierMarkerWaits)", ""},
+		{"primary-adopts-restored-version", "domain/object", "PlanVersionWithMetadata", "isPrimary && gap.trashed == nil", "false"},
 		{"deferred-expiry-leaves-edit-unconfirmed", "domain/object", "CheckRetaggedExpiries", "stored != nil && ",
 			"stored != nil && !k.request.bucket.Import.IsReplica() && "},
 		{"expired-latest-write-stays-current", "domain/object/machine", "mirrorDeletion", " && !mirror.WasLatestWrite", ""},

@@ -61,6 +61,19 @@ func TestFailbackKeepsVersionThatOnlyTheFormerPrimaryHasRestored(t *testing.T) {
 	s.waitForVersions(0, expired, current)
 }
 
+func TestFailbackAdoptsRestoredVersionThatHasNeverArrived(t *testing.T) {
+	s := newHistoryScenario(t)
+	s.sites.isCut = true
+	expired, current := s.addVersion(0), s.addVersion(0)
+	s.expireAt(0, 0, 1, current)
+	s.sites.isCut = false
+	s.waitForSite(1)
+	s.restoreTrash(0)
+	s.failOver()
+	s.failBack()
+	s.waitForBothSites(expired, current)
+}
+
 func TestFailbackRevivesNothingThatIsDueByItsTags(t *testing.T) {
 	for taggingSite := range 2 {
 		t.Run(fmt.Sprint(taggingSite), func(t *testing.T) {

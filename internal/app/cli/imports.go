@@ -253,6 +253,14 @@ func (in *invocation) checkImportIsComplete(imported admin.Import) error {
 }
 
 func finishImport(in *invocation) error {
+	site, err := in.client.OpenSite(in.Context(), in.arguments[0])
+	if err != nil {
+		return err
+	}
+	if site.Role() != "" {
+		// The controllers take the same change for `replication unlink`.
+		return fmt.Errorf("bucket=%q is replicated: use `ringstore replication`", site.Bucket.Name)
+	}
 	describe, err := in.client.WatchImport(in.Context(), in.arguments[0])
 	if err != nil {
 		return err

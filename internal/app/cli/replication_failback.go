@@ -171,16 +171,9 @@ func (f *failback) switchRoles() error {
 	return runInOrder(f.setMode(f.local, modePrimary), f.setMode(f.peer, modeReplica))
 }
 
-// finishSwitch makes peer, which is fenced, the replica of local. Its backlog may hold repeated events or changes that local lacks.
+// finishSwitch makes peer, which is fenced, the replica of local. An empty backlog there does not prove that an adoption has ended.
 func (f *failback) finishSwitch() error {
-	if err := f.peer.WaitUntilQueued(f.ctx); err != nil {
-		return err
-	}
-	link, err := f.peer.Inspect(f.ctx)
-	if err == nil && (link.Queue == nil || link.Queue.EventCount > 0 || link.Queue.HasGap || !f.local.Bucket.Import.IsPaused) {
-		err = f.adoptChanges(f.peer, f.local)
-	}
-	if err != nil {
+	if err := f.adoptChanges(f.peer, f.local); err != nil {
 		return err
 	}
 	return f.peer.SetMode(f.ctx, modeReplica)

@@ -48,6 +48,10 @@ func (k *KeyImport) PlanVersionWithMetadata(history []SourceVersion, index int, 
 	pending.condition.FollowsUnlisted = index > 0 && gap.presentLower != gap.listedLower
 	hasExpired, isPrimary := k.value.HasOnlyLocalExpiry(digest), h.configuration.Link != nil && h.configuration.Link.IsPrimary
 	pending.condition.UndoesExpiry = hasExpired && h.bucket.Import.IsReplica() || k.IsRestoredAtPrimary(pending.listed)
+	if isPrimary && gap.trashed == nil && !version.IsDeleteMarker && k.value.HasOnlyMirroredExpiry(digest) {
+		// No restore here can return the version. Its transfer proves that the other site has restored it.
+		pending.condition.UndoesExpiry = true
+	}
 	if hasExpired && isPrimary {
 		if err := k.planExpiredVersion(&pending, history, index, gap, source); err != nil {
 			return pending, err

@@ -240,7 +240,8 @@ func isRetired(node controlapi.NodeStatus) bool {
 func (r *Report) assessRedundancy(m *catalog.Map) {
 	r.addCount(HealthCritical, "lost_objects", "objects with too few copies to be read", r.Statistics.LostObjectCount,
 		"bring back every missing disk, then run `ringstore verify` to name them; upload again or delete those that stay lost "+
-			"and whose GET fails, after `ringstore removals drop-lost-pages` if a delete gets 503")
+			"and whose GET fails, after `ringstore removals drop-lost-pages` if a delete gets 503; "+
+			"delete none in a replicated bucket, because that removes the intact copy at the other site")
 	r.assessPlacements(m)
 	degradedLabel := "objects short of full redundancy"
 	if r.Redundancy.IsDegradedCountEstimated {
