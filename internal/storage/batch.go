@@ -63,6 +63,11 @@ type Batch struct {
 	RestoresReads bool
 	// FreesNoSpace keeps a batch with UsesReserve and without RestoresReads from the space that deletes and their compactions need last.
 	FreesNoSpace bool
+	// PrecedesReclamation lets a batch with FreesNoSpace use more of that space, because the removal of other entries depends on it.
+	PrecedesReclamation bool
+	// FreesOnlyIndexSpace marks deletions that free nothing before a compaction. On a full device they get ErrCompacting until the earlier
+	// ones are compacted, so that they never take the space of that compaction.
+	FreesOnlyIndexSpace bool
 	// memory is the chunk from which Allocate takes its results.
 	memory []byte
 }

@@ -77,8 +77,11 @@ func (c *committer) commit(batch *Batch, priority Priority, done func(error)) er
 		if batch.RestoresReads {
 			queued.share = electionShare
 		}
-		if batch.FreesNoSpace && !batch.RestoresReads && !c.space.hasSpareReserve(int64(queued.size)) {
+		if batch.FreesNoSpace && !batch.RestoresReads && !c.space.hasSpareReserve(int64(queued.size), batch.PrecedesReclamation) {
 			return ErrNoSpace
+		}
+		if batch.FreesOnlyIndexSpace && !c.space.canCompactDeletions(int64(queued.size)) {
+			return ErrCompacting
 		}
 		if queued.dataBytes > 0 && int64(queued.size) > c.space.getReserveQuota(c.space.measure()) {
 			return ErrNoSpace

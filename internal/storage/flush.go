@@ -94,10 +94,13 @@ func (f *flusher) flushBufferLocked() error {
 	if err := f.writeTables(buffer); err != nil {
 		return f.life.fail(err)
 	}
+	f.space.flushBytes.Store(buffer.byteCount.Load())
+	defer f.space.flushBytes.Store(0)
 	f.index.buffers.Store(&bufferSet{active: f.index.buffers.Load().active})
 	if err := f.index.database.Flush(); err != nil {
 		return err
 	}
+	f.index.measure()
 	f.index.completeDeferredWrites()
 	// indexFS hides write errors from Pebble, so Flush succeeds even if nothing was written.
 	if f.life.getFailure() != nil {

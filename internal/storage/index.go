@@ -61,9 +61,12 @@ type index struct {
 	scheduler     *indexScheduler
 	// applyMutex is held while a frame is applied.
 	applyMutex sync.Mutex
+	// measureMutex serializes measure.
+	measureMutex sync.Mutex
 }
 
 func (i *index) buildPebbleOptions(isNew bool) *pebble.Options {
+	targetBytes := i.space.selectTableBytes()
 	options := &pebble.Options{
 		FS:                          indexFS{FS: i.fs, index: i},
 		Logger:                      indexLogger{index: i},
@@ -75,7 +78,7 @@ func (i *index) buildPebbleOptions(isNew bool) *pebble.Options {
 		MemTableStopWritesThreshold: 4,
 		// Pebble counts each flush twice, so four flushes share one rewrite of the base level.
 		L0CompactionThreshold: 8,
-		LBaseMaxBytes:         48 << 20,
+		LBaseMaxBytes:         6 * targetBytes,
 		// A write that waited for a compaction would wait forever after index corruption.
 		L0StopWritesThreshold:      1 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
@@ -99,7 +102,7 @@ func (i *index) buildPebbleOptions(isNew bool) *pebble.Options {
 	options.Levels[0].IndexBlockSize = 256 << 10
 	// Equal table sizes keep filter and index blocks small enough to cache.
 	for level := range options.TargetFileSizes {
-		options.TargetFileSizes[level] = tableBytes
+		options.TargetFileSizes[level] = targetBytes
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Compression halves the index at equal CPU time. Cached blocks are not compressed.
@@ -133,9 +136,12 @@ func (i *index) open(isNew bool) error {
 }
 
 func (i *index) measure() {
+	i.measureMutex.Lock()
+	defer i.measureMutex.Unlock()
 	metrics := i.database.Metrics()
 	i.space.indexBytes.Store(int64(metrics.DiskSpaceUsage()))
 	i.space.tableBytes.Store(metrics.Total().TablesSize)
+	i.space.unmergedBytes.Store(metrics.Total().TablesSize - metrics.Levels[len(metrics.Levels)-1].TablesSize)
 	i.blocks.fitToIndex(metrics.Total().TablesSize)
 	i.sublevelCount.Store(metrics.Levels[0].Sublevels)
 }

@@ -15,12 +15,18 @@ import (
 //   - Ordinary writes leave a headroom for that output, and for the entries that deletes add.
 //   - A file holds that headroom as allocated blocks, so that another program cannot take it.
 //   - Deletes that have used half of the headroom get ErrCompacting while a compaction runs, so that they do not outgrow the next one.
+//   - Entries that free no space leave a part of the headroom, and tables are small enough for a compaction to fit into that part.
+//   - Deletions that free only index space wait for the compaction of the earlier ones.
 //   - A compaction that still does not fit is cancelled before it uses up the reserve, and its output is removed.
 //   - A full device compacts its deletions at once, because no further write would make Pebble do it.
 
 const (
 	// Half of maxIndexHeadroomBytes covers three concurrent compactions of 25 tables, beyond which Pebble expands none.
 	maxIndexHeadroomBytes = 2 << 30
+	// A batch with FreesNoSpace leaves one part in keptHeadroomDivisor of the headroom, or in minHeadroomDivisor with PrecedesReclamation.
+	keptHeadroomDivisor, minHeadroomDivisor = 3, 8
+	// A table takes one part in tablesPerFilesystem of the filesystem, between minTableBytes and tableBytes.
+	tablesPerFilesystem, minTableBytes = 512, 128 << 10
 	// A compaction leaves one part in compactionFloorDivisor of the reserve.
 	compactionFloorDivisor = 4
 	// The index is worth a reclamation from one part in minIndexShareDivisor of the used space.
@@ -42,13 +48,36 @@ func (e spaceEstimate) getIndexHeadroomBytes() int64 {
 	return min(2*e.pooledIndexBytes, maxIndexHeadroomBytes)
 }
 
-// hasSpareReserve reports whether a batch of size bytes leaves the reserve file, and some space for compactions. A small index has no
-// headroom file, so it may use a part of the reserve file if another program has filled the filesystem.
-func (s *spaceAccount) hasSpareReserve(size int64) bool {
+// hasSpareReserve reports whether a batch of size bytes leaves the reserve file, and the space to delete and compact its entries. A small
+// index has no headroom file, so it may use a part of the reserve file if another program has filled the filesystem.
+func (s *spaceAccount) hasSpareReserve(size int64, precedesReclamation bool) bool {
 	e := s.measure()
-	isIndexSmall := e.pooledIndexBytes+size <= max(e.reserveFileBytes/compactionFloorDivisor, 2*s.options.tuning.reserveStepBytes)
-	return e.getFreeBytes() > 0 || isIndexSmall ||
-		e.compactionBytes-s.countBufferBytes()-size >= min(e.indexReserveBytes/compactionFloorDivisor, e.pooledIndexBytes/2)
+	keptBytes := e.getIndexHeadroomBytes() / keptHeadroomDivisor
+	if precedesReclamation {
+		keptBytes = e.getIndexHeadroomBytes() / minHeadroomDivisor
+	}
+	keptBytes = max(keptBytes, min(e.indexReserveBytes/compactionFloorDivisor, e.pooledIndexBytes/2))
+	return e.getFreeBytes() > 0 || s.isIndexSmall(e, size) || e.compactionBytes-s.countBufferBytes()-size >= keptBytes
+}
+
+func (s *spaceAccount) isIndexSmall(e spaceEstimate, addedBytes int64) bool {
+	return e.pooledIndexBytes+addedBytes <= max(e.reserveFileBytes/compactionFloorDivisor, 2*s.options.tuning.reserveStepBytes)
+}
+
+// canCompactDeletions reports whether size further bytes leave compactions as much space as all entries above the last level take.
+func (s *spaceAccount) canCompactDeletions(size int64) bool {
+	e := s.measure()
+	unflushedBytes := s.countBufferBytes() + s.flushBytes.Load() + size
+	return e.indexFreeBytes > 0 || s.isIndexSmall(e, size) || e.compactionBytes-unflushedBytes >= s.unmergedBytes.Load()+unflushedBytes
+}
+
+// selectTableBytes returns the target size of a table. A compaction rewrites up to 25 tables, so those of a small filesystem are small.
+func (s *spaceAccount) selectTableBytes() int64 {
+	usage, err := s.fs.GetDiskUsage(s.options.IndexDirectory)
+	if err != nil {
+		return tableBytes // The next sample reports a failure.
+	}
+	return min(max(getUsableBytes(usage)/tablesPerFilesystem, minTableBytes), tableBytes)
 }
 
 // mustYieldToCompaction reports whether batches that use the reserve are refused for now. The reserve alone suffices for a small index.

@@ -35,6 +35,8 @@ type spaceAccount struct {
 	indexBytes     atomic.Int64
 	// tableBytes is the part of indexBytes that a compaction may rewrite.
 	tableBytes atomic.Int64
+	// unmergedBytes is the part of tableBytes above the last level. flushBytes is the size of the buffer whose tables it lacks.
+	unmergedBytes, flushBytes atomic.Int64
 	// countBufferBytes returns the size of the index's write buffers.
 	countBufferBytes func() int64
 	// pendingBytes is the size of the frames that the segments' files do not hold yet.

@@ -449,7 +449,8 @@ func (r *replica) accept(request *acceptRequest, isPrimary bool, check func() er
 // A batch of tombstones uses the reserve, as their deletes do: no tombstone is reclaimed before the checkpoint that needs these copies.
 // Live records use it only within the copyCredit.
 func (r *replica) storeCopies(entries []Entry, isPrimary bool) error {
-	return r.update(func(batch *replicaBatch) error {
+	var hasLease, needsLease bool
+	build := func(batch *replicaBatch) error {
 		for _, entry := range entries {
 			held, err := r.readVersionLocked(entry.Key)
 			switch copied := entry.Record.Version; {
@@ -458,14 +459,25 @@ func (r *replica) storeCopies(entries []Entry, isPrimary bool) error {
 			case !held.Less(copied):
 			case r.state.Markers.Floor.Less(copied):
 				r.putRecordLocked(batch, entry.Key, held, entry.Record)
-				batch.UsesReserve = batch.UsesReserve && (entry.Record.State.IsTombstone || r.isRecovering.Load() || r.copyCredit.chargeCopy(entry))
+				batch.UsesReserve = batch.UsesReserve && (entry.Record.State.IsTombstone || r.isRecovering.Load() ||
+					hasLease || r.copyCredit.chargeCopy(entry))
 				batch.FreesNoSpace = batch.FreesNoSpace || held.IsZero() || !entry.Record.State.IsTombstone
 			case isPrimary && r.state.Markers.CompleteThrough.Less(copied):
 				return rpc.Errorf(rpc.CodeConflict, "partition=%v version=%v is not above floor=%v", r.partition, copied, r.state.Markers.Floor)
 			}
 		}
+		batch.PrecedesReclamation, needsLease = hasLease, isPrimary && batch.UsesReserve && batch.FreesNoSpace
 		return nil
-	})
+	}
+	err := r.update(build)
+	if !needsLease || !isDeviceFullError(err) || !r.device.headroom.tryAcquire(r) {
+		return err
+	}
+	// The first attempt has charged the credit.
+	hasLease = true
+	err = r.update(build)
+	r.device.headroom.recordCopies(entries, err == nil, r.device.runtime.Now())
+	return err
 }
 
 // activate lets the incarnation that request names vote.

@@ -237,6 +237,8 @@ func (s *Server) ExecuteRecordRemoval(plan *RecordRemoval, checkPermit func() er
 		if err := quorum.CheckPlacement(m, plan.Placement); err != nil {
 			return err
 		}
+		// A drain and a purge wait for their removals, and must end even if no compaction can run.
+		batch.FreesOnlyIndexSpace = plan.Reason != ReasonFinishedBucket && slices.Contains(plan.Placement.Voters(), plan.Device)
 		next := &r.editStateLocked(batch).Markers
 		if m.ClusterVersion.Permits(rpc.GateDelayedWriteCheck) {
 			next.ReclaimedWrittenAt = max(next.ReclaimedWrittenAt, plan.latestTombstoneTime)

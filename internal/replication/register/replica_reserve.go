@@ -45,10 +45,15 @@ func (c *copyCredit) chargeCopy(entry Entry) bool {
 // storeCopiesWithCredit is storeCopies, which a full primary repeats if its tombstones give it credit.
 func (r *replica) storeCopiesWithCredit(entries []Entry, isPrimary bool) error {
 	err := r.storeCopies(entries, isPrimary)
-	if isPrimary && errors.Is(err, storage.ErrNoSpace) && !errors.Is(err, storage.ErrCompacting) && r.renewCopyCredit() {
+	if isPrimary && isDeviceFullError(err) && r.renewCopyCredit() {
 		return r.storeCopies(entries, isPrimary)
 	}
 	return err
+}
+
+// isDeviceFullError excludes the refusal that ends with a running compaction.
+func isDeviceFullError(err error) bool {
+	return errors.Is(err, storage.ErrNoSpace) && !errors.Is(err, storage.ErrCompacting)
 }
 
 // renewCopyCredit reports whether it has counted a positive credit.

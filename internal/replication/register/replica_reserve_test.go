@@ -1,6 +1,7 @@
 package register_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -142,4 +143,51 @@ func TestHandoffAtEndOfReserveAcceptsDeleteOfRecord(t *testing.T) {
 	for index := range keyCount {
 		c.writeValue(makeOutageKey(index), 0)
 	}
+}
+
+func TestPrimaryWithLowHeadroomReclaimsMissedTombstones(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	c.requireNoError(c.takeCheckpoint())
+	c.Node(3).Store.LowerHeadroom()
+	for index := range deletedKeyCount {
+		c.writeValue(makeOutageKey(index), 0)
+	}
+	if c.holdsRecord(3, makeOutageKey(0)) || !c.holdsRecord(1, makeOutageKey(0)) {
+		t.Fatal("expected that device 1 accepts the tombstone of an absent key, and device 3 does not")
+	}
+	c.requireNoError(c.takeCheckpoint())
+	plan, err := c.Node(3).Server.PlanRecordRemoval(3, hotPartition)
+	if err != nil || plan == nil || len(plan.Keys()) != deletedKeyCount {
+		t.Fatalf("plan=%+v error=%v, expected %d tombstones", plan, err, deletedKeyCount)
+	}
+	c.requireNoError(c.executeRemoval(plan))
+}
+
+func TestReclamationOfTombstonesLeavesSpaceOfCompaction(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.deleteOnFullPrimary(0)
+	c.requireNoError(c.takeCheckpoint())
+	plan := testutil.MustSucceed(c.Node(3).Server.PlanRecordRemoval(3, hotPartition))
+	c.Node(3).Store.LowerReserve()
+	if err := c.executeRemoval(plan); !errors.Is(err, storage.ErrCompacting) {
+		t.Errorf("error=%v, expected %v", err, storage.ErrCompacting)
+	}
+}
+
+// A checkpoint needs all tombstones that its partition has missed, although their reclamation would free them in turn.
+func TestPartitionWhoseTombstonesExceedHeadroom(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	c.requireNoError(c.takeCheckpoint())
+	c.Node(3).Store.LowerHeadroom()
+	c.writeValue(makeOutageKey(0), 0)
+	c.dropRequests("register.mark_repaired", 3)
+	if err := c.takeCheckpoint(); err == nil || !c.holdsRecord(3, makeOutageKey(0)) {
+		t.Fatalf("error=%v, expected that device 3 stores the first tombstone without a checkpoint", err)
+	}
+	c.Network.Intercept = nil
+	c.Node(3).Store.LowerReserve()
+	c.writeValue(makeOutageKey(1), 0)
+	testutil.ExpectFailure(t, "the tombstones of one partition exceed the headroom, and stay", isFullDeviceError(c.takeCheckpoint()))
 }

@@ -47,6 +47,7 @@ type device struct {
 	// copyPermits limits the batches of copied records in the commit queue, which client writes share.
 	// mergePermits does so for merges, which must not queue behind the copies of checkpoints.
 	copyPermits, mergePermits *sched.Semaphore
+	headroom                  headroomLease
 
 	// isWatched means that Server.watchCommits runs, and isStalled that it sees no commit finish.
 	isWatched, isStalled atomic.Bool

@@ -43,7 +43,9 @@ type Store struct {
 	queue        []queuedBatch
 	isCommitting bool
 	isFull       bool
-	// isReserveLow refuses the batches with storage.Batch.FreesNoSpace.
+	// isHeadroomLow refuses the batches with storage.Batch.FreesNoSpace and without PrecedesReclamation.
+	isHeadroomLow bool
+	// isReserveLow refuses the batches with storage.Batch.FreesNoSpace or FreesOnlyIndexSpace.
 	isReserveLow bool
 	// isReserveExhausted leaves only the share of storage.Batch.RestoresReads.
 	isReserveExhausted bool
@@ -102,11 +104,19 @@ func (s *Store) ExhaustReserve() {
 	s.isFull, s.isReserveExhausted = true, true
 }
 
-// LowerReserve makes the Store full, and makes it refuse every further batch with FreesNoSpace and without RestoresReads.
+// LowerReserve makes the Store full, and makes it refuse every further batch with FreesNoSpace or FreesOnlyIndexSpace,
+// and without RestoresReads.
 func (s *Store) LowerReserve() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isFull, s.isReserveLow = true, true
+}
+
+// LowerHeadroom is LowerReserve, except that the Store still takes batches with PrecedesReclamation or FreesOnlyIndexSpace.
+func (s *Store) LowerHeadroom() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isFull, s.isHeadroomLow = true, true
 }
 
 // SetOutOfSpace selects whether every batch that is not empty is refused with storage.ErrNoSpace.
@@ -196,8 +206,10 @@ func (s *Store) Commit(batch *storage.Batch, done func(error)) error {
 	s.mutex.Lock()
 	usesReserve := batch.UsesReserve && (batch.RestoresReads && !s.isReadShareExhausted || !s.isReserveExhausted)
 	usesReserve = usesReserve && (batch.RestoresReads || !batch.FreesNoSpace || !s.isReserveLow)
+	usesReserve = usesReserve && (batch.RestoresReads || !batch.FreesNoSpace || batch.PrecedesReclamation || !s.isHeadroomLow)
 	err := s.checkWritableLocked(usesReserve || len(batch.Operations) == 0)
-	if err == nil && s.isCompacting && batch.UsesReserve && !batch.RestoresReads && len(batch.Operations) > 0 {
+	mustYield := s.isCompacting || s.isReserveLow && batch.FreesOnlyIndexSpace
+	if err == nil && mustYield && batch.UsesReserve && !batch.RestoresReads && len(batch.Operations) > 0 {
 		err = storage.ErrCompacting
 	}
 	if err != nil {
