@@ -115,6 +115,8 @@ var requestGroups = []mutationGroup{
 			"!requiresDurability && s.acceptsHintsLocked()", "s.acceptsHintsLocked()"},
 		{"departing-target-commits-hints", "domain/listing", "respondWhenDurableLocked", "if hasHint {", "if false {"},
 		{"move-waits-for-overloaded-flush", "domain/listing", "requestFlush", " || rpc.GetCode(err) == rpc.CodeOverloaded", ""},
+		{"transfer-keeps-updates", "domain/listing", "addTransferredUpdates", "s.feed.unapplied = append(s.feed.unapplied, change)", ""},
+		{"failed-transfer-is-no-flush", "domain/listing", "flushOrTransfer", "if err == nil {", "if true {"},
 		{"flush-needs-joint-epoch", "domain/listing", "handleFlush", "m.Epoch < route.Epoch || ", ""},
 		{"joining-primary-completes-no-handover", "domain/listing", "handleHandover", " && s.keepsPrimary(key, request.Ballot)", ""},
 		{"handover-asks-node-of-stopped-device", "domain/listing", "isNodeAbsent", " && !s.isOnlyDeviceDown(m, device)", ""},

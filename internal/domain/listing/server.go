@@ -91,6 +91,7 @@ func NewServer(
 	relayHandoverMethod.Handle(mux, s.handleRelayHandover)
 	commitMethod.Handle(mux, s.handleCommit)
 	flushMethod.Handle(mux, s.handleFlush)
+	transferMethod.Handle(mux, s.handleTransfer)
 	absorbMethod.Handle(mux, s.handleAbsorb)
 	repairMethod.Handle(mux, s.handleRepair)
 	listShardsMethod.Handle(mux, s.handleListShards)

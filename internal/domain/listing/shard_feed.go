@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/listing/table"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
@@ -41,6 +42,8 @@ type feedState struct {
 	unappliedExpiresAt time.Time
 	// isHandedOver means that no later session still has to collect unapplied.
 	isHandedOver bool
+	// transferredEpoch is the placement epoch of the latest move whose target list has received unapplied.
+	transferredEpoch ring.Epoch
 	// minObserved is above the observations that may precede a tombstone which the session has forgotten.
 	minObserved version.Version
 	// dropped is ordered by age, oldest first.

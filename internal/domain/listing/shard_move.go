@@ -15,7 +15,7 @@ import (
 // an acknowledged update or hint. Two rules ensure that:
 //
 //   - A session on a device that the commit or abort of a move would remove acknowledges only durable updates.
-//   - Before a move commits, each departing primary makes the coordinator commit what it has acknowledged earlier.
+//   - Before a move commits, each departing primary makes the coordinator commit what it has acknowledged earlier, or else transfers that.
 
 // isStayingPrimary reports whether device is a primary of every list of placement.
 func isStayingPrimary(placement ring.Placement, device ring.DeviceID) bool {
@@ -57,8 +57,8 @@ func (s *shard) respondWhenDurableLocked(call feedCall, reply *feedReply, hasHin
 	s.log.waiters, s.log.needsReserve = append(s.log.waiters, respond), s.log.needsReserve || !call.request.IsSplitCopy
 }
 
-// FlushDepartingPrimaries succeeds once the primaries that the move of the joint placement removes hold no acknowledged update
-// that is not durable. It skips a device that is down, or silent for maxClientDelay. The caller has completed
+// FlushDepartingPrimaries succeeds once the primaries that the move of the joint placement removes hold the only copy of no
+// acknowledged update. It skips a device that is down, or silent for maxClientDelay. The caller has completed
 // register.Client.SynchronizeMove, so no session of an earlier epoch starts any more. It repeats the call after an error.
 func (s *Server) FlushDepartingPrimaries(placement ring.Placement) error {
 	if placement.Partition.Policy() != ring.Hot || !s.hasDurableMoves() {
@@ -95,7 +95,10 @@ func (s *Server) handleFlush(peer rpc.Peer, request *shardRequest) (*rpc.Empty, 
 		return nil, rpc.Errorf(rpc.CodeOverloaded, "catalog revision=%d is below %d", m.Revision, route.Revision)
 	}
 	sessions, deadline := s.listUnflushedSessions(route), s.makeDeadline(attemptTimeout)
-	err := sched.TryEach(s.Runtime, len(sessions), maxFanOut, func(index int) error { return sessions[index].flushUpdates(deadline) })
+	err := sched.TryEach(s.Runtime, len(sessions), maxFanOut, func(index int) error {
+		// The caller waits for maxClientDelay.
+		return s.flushOrTransfer(sessions[index], route, deadline, deadline.Add((maxClientDelay-attemptTimeout)/2))
+	})
 	if err != nil {
 		return nil, rpc.Errorf(rpc.CodeOverloaded, "flush session_count=%d of partition=%v: %v", len(sessions), route.Partition, err)
 	}
@@ -115,7 +118,7 @@ func (s *Server) listUnflushedSessions(route catalog.Route) (unflushed []*shard)
 		if session.ballot.Epoch < route.Epoch {
 			session.closeWithError(rpc.Errorf(rpc.CodeNotLeader, "ballot=%v of %v has ended", session.ballot, session.key))
 		}
-		if session.needsFlush() {
+		if session.needsFlush() && !session.isTransferred(route.Epoch) {
 			unflushed = append(unflushed, session)
 		}
 	}

@@ -158,7 +158,9 @@ func TestMoveWaitsForOverloadedFlush(t *testing.T) {
 			c.putUncommitted()
 			c.startRootMove(ring.DeviceID(len(c.Nodes)))
 			c.resignDevice(c.getRootPlacement().Current[0])
-			c.refuseRequests(func(_ rpc.Peer, method *rpc.Descriptor) bool { return isOverloaded && method == refused })
+			c.refuseRequests(func(_ rpc.Peer, method *rpc.Descriptor) bool {
+				return isOverloaded && (method == refused || method == &transferMethod.Descriptor)
+			})
 			for range 3 {
 				if err := c.flushRootPrimaries(); rpc.GetCode(err) != rpc.CodeOverloaded {
 					t.Fatalf("error=%v, expected code=%v", err, rpc.CodeOverloaded)

@@ -179,6 +179,9 @@ const (
 	// GateLostMasterKey lets a rotation declare that the master key of an earlier recovery key is lost.
 	GateLostMasterKey = Gate(ClusterVersion5)
 
+	// GateShardTransfer lets a departing primary that cannot commit its listing updates send them to a primary of the target list.
+	GateShardTransfer = Gate(ClusterVersion5)
+
 	// GateSpaceQuery lets an inventory report the space of its device, which a transition checks before it copies.
 	GateSpaceQuery = Gate(ClusterVersion5)
 
