@@ -62,6 +62,7 @@ type Batch struct {
 	// RestoresReads gives a batch with UsesReserve space that deletes cannot take, because an election or a recovery waits for it.
 	RestoresReads bool
 	// FreesNoSpace keeps a batch with UsesReserve and without RestoresReads from the space that deletes and their compactions need last.
+	// One with blobs takes at most a quarter of the reserve.
 	FreesNoSpace bool
 	// PrecedesReclamation lets a batch with FreesNoSpace use more of that space, because the removal of other entries depends on it.
 	PrecedesReclamation bool

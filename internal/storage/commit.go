@@ -80,6 +80,9 @@ func (c *committer) commit(batch *Batch, priority Priority, done func(error)) er
 		if batch.FreesNoSpace && !batch.RestoresReads && !c.space.hasSpareReserve(int64(queued.size), batch.PrecedesReclamation) {
 			return ErrNoSpace
 		}
+		if batch.FreesNoSpace && queued.dataBytes > 0 && !c.space.hasSpareReserveForBlobs(int64(queued.size)) {
+			return ErrNoSpace
+		}
 		if batch.FreesOnlyIndexSpace && !c.space.canCompactDeletions(int64(queued.size)) {
 			return ErrCompacting
 		}

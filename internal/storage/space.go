@@ -16,6 +16,8 @@ import (
 
 const (
 	maxReserveBytes = 512 << 20
+	// Blobs with Batch.FreesNoSpace take at most one part in blobReserveDivisor of the reserve.
+	blobReserveDivisor = 4
 	// maxOpenAttemptCount lets a replay finish while a background flush waits for space.
 	maxOpenAttemptCount = 200
 )
@@ -184,6 +186,14 @@ func (s *spaceAccount) reserveOrdinary(size int64) error {
 	}
 	s.reservedBytes.Add(size)
 	return nil
+}
+
+// hasSpareReserveForBlobs reports whether size bytes leave the headroom of the index, and all but one part in blobReserveDivisor
+// of the reserve.
+func (s *spaceAccount) hasSpareReserveForBlobs(size int64) bool {
+	estimate := s.measure()
+	return size <= estimate.getFreeBytes()+getReserveBytes(estimate.totalBytes)/blobReserveDivisor &&
+		size <= estimate.indexFreeBytes+estimate.indexReserveBytes/blobReserveDivisor
 }
 
 // getReserveQuota returns the blob bytes that Options.CapacityBytes leaves to batches that use the reserve.

@@ -46,3 +46,26 @@ func TestSmallIndexTakesTombstonesOnFilledFilesystem(t *testing.T) {
 	testutil.RequireNoError(t, CommitAndWait(sched.System{}, device, &batch))
 	closeFullDevice(t, device)
 }
+
+func TestBlobsThatFreeNoSpaceTakeQuarterOfReserve(t *testing.T) {
+	const capacityBytes = 1 << 30
+	options := buildFaultOptions(newFaultFS())
+	options.CapacityBytes = capacityBytes
+	device := openDevice(t, options)
+	commitBlob := func(batch Batch) error {
+		batch.PutBlob([]byte("page"), nil, PreparedBlob{Data: make([]byte, 1500)})
+		return CommitAndWait(sched.System{}, device, &batch)
+	}
+	// Admitted writes stand for the stored objects.
+	reserveBytes := getReserveBytes(capacityBytes)
+	device.space.reservedBytes.Add(device.space.measure().getFreeBytes() + reserveBytes/8)
+	if err := commitBlob(Batch{}); !errors.Is(err, ErrNoSpace) {
+		t.Errorf("error=%v for an ordinary blob, expected %v", err, ErrNoSpace)
+	}
+	testutil.RequireNoError(t, commitBlob(Batch{UsesReserve: true, FreesNoSpace: true}))
+	device.space.reservedBytes.Add(reserveBytes / 4)
+	if err := commitBlob(Batch{UsesReserve: true, FreesNoSpace: true}); !errors.Is(err, ErrNoSpace) {
+		t.Errorf("error=%v beyond a quarter of the reserve, expected %v", err, ErrNoSpace)
+	}
+	testutil.RequireNoError(t, errors.Join(commitBlob(Batch{UsesReserve: true}), device.Close()))
+}

@@ -60,6 +60,7 @@ var storageGroups = []mutationGroup{
 		{"tombstones-leave-headroom", "storage", "hasSpareReserve", "if precedesReclamation {", "if true {"},
 		{"removals-yield-to-compaction", "storage", "canCompactDeletions", "e.indexFreeBytes > 0", "true"},
 		{"small-filesystem-has-small-tables", "storage", "selectTableBytes", "err != nil", "true || err != nil"},
+		{"trash-pages-leave-reserve", "storage", "commit", "batch.FreesNoSpace && queued.dataBytes > 0", "false"},
 		{"index-keeps-headroom", "storage", "estimateIndexSpaceLocked", " - estimate.getIndexHeadroomBytes()", ""},
 		{"deletes-yield-to-compaction", "storage", "mustYieldToCompaction", "i.compactionCount.Load() > 0", "false"},
 		{"full-device-compacts-index", "storage", "startMaintenance", "d.workers.Go(d.flusher.runReclamation)", ""},

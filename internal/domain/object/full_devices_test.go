@@ -58,27 +58,40 @@ func TestDeleteWaitsForIndexCompactionOfFullDevices(t *testing.T) {
 	})
 }
 
+// expireVersions returns the error of the first removal that fails.
+func (f *fixture) expireVersions() error {
+	removals, err := f.node.PlanRemovals(f.key, f.readRecord())
+	for index := 0; index < len(removals) && err == nil; index++ {
+		err = f.node.ExecuteRemoval(removals[index], f.makePermit())
+	}
+	return err
+}
+
+func (f *fixture) putDueVersions(count int) {
+	f.putVersions(count, 2000)
+	f.updateBucket(setRule(lifecycle.Rule{NoncurrentDays: 1}))
+	f.runtime.Sleep(2 * lifecycleDay)
+}
+
 func TestExpiryOfManyVersionsOnFullDevices(t *testing.T) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
-		f.putVersions(30, 2000)
-		f.updateBucket(setRule(lifecycle.Rule{NoncurrentDays: 1}))
-		f.runtime.Sleep(2 * lifecycleDay)
+		f.putDueVersions(100)
 		f.setDevicesFull(true)
-		removals, err := f.node.PlanRemovals(f.key, f.readRecord())
-		checkCode(t, err, "")
-		checkEqual(t, "removal_count", len(removals), 29)
-		for index := 0; index < len(removals) && err == nil; index++ {
-			err = f.node.ExecuteRemoval(removals[index], f.makePermit())
-		}
-		testutil.ExpectFailure(t, "on full devices the expiry of a key stops once its trash needs a page", GetCode(err) == CodeSlowDown)
-
-		f.setDevicesFull(false)
-		removals, err = f.node.PlanRemovals(f.key, f.readRecord())
-		checkCode(t, err, "")
-		for _, removal := range removals {
-			checkCode(t, f.node.ExecuteRemoval(removal, f.makePermit()), "")
-		}
+		checkCode(t, f.expireVersions(), "")
 		checkEqual(t, "version_count", len(f.listVersions()), 1)
+		checkEqual(t, "trashed_count", len(f.listTrash()), 99)
+		checkEqual(t, "has_trash_page", len(f.readValue().TrashPages) > 0, true)
+	})
+}
+
+func TestTrashPagesLeaveEndOfReserve(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		f.putDueVersions(30)
+		for _, node := range f.cluster.Nodes {
+			node.Store.LowerReserve()
+		}
+		checkCode(t, f.expireVersions(), CodeSlowDown)
+		checkEqual(t, "total_count", len(f.listVersions())+len(f.listTrash()), 30)
 	})
 }
 

@@ -243,10 +243,15 @@ func (h *objectRequest) commitBuffered(m *mutation) (machine.Result, error) {
 		}
 		var upload *blob.Upload
 		if len(m.data) > 0 {
-			if err := h.records.CheckUploadSpace(m.key); err != nil {
-				return machine.Result{}, convertError(err, CodeSlowDown)
+			// An expiry or a purge frees space only after its trash has moved to a page.
+			if m.command.RepageTrash != nil && h.maps.Current().ClusterVersion.Permits(rpc.GateTrashPageReserve) {
+				upload, err = h.blobs.StoreInReserve(h.key, write.ID, write.Origin, m.data)
+			} else {
+				if err := h.records.CheckUploadSpace(m.key); err != nil {
+					return machine.Result{}, convertError(err, CodeSlowDown)
+				}
+				upload, err = h.uploadBlob(write, m, bytes.NewReader(m.data), int64(len(m.data)), nil)
 			}
-			upload, err = h.uploadBlob(write, m, bytes.NewReader(m.data), int64(len(m.data)), nil)
 			if err != nil {
 				h.abandonUpload(write, err)
 				if failure, isAnchor := errors.AsType[anchorError](err); isAnchor && m.needsNewUpload(failure.commitErr, attempt) {

@@ -38,6 +38,8 @@ type extentWriter struct {
 	followingBytes uint64
 	// sendsPlainCopy adds the plain copy to the put of its holder.
 	sendsPlainCopy bool
+	// usesReserve is putRequest.UsesReserve.
+	usesReserve bool
 
 	clusterMap *catalog.Map
 	placement  ring.Placement
@@ -168,6 +170,7 @@ func (w *extentWriter) sendCopies(planned assignment) {
 		*request = putRequest{
 			Route: w.clusterMap.MakeRoute(w.placement, attempt.device), Owner: w.owner, Header: w.header,
 			Payload: w.copies[attempt.fragment], FollowingBytes: w.followingBytes, IsBackground: w.client.isBackground(),
+			UsesReserve: w.usesReserve,
 		}
 		request.Header.Fragment = attempt.fragment
 		if attempt.device == holder || w.sendsPlainCopy && attempt.fragment == 0 {

@@ -41,7 +41,9 @@ type putRequest struct {
 	FollowingBytes uint64
 	// IsBackground selects storage.PriorityMaintenance on a node with clients.
 	IsBackground bool
-	rpc.Payload  `msg:"-"`
+	// UsesReserve asks a full device for a part of its reserve. It needs rpc.GateTrashPageReserve, and counts only from a node.
+	UsesReserve bool
+	rpc.Payload `msg:"-"`
 }
 
 // IsBulk implements rpc.BulkCarrier.

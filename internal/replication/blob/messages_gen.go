@@ -842,8 +842,8 @@ func (z *putReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *putRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Route")
@@ -861,6 +861,7 @@ func (z *putRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.FollowingBytes)
 	o = msgp.AppendBool(o, z.IsBackground)
+	o = msgp.AppendBool(o, z.UsesReserve)
 	return
 }
 
@@ -913,6 +914,14 @@ func (z *putRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UsesReserve, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UsesReserve")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -927,7 +936,7 @@ func (z *putRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *putRequest) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Owner.Msgsize() + z.Header.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.Route.Msgsize() + z.Owner.Msgsize() + z.Header.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

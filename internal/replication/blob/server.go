@@ -81,6 +81,7 @@ func (s *Server) findOwnerDevice(caller rpc.Peer, route catalog.Route, owner cat
 
 func (s *Server) handlePut(caller rpc.Peer, request *putRequest, respond func(*putReply, error)) {
 	device, err := s.findOwnerDevice(caller, request.Route, request.Owner, false)
+	request.UsesReserve = request.UsesReserve && caller.Role == rpc.RoleNode
 	switch {
 	case err != nil:
 		respond(nil, err)
@@ -122,6 +123,7 @@ func (s *Server) storeCopy(device *Device, request *putRequest, respond func(*pu
 		return
 	}
 	batch.joinRun(&request.Header, request.FollowingBytes == 0)
+	batch.batch.UsesReserve, batch.batch.FreesNoSpace = request.UsesReserve, request.UsesReserve
 	batch.commitCopies(respond)
 }
 

@@ -16,7 +16,7 @@ import (
 const uploadWindow = 4
 
 type uploadOptions struct {
-	mayTravelWithRecord bool
+	mayTravelWithRecord, usesReserve bool
 	// throttle may be nil.
 	throttle Throttle
 	format   Format
@@ -46,6 +46,12 @@ func (o *Origin) mayTravelWithRecord() bool { return o.Upload == nil }
 // StoreBytes is UploadBytes whose result is never inline, for a write that introduces several blobs.
 func (c *Client) StoreBytes(owner catalog.Key, id ID, origin Origin, data []byte) (*Upload, error) {
 	return c.uploadBlob(owner, id, origin, bytes.NewReader(data), uint64(len(data)), uploadOptions{})
+}
+
+// StoreInReserve is StoreBytes for a small blob on which the removal of others depends. Full devices give a node a part of their reserve
+// for it. It needs rpc.GateTrashPageReserve.
+func (c *Client) StoreInReserve(owner catalog.Key, id ID, origin Origin, data []byte) (*Upload, error) {
+	return c.uploadBlob(owner, id, origin, bytes.NewReader(data), uint64(len(data)), uploadOptions{usesReserve: true})
 }
 
 func (c *Client) uploadBlob(
@@ -120,7 +126,7 @@ func (c *Client) uploadExtents(
 		geometry := layout{partition.Policy(), input.extentSize, options.format}
 		upload.Ref.Size += uint64(input.extentSize)
 		writer := &extentWriter{
-			client: c, partition: partition, owner: owner,
+			client: c, partition: partition, owner: owner, usesReserve: options.usesReserve,
 			header: Header{
 				ID: upload.Ref.ID, Extent: uint32(extent), ExtentSize: uint32(geometry.extentSize), Origin: upload.Origin, Format: options.format,
 			},

@@ -192,10 +192,10 @@ func (s *Store) checkWritableLocked(usesReserve bool) error {
 }
 
 // PrepareBlobs implements storage.Store.
-func (s *Store) PrepareBlobs(*storage.Batch) error {
+func (s *Store) PrepareBlobs(batch *storage.Batch) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.checkWritableLocked(false)
+	return s.checkWritableLocked(batch.UsesReserve)
 }
 
 // Commit implements storage.Store.

@@ -182,6 +182,9 @@ const (
 	// GateShardTransfer lets a departing primary that cannot commit its listing updates send them to a primary of the target list.
 	GateShardTransfer = Gate(ClusterVersion5)
 
+	// GateTrashPageReserve lets a page of the trash use a part of the reserve of full devices.
+	GateTrashPageReserve = Gate(ClusterVersion5)
+
 	// GateSpaceQuery lets an inventory report the space of its device, which a transition checks before it copies.
 	GateSpaceQuery = Gate(ClusterVersion5)
 
