@@ -25,6 +25,6 @@ log. The departing primary knows, so it sends `listing.commit` for those that ho
 **Stopped devices.** A handover skipped every device that was marked offline, although its node ran and held the sessions. Draining in `device stop` would
 not cover a failed disk, so the handover asks the node instead. A node's stop had a similar gap: it could not commit a session whose ballot had ended, and dropped it.
 
-**Limit.** A move of a partition whose reserve is exhausted waits if a departing primary holds updates, because the flush needs a commit.
+**Limit.** A move of a partition whose reserve is exhausted waited if a departing primary held updates, until [transfers](move-without-reserve.md) were added.
 
 **Tests.** `internal/domain/listing/shard_move_test.go`, and `TestMoveOfListingShardWaitsForFlush` in the simulation.

@@ -8,12 +8,11 @@
 
 **Cost.** At most one marker for each stored object is taken from the reserve.
 
-**Open.** A page of versions or of the trash is an ordinary blob, so on full devices the expiry of one key stops at 16 KiB of trash until `trash-retention` has emptied it.
-A fix needs blob writes that may use the reserve. `TestExpiryOfManyVersionsOnFullDevices` shows it.
+**Since [fixed](trash-pages-on-full-disks.md).** A page of the trash was an ordinary blob, so on full devices the expiry of one key stopped at 16 KiB of trash until `trash-retention` had emptied it.
 
 **Failed attempt.** A model kept trash pages small enough to be inline, and let them use the reserve. All 199 expiries of a hot key then passed, but
 the key grew by up to 140 KB instead of 17 KB, because a page of versions is freed only once it is empty. Cold pages are not inline, and were still refused.
 About 240 partly expired keys would take a reserve of 32 MiB, and expiry frees nothing for `trash-retention`. That would stop the deletes of clients,
-which do free space and are promised to work. The pause loses nothing and ends by itself, so it stays.
+which do free space and are promised to work.
 
 **Test.** `TestDeleteMarkerHidesVersionOnFullDevices`.

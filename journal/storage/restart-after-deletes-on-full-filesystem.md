@@ -29,3 +29,6 @@ a larger ring would have to grow with the number of replicas. A fix must overwri
 
 **No fix for deletes.** A delete is acknowledged only once its tombstone is durable, and the index cannot be rewritten in place. If every freed block goes to the other program,
 a device has only the blocks that it already owns, and any fixed number of them ends. The [headroom file](tombstones-exhausted-the-reserve.md) does not change that.
+
+A later model considered a device that never returns a freed block, and did not build it. A segment could be renamed and overwritten, but a table of the index must have its exact size,
+so each flush would still give a remainder to the other program. The ring cannot drop its superseded promises either, because each frame is bound to its position in a segment. Both need a new device format.

@@ -125,7 +125,7 @@ and the journal of cluster version 5, by reading. Rows that described one fault 
 | A restored move to dead nodes cannot be aborted | Fixed | [Entry](../controller/announced-commits.md) |
 | Both after a restore without the nodes' catalogs | Open | `TestReturnOfAReplacedDiskIsRecognizedAfterUnconfirmedRestore`, `TestMoveIsAbortedAfterARestoreUnlessItsCommitMayBeLost` |
 | Restores with a late clock lower the ring epoch | Fixed | [Entry](../controller/epoch-from-disks.md) |
-| A listing shard cannot move off devices without a reserve | Open | `TestMoveOffDevicesWithoutReserve` |
+| A listing shard cannot move off devices without a reserve | Fixed | [Entry](../listing/move-without-reserve.md) |
 | A process that was off while all controller addresses changed needs an edit | Limit | It knows no address that answers. [The edit](../controller/edit-before-the-first-use.md) now always applies. |
 | A waiting delete at the replica stops all later changes | Fixed | [Entry](../objects/one-version-stopped-replication.md) |
 | A failback leaves both sites read-only without end | Fixed | [Entry](../objects/failback-unbounded-wait.md) |
@@ -134,7 +134,7 @@ and the journal of cluster version 5, by reading. Rows that described one fault 
 | Deletes get 503 during an index compaction | Fixed | [Entry](../storage/deletes-refused-during-index-compaction.md) |
 | Tombstones exhaust the reserve | Fixed | [Entry](../storage/tombstones-exhausted-the-reserve.md) |
 | Deletes and reads end if another program takes all freed space | Open | `TestElectionsCommitAfterDeletesHaveUsedTheirShare` |
-| The expiry of many versions pauses on full devices | Open | `TestExpiryOfManyVersionsOnFullDevices` |
+| The expiry of many versions pauses on full devices | Fixed | [Entry](../storage/trash-pages-on-full-disks.md) |
 | A replicated bucket that logs to itself grows every 5 s | Fixed | [Entry](../gateway/replicated-bucket-logs-to-itself.md) |
 | Two that log to each other still grow | Fixed | [Entry](../gateway/replicated-log-cycles.md) |
 | Deleted buckets fill a tenant's catalog | Open | `TestTenantCreatesBucketAfterManyDeletions` |
