@@ -17,7 +17,7 @@ const (
 
 // Repair moves whole copies of one partition with these methods.
 var (
-	readCopiesMethod = rpc.NewMethod[readCopiesRequest, readCopiesReply](rpc.BlobMethods+5, "blob.read_copies", writerRoles)
+	readCopiesMethod = rpc.NewMethod[readCopiesRequest, readCopiesReply](rpc.BlobMethods+5, "blob.read_copies", writerRoles).AsLocalOnly()
 	putCopiesMethod  = rpc.NewMethod[putCopiesRequest, putReply](rpc.BlobMethods+6, "blob.put_copies", writerRoles).
 				WithMaxConcurrency(putCopiesConcurrency)
 )

@@ -31,25 +31,29 @@ const (
 
 // Methods of an acceptor.
 var (
-	statusMethod   = rpc.NewMethod[header, statusReply](rpc.RegisterMethods, "register.status", rpc.RoleNode|rpc.OperatorRoles)
-	prepareMethod  = rpc.NewMethod[prepareRequest, statusReply](rpc.RegisterMethods+1, "register.prepare", rpc.RoleNode)
+	statusMethod = rpc.NewMethod[header, statusReply](rpc.RegisterMethods, "register.status", rpc.RoleNode|rpc.OperatorRoles).
+			AsLocalOnly()
+	prepareMethod  = rpc.NewMethod[prepareRequest, statusReply](rpc.RegisterMethods+1, "register.prepare", rpc.RoleNode).AsLocalOnly()
 	acceptMethod   = newAcceptMethod(rpc.RegisterMethods+2, "register.accept")
 	probeMethod    = newProbeMethod(rpc.RegisterMethods+3, "register.probe")
-	fetchMethod    = newProbeMethod(rpc.RegisterMethods+4, "register.fetch")
+	fetchMethod    = newProbeMethod(rpc.RegisterMethods+4, "register.fetch").AsLocalOnly()
 	scanMethod     = rpc.NewMethod[scanRequest, readReply](rpc.RegisterMethods+5, "register.scan", readerRoles).WithMaxConcurrency(scanConcurrency)
-	changesMethod  = rpc.NewMethod[changesRequest, changesReply](rpc.RegisterMethods+6, "register.changes", rpc.RoleNode)
-	copyMethod     = rpc.NewMethod[copyRequest, rpc.Empty](rpc.RegisterMethods+7, "register.copy", rpc.RoleNode)
-	sealMethod     = rpc.NewMethod[sealRequest, statusReply](rpc.RegisterMethods+8, "register.seal", rpc.RoleNode)
-	commitMethod   = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+9, "register.commit", rpc.RoleNode)
-	stageMethod    = rpc.NewMethod[stageRequest, rpc.Empty](rpc.RegisterMethods+10, "register.stage", rpc.RoleNode)
-	switchMethod   = rpc.NewMethod[switchRequest, rpc.Empty](rpc.RegisterMethods+11, "register.switch", rpc.RoleNode)
-	activateMethod = rpc.NewMethod[prepareRequest, rpc.Empty](rpc.RegisterMethods+12, "register.activate", rpc.RoleNode)
-	repairedMethod = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+13, "register.mark_repaired", rpc.RoleNode)
-	adoptMethod    = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+14, "register.adopt", rpc.RoleNode)
-	floorMethod    = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+15, "register.raise_floor", rpc.RoleNode)
+	changesMethod  = rpc.NewMethod[changesRequest, changesReply](rpc.RegisterMethods+6, "register.changes", rpc.RoleNode).AsLocalOnly()
+	copyMethod     = rpc.NewMethod[copyRequest, rpc.Empty](rpc.RegisterMethods+7, "register.copy", rpc.RoleNode).AsLocalOnly()
+	sealMethod     = rpc.NewMethod[sealRequest, statusReply](rpc.RegisterMethods+8, "register.seal", rpc.RoleNode).AsLocalOnly()
+	commitMethod   = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+9, "register.commit", rpc.RoleNode).AsLocalOnly()
+	stageMethod    = rpc.NewMethod[stageRequest, rpc.Empty](rpc.RegisterMethods+10, "register.stage", rpc.RoleNode).AsLocalOnly()
+	switchMethod   = rpc.NewMethod[switchRequest, rpc.Empty](rpc.RegisterMethods+11, "register.switch", rpc.RoleNode).AsLocalOnly()
+	activateMethod = rpc.NewMethod[prepareRequest, rpc.Empty](rpc.RegisterMethods+12, "register.activate", rpc.RoleNode).AsLocalOnly()
+	repairedMethod = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+13, "register.mark_repaired", rpc.RoleNode).
+			AsLocalOnly()
+	adoptMethod = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+14, "register.adopt", rpc.RoleNode).AsLocalOnly()
+	floorMethod = rpc.NewMethod[checkpointRequest, rpc.Empty](rpc.RegisterMethods+15, "register.raise_floor", rpc.RoleNode).AsLocalOnly()
 
-	storeSettlementMethod = rpc.NewMethod[settlementRequest, rpc.Empty](rpc.RegisterMethods+16, "register.store_settlement", rpc.RoleNode)
-	predecessorMethod     = rpc.NewMethod[predecessorRequest, predecessorReply](rpc.RegisterMethods+17, "register.fetch_predecessor", rpc.RoleNode)
+	storeSettlementMethod = rpc.NewMethod[settlementRequest, rpc.Empty](rpc.RegisterMethods+16, "register.store_settlement", rpc.RoleNode).
+				AsLocalOnly()
+	predecessorMethod = rpc.NewMethod[predecessorRequest, predecessorReply](rpc.RegisterMethods+17, "register.fetch_predecessor",
+		rpc.RoleNode).AsLocalOnly()
 )
 
 // Methods of a coordinator.

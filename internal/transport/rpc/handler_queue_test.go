@@ -13,6 +13,7 @@ var (
 	serialMethod   = rpc.NewMethod[deviceMessage, message](rpc.TransportMethods+4, "test.serial", rpc.RoleNode|rpc.RoleDaemon).
 			WithMaxConcurrency(1)
 	asyncMethod = rpc.NewMethod[deviceMessage, message](rpc.TransportMethods+5, "test.async", rpc.RoleDaemon)
+	localMethod = rpc.NewMethod[deviceMessage, message](rpc.TransportMethods+6, "test.local", rpc.RoleNode).AsLocalOnly()
 )
 
 // deviceMessage is addressed to the device number/1000.
@@ -45,6 +46,7 @@ func (f *fixture) startBlockingServer(version rpc.ClusterVersion) *blockingServe
 	}
 	blockingMethod.Handle(mux, handle)
 	serialMethod.Handle(mux, handle)
+	localMethod.Handle(mux, handle)
 	asyncMethod.HandleAsync(mux, func(_ rpc.Peer, request *deviceMessage, respond func(*message, error)) {
 		s.started <- request.number
 		go func() {
@@ -137,18 +139,30 @@ func TestFirstBurstOfHandlersIsBounded(t *testing.T) {
 	server.requireStart(t, 1)
 }
 
-// A queue admits handlers until the first deadlines have passed.
-func TestBurstOfAbandonedHandlersIsBounded(t *testing.T) {
+// countAbandonedAfterBurst returns the number of handlers of method that run once all deadlines of a burst have passed.
+func countAbandonedAfterBurst(t *testing.T, method *rpc.Method[*deviceMessage, *message]) int {
 	server := newFixture(t).startBlockingServer(rpc.SupportedClusterVersion)
 	for range 8 * rpc.MaxAbandonedCount {
-		sendNumber(server.Endpoint, blockingMethod, 1, 5*time.Second)
+		sendNumber(server.Endpoint, method, 1, 5*time.Second)
 	}
 	var counts rpc.QueueCounts
 	testutil.WaitUntil(t, time.Minute, "all deadlines have passed", func() bool {
-		counts = server.CountQueuedRequests(&blockingMethod.Descriptor)
+		counts = server.CountQueuedRequests(&method.Descriptor)
 		return counts.Running > 0 && counts.Abandoned == counts.Running && counts.Waiting == 0
 	})
-	testutil.ExpectFailure(t, "a burst leaves more abandoned handlers than the limit", counts.Abandoned > rpc.MaxAbandonedCount)
+	return counts.Abandoned
+}
+
+func TestBurstOfAbandonedLocalHandlersIsBounded(t *testing.T) {
+	if count := countAbandonedAfterBurst(t, localMethod); count > rpc.MaxAbandonedCount {
+		t.Errorf("abandoned_count=%d, expected at most %d", count, rpc.MaxAbandonedCount)
+	}
+}
+
+// The queue of a method that may wait for other processes admits handlers until the first deadlines have passed.
+func TestBurstOfAbandonedHandlersIsBounded(t *testing.T) {
+	count := countAbandonedAfterBurst(t, blockingMethod)
+	testutil.ExpectFailure(t, "a burst leaves more abandoned handlers than the limit", count > rpc.MaxAbandonedCount)
 }
 
 // startLag leaves one running request of serialMethod for device 0, behind which another has expired.

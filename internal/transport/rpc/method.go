@@ -158,6 +158,12 @@ func (m *Method[Request, Reply]) WithMaxConcurrency(handlerCount int) *Method[Re
 	return m
 }
 
+// AsLocalOnly marks a method whose handler waits for no other process, and returns m. Not even a burst then leaves more abandoned
+// handlers than a queue admits. With other handlers that limit would let one partition without a quorum delay all others.
+func (m *Method[Request, Reply]) AsLocalOnly() *Method[Request, Reply] {
+	return m.WithMaxConcurrency(maxAbandonedCount)
+}
+
 // Send is the typed form of Transport.Send.
 func (m *Method[Request, Reply]) Send(transport Transport, peer Peer, request Request, deadline time.Time, done func(Reply, error)) {
 	transport.Send(peer, &m.Descriptor, request, deadline, func(message Message, err error) {
