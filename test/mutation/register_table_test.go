@@ -29,7 +29,7 @@ var registerGroups = []mutationGroup{
 			"settledThrough.Less(surveyed.highest)", "settledThrough.IsZero()"},
 		{"merge-without-scan-keeps-uncertain", "replication/register", "mergeWithoutScan",
 			"c.replica.learnProgress(promises)", "clear(uncertain)"},
-		{"move-needs-quorum-of-both-lists", "replication/register", "handleMove", "!c.placement.HasQuorum(targets.Contains)", "false"},
+		{"move-needs-quorum-of-both-lists", "replication/register", "synchronizeMove", "!c.placement.HasQuorum(targets.Contains)", "false"},
 		{"unresolved-proposal", "replication/register", "propose", "c.end()", ""},
 		{"ballot-bound", "replication/register", "checkUpdate", "request.Observed.Ballot != c.ballot || ", ""},
 		{"retry-bound", "replication/register", "evaluateUpdate", "update.RetryBound.Less(history.DiscardedThrough)", "false"},

@@ -293,7 +293,9 @@ func (i *inspection) confirmSurplus(candidates []*candidate) {
 	keep := func(c *candidate, cause error) {
 		c.finding, c.detail, unconfirmed = findingKeep, cause.Error(), append(unconfirmed, c)
 	}
-	for index, status := range i.Blobs.Survey(i.placement, references, blob.SurveyOptions{PageTimeout: jobs.QueryTimeout}) {
+	// A wait for a suspected primary could outlast the daemon's lease, and so fail the other partitions of the request.
+	options := blob.SurveyOptions{PageTimeout: jobs.QueryTimeout, BacksOff: true}
+	for index, status := range i.Blobs.Survey(i.placement, references, options) {
 		if err := checkPrimariesConfirm(status); err != nil {
 			keep(candidates[index], err)
 		} else {

@@ -50,7 +50,7 @@ type Depth blob.SurveyOptions
 
 var (
 	// ReadIndexes reads no blob contents, and asks handoffs only about incomplete blobs.
-	ReadIndexes = Depth{PageTimeout: surveyTimeout}
+	ReadIndexes = Depth{PageTimeout: surveyTimeout, AwaitsSuspected: true, BacksOff: true}
 	// ReadContents checks every copy on every listed device against the digest from its upload.
 	ReadContents = Depth{PageTimeout: verifyTimeout, Verify: true, IsExhaustive: true}
 )

@@ -20,9 +20,10 @@ var moveBackoff = sched.Backoff{Initial: 250 * time.Millisecond, Max: 2 * time.S
 // moveState is the verification of one joint placement.
 type moveState struct {
 	verification
-	scope          evidenceScope
-	isSynchronized bool
-	isFlushed      bool
+	scope           evidenceScope
+	synchronization moveSynchronization
+	isSynchronized  bool
+	isFlushed       bool
 	// copyCursor is that of the pass that adds copies while the records cannot be synchronized. It proves nothing.
 	copyCursor catalog.Key
 	// hasIncompleteObjects means that some verified object is lost, or has a copy only on a handoff.
@@ -135,7 +136,7 @@ func (s *Server) verifyMoves(m *catalog.Map, states []*moveState, deadline time.
 // the write rule on the new list.
 func (s *Server) verifyPage(state *moveState) error {
 	if !state.isSynchronized {
-		if err := s.inspector.records.SynchronizeMove(state.placement); err != nil {
+		if err := s.synchronizeRecords(state.placement, &state.synchronization); err != nil {
 			return s.copyStalledPage(state, err)
 		}
 		state.isSynchronized = true

@@ -35,6 +35,8 @@ type Server struct {
 	recentWrites recentWrites
 	// addedCopyCounts holds, by policy, the copies that verifications have added since the last movesReply.
 	addedCopyCounts [ring.PolicyCount]atomic.Int64
+	// lateSynchronizations bounds the attempts of synchronizeRecords that run on their own tasks.
+	lateSynchronizations *sched.Semaphore
 
 	// drains belongs to an exclusive handler.
 	drains map[replicaKey]*drainState
@@ -56,7 +58,7 @@ func NewServer(inspector *Inspector, replicas *register.Server, disks []register
 			CountDevices:        func() int { return max(len(progress.disks.ListIDs()), 1) },
 		}),
 		progress: progress, drains: map[replicaKey]*drainState{},
-		substitutes: newSubstitutes(environment, node),
+		substitutes: newSubstitutes(environment, node), lateSynchronizations: sched.NewSemaphore(environment.Runtime, StepConcurrency),
 	}, nil
 }
 

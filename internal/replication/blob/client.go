@@ -35,6 +35,7 @@ type Client struct {
 	putHedges, readHedges hedgeSet
 	backgroundHedges      hedgeSet
 	inventoryHedge        quorum.Hedge
+	inventoryBackoffs     inventoryBackoffs
 	slowPuts              quorum.SlowRequestCounts
 	cache                 readCache
 	// plainHitRate is the recent share, of fullHitRate, of the reads of small cold blobs that found a plain copy.

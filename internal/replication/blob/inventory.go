@@ -29,13 +29,24 @@ const minBulkPageLength = 128
 func (c *Client) ListCopies(
 	placement ring.Placement, device ring.DeviceID, query Query, cursor []byte, deadline time.Time,
 ) (*InventoryPage, error) {
+	return c.listCopies(placement, device, query, cursor, deadline, false)
+}
+
+// listCopies is ListCopies. With awaitsSuspected, a suspicion of device does not end a request.
+func (c *Client) listCopies(
+	placement ring.Placement, device ring.DeviceID, query Query, cursor []byte, deadline time.Time, awaitsSuspected bool,
+) (*InventoryPage, error) {
+	callDevice := quorum.CallDevice[*inventoryRequest, *InventoryPage]
+	if awaitsSuspected {
+		callDevice = quorum.CallDeviceUntilDown
+	}
 	for retryCount := 0; ; retryCount++ {
 		m := c.environment.Maps.Current()
 		request := &inventoryRequest{
 			Route: m.MakeRoute(placement, device), Query: query, Cursor: cursor, IsUnlisted: !isListed(placement, device),
 			IsBackground: c.isBackground(),
 		}
-		page, err := quorum.CallDevice(c.environment, inventoryMethod, request.Route, request, deadline)
+		page, err := callDevice(c.environment, inventoryMethod, request.Route, request, deadline)
 		current, _ := m.FindPlacement(placement.Partition)
 		if !transferRetry.Covers(err) || current.Epoch != placement.Epoch || !c.environment.IsReachable(m, device) ||
 			!c.waitBeforeRetry(retryCount, deadline) {

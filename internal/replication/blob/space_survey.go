@@ -69,7 +69,7 @@ func (s *SpaceSurvey) queryDevices(placement ring.Placement, owner catalog.Key) 
 	})
 	pages, query := make([][]*InventoryPage, len(devices)), Query{Blobs: []Name{{Owner: owner}}, WithSpace: true}
 	sched.ForEach(s.client.environment.Runtime, len(devices), len(devices), func(index int) {
-		pages[index] = s.client.listAllPages(placement, devices[index], query, spaceQueryTimeout)
+		pages[index] = s.client.listAllPages(placement, devices[index], query, SurveyOptions{PageTimeout: spaceQueryTimeout})
 	})
 	for index, device := range devices {
 		s.pages[device] = nil

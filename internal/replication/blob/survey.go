@@ -19,6 +19,10 @@ type Reference struct {
 type SurveyOptions struct {
 	// PageTimeout bounds each request. A device that exceeds it counts as silent.
 	PageTimeout time.Duration
+	// AwaitsSuspected means that a suspicion ends no request that has been sent.
+	AwaitsSuspected bool
+	// BacksOff means that a device whose answers have been late counts as silent for a while, and gets no request.
+	BacksOff bool
 	// Verify makes the devices read every copy.
 	Verify bool
 	// UnverifiedFragments is the bit set of the fragments that Verify omits.
@@ -128,10 +132,10 @@ func (c *Client) EstimateMove(placement ring.Placement, references []Reference, 
 			return isUnreachable(device) || slices.Contains(asked, device)
 		})...)
 	}
-	witness := assumed[0].Device
+	witness, options := assumed[0].Device, SurveyOptions{PageTimeout: pageTimeout, AwaitsSuspected: true, BacksOff: true}
 	statuses, names, byName := makeStatuses(placement, references)
 	for batch := range slices.Chunk(names, MaxQueryLength) {
-		c.surveyDevices(placement, append(ring.List{witness}, asked...), batch, byName, SurveyOptions{PageTimeout: pageTimeout})
+		c.surveyDevices(placement, append(ring.List{witness}, asked...), batch, byName, options)
 	}
 	for _, name := range names {
 		status := byName[name]
@@ -164,7 +168,7 @@ func (c *Client) surveyDevices(placement ring.Placement, devices ring.List, name
 	pages := make([][]*InventoryPage, len(devices))
 	query := Query{Blobs: names, Verify: options.Verify, UnverifiedFragments: options.UnverifiedFragments}
 	sched.ForEach(c.environment.Runtime, len(devices), len(devices), func(index int) {
-		pages[index] = c.listAllPages(placement, devices[index], query, options.PageTimeout)
+		pages[index] = c.listAllPages(placement, devices[index], query, options)
 	})
 	for index, device := range devices {
 		if pages[index] == nil {
@@ -191,13 +195,18 @@ func (c *Client) surveyDevices(placement ring.Placement, devices ring.List, name
 }
 
 // listAllPages returns nil unless device answers completely.
-func (c *Client) listAllPages(placement ring.Placement, device ring.DeviceID, query Query, pageTimeout time.Duration) []*InventoryPage {
-	if !c.environment.IsReachable(c.environment.Maps.Current(), device) {
+func (c *Client) listAllPages(placement ring.Placement, device ring.DeviceID, query Query, options SurveyOptions) []*InventoryPage {
+	runtime, m := c.environment.Runtime, c.environment.Maps.Current()
+	if !c.environment.IsReachable(m, device) || options.BacksOff && c.inventoryBackoffs.isPaused(m.FindDevice(device), runtime.Now()) {
 		return nil
 	}
 	var pages []*InventoryPage
 	for cursor := []byte(nil); pages == nil || len(cursor) > 0; {
-		page, err := c.ListCopies(placement, device, query, cursor, c.environment.Runtime.Now().Add(pageTimeout))
+		startedAt := runtime.Now()
+		page, err := c.listCopies(placement, device, query, cursor, startedAt.Add(options.PageTimeout), options.AwaitsSuspected)
+		if options.BacksOff {
+			c.inventoryBackoffs.recordResult(runtime, m.FindDevice(device), startedAt, err)
+		}
 		if err != nil {
 			return nil
 		}

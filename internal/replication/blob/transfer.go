@@ -170,7 +170,7 @@ func (c *Client) putCopies(placement ring.Placement, planned *deviceTransfers) (
 			}
 		}
 	}
-	reply, err := quorum.CallDevice(c.environment, putCopiesMethod, request.Route, request, c.makeExtentDeadline())
+	reply, err := quorum.CallDeviceUntilDown(c.environment, putCopiesMethod, request.Route, request, c.makeExtentDeadline())
 	if err != nil {
 		return 0, fmt.Errorf("put copy_count=%d, from blob=%x, on device=%d: %w",
 			len(request.Copies), request.Copies[0].Header.ID, planned.device, err)

@@ -19,6 +19,25 @@ func CallDeviceUnless[Request, Reply rpc.Message](
 	environment catalog.Environment, method *rpc.Method[Request, Reply], route catalog.Route, request Request, deadline time.Time,
 	isAbandoned func() bool,
 ) (Reply, error) {
+	return callUntil(environment, method, route, request, deadline, func() bool {
+		return !environment.IsReachable(environment.Maps.Current(), route.Device) || isAbandoned()
+	})
+}
+
+// CallDeviceUntilDown is CallDevice, but gives up early only if the device is marked down. It suits background work that would be
+// repeated at the same device, because a node that lacks processor time is often suspected although it serves the request.
+func CallDeviceUntilDown[Request, Reply rpc.Message](
+	environment catalog.Environment, method *rpc.Method[Request, Reply], route catalog.Route, request Request, deadline time.Time,
+) (Reply, error) {
+	return callUntil(environment, method, route, request, deadline, func() bool {
+		return environment.IsKnownDown(environment.Maps.Current(), route.Device)
+	})
+}
+
+func callUntil[Request, Reply rpc.Message](
+	environment catalog.Environment, method *rpc.Method[Request, Reply], route catalog.Route, request Request, deadline time.Time,
+	isAbandoned func() bool,
+) (Reply, error) {
 	var result struct {
 		reply Reply
 		err   error
@@ -29,7 +48,7 @@ func CallDeviceUnless[Request, Reply rpc.Message](
 		signal.Notify()
 	})
 	for !signal.Wait(environment.Runtime.Now().Add(checkInterval)) {
-		if !environment.IsReachable(environment.Maps.Current(), route.Device) || isAbandoned() {
+		if isAbandoned() {
 			var none Reply
 			return none, rpc.Errorf(rpc.CodeNoReply, "%s: device=%d has stopped answering", method.Name, route.Device)
 		}

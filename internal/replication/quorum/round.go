@@ -33,6 +33,8 @@ type Round[Request, Reply rpc.Message] struct {
 	First ring.DeviceID
 	// BlocksRecovery means that a recovery may wait for this Round, so a recovering device counts as unreachable.
 	BlocksRecovery bool
+	// AwaitsSuspected makes the Round wait for a pending request to a suspected device, until that is marked down.
+	AwaitsSuspected bool
 	// IsSufficient, if set, is a further condition on the votes of a quorum or of all Targets.
 	IsSufficient func(Votes[Reply]) bool
 	// Check, if set, ends the Round by returning an error. It runs before any request is repeated or hedged.
@@ -260,7 +262,8 @@ func (r *Round[Request, Reply]) findFailure(m *catalog.Map, elapsed time.Duratio
 		if state := r.State(index); state == Succeeded || state == Failed && !r.isRepeatable(index) {
 			return false
 		}
-		return elapsed < UnreachableTimeout || r.Environment.IsReachable(m, device) && !slices.Contains(r.recovering, device)
+		isAwaited := r.AwaitsSuspected && r.State(index) == Pending && !r.Environment.IsKnownDown(m, device)
+		return elapsed < UnreachableTimeout || (isAwaited || r.Environment.IsReachable(m, device)) && !slices.Contains(r.recovering, device)
 	}
 	isPossible := r.hasEnough(func(device ring.DeviceID) bool { return r.votes.Contains(device) || mayStillVote(device) })
 	// IsSufficient may have rejected a quorum, so the Round also needs a further vote.

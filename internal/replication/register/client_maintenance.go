@@ -80,7 +80,12 @@ func (c *Client) CheckpointConfirmed(partition ring.PartitionID, through version
 // SynchronizeMove succeeds once the new list of the joint placement holds the partition's records.
 // The result is valid only for placement.Epoch. Every later write meets the write rule on the new list.
 func (c *Client) SynchronizeMove(placement ring.Placement) error {
-	_, err := callPlacement(c, moveMethod, placement, maintenanceTimeout, func(route catalog.Route) *header { return &header{Route: route} })
+	return c.SynchronizeMoveWithin(placement, maintenanceTimeout)
+}
+
+// SynchronizeMoveWithin is SynchronizeMove with the given timeout.
+func (c *Client) SynchronizeMoveWithin(placement ring.Placement, timeout time.Duration) error {
+	_, err := callPlacement(c, moveMethod, placement, timeout, func(route catalog.Route) *header { return &header{Route: route} })
 	return err
 }
 

@@ -52,6 +52,8 @@ type coordinator struct {
 	// uncheckedCount is the number of proposals since scheduleFeedCheck last set isCheckingFeed.
 	uncheckedCount atomic.Int64
 	isCheckingFeed atomic.Bool
+	// lateMoveCount is the number of attempts of the move that have failed after a whole round timeout.
+	lateMoveCount atomic.Int32
 	// fedSequence is the sequence number of progress.FedThrough if that is a version of this ballot, or 0.
 	fedSequence atomic.Uint64
 
@@ -276,6 +278,18 @@ func callDevices[Request, Reply rpc.Message](
 	c *coordinator, method *rpc.Method[Request, Reply], targets ring.List, makeRequest func(header) Request,
 ) (quorum.Votes[Reply], error) {
 	return runBallotRound(c, newBallotRound(c, method, targets), makeRequest)
+}
+
+// callTargets is callDevices if timeout is 0. Otherwise the round belongs to a checkpoint or a move, which no client awaits and which
+// would only be repeated at the same targets. So it lasts up to timeout, also while one of them is suspected.
+func callTargets[Request, Reply rpc.Message](
+	c *coordinator, method *rpc.Method[Request, Reply], targets ring.List, timeout time.Duration, makeRequest func(header) Request,
+) (quorum.Votes[Reply], error) {
+	r := newBallotRound(c, method, targets)
+	if timeout > 0 {
+		r.Deadline, r.AwaitsSuspected = c.server.environment.Runtime.Now().Add(timeout), true
+	}
+	return runBallotRound(c, r, makeRequest)
 }
 
 func makeStatusRequest(h header) *header { return &h }

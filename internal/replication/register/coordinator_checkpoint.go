@@ -146,13 +146,14 @@ func (c *coordinator) takeCheckpoint(through version.Version, generation Generat
 	if err := c.waitUntilFed(allTargets); err != nil {
 		return err
 	}
-	seals, err := callDevices(c, sealMethod, primaries, func(h header) *sealRequest {
+	seals, err := callTargets(c, sealMethod, primaries, callTimeout, func(h header) *sealRequest {
 		return &sealRequest{Header: h, Through: through, Generation: generation}
 	})
 	if err != nil {
 		return err
 	}
 	surveyed, err := makeSurvey(seals)
+	surveyed.roundTimeout = callTimeout
 	if err == nil {
 		err = c.installPrimaries(surveyed, seals)
 	}
@@ -175,9 +176,9 @@ func (c *coordinator) takeCheckpoint(through version.Version, generation Generat
 		return &checkpointRequest{h, through}
 	}
 	// Without this round, a primary that crashed before its commit would need an Install of the whole partition.
-	_, err = callDevices(c, repairedMethod, primaries, makeRequest)
+	_, err = callTargets(c, repairedMethod, primaries, callTimeout, makeRequest)
 	if err == nil {
-		_, err = callDevices(c, commitMethod, primaries, makeRequest)
+		_, err = callTargets(c, commitMethod, primaries, callTimeout, makeRequest)
 	}
 	c.replica.setNeedsCheckpoint(err != nil)
 	if err != nil {

@@ -41,6 +41,8 @@ type survey struct {
 	omitted spanSet
 	// omitsObjects becomes changesRequest.OmitsObjects.
 	omitsObjects bool
+	// roundTimeout is the timeout of callTargets.
+	roundTimeout time.Duration
 }
 
 // makeSurvey also applies read rule 1. The survey is filled in even if that fails.
@@ -134,7 +136,7 @@ func (c *coordinator) scanSpans(surveyed survey, spans spanSet, visit func([]hel
 
 // fetchChangePage returns the changes of all members in (span.After, end].
 func (c *coordinator) fetchChangePage(surveyed survey, span versionSpan) (_ []heldChange, end version.Version, _ error) {
-	replies, err := callDevices(c, changesMethod, surveyed.members, func(h header) *changesRequest {
+	replies, err := callTargets(c, changesMethod, surveyed.members, surveyed.roundTimeout, func(h header) *changesRequest {
 		return &changesRequest{surveyed.addIncarnation(h), span.After, span.Through, surveyed.omitsObjects}
 	})
 	if err != nil {

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
@@ -12,6 +14,9 @@ import (
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
+
+// moveRoundTimeouts gives the timeout of the rounds of a move for coordinator.lateMoveCount.
+var moveRoundTimeouts = sched.Backoff{Initial: callTimeout, Max: 4 * callTimeout}
 
 // installPrimaries makes the primaries among candidates complete through surveyed.checkpoint.
 func (c *coordinator) installPrimaries(surveyed survey, candidates quorum.Votes[*statusReply]) error {
@@ -26,7 +31,7 @@ func (c *coordinator) installPrimaries(surveyed survey, candidates quorum.Votes[
 		}
 	}
 	if repaired != nil {
-		if _, err := callDevices(c, adoptMethod, repaired, func(h header) *checkpointRequest {
+		if _, err := callTargets(c, adoptMethod, repaired, surveyed.roundTimeout, func(h header) *checkpointRequest {
 			return &checkpointRequest{h, surveyed.checkpoint}
 		}); err != nil {
 			return err
@@ -42,7 +47,7 @@ func (c *coordinator) installPrimaries(surveyed survey, candidates quorum.Votes[
 		if err != nil {
 			return err
 		}
-		_, err = callDevices(c, stageMethod, targets, func(h header) *stageRequest {
+		_, err = callTargets(c, stageMethod, targets, surveyed.roundTimeout, func(h header) *stageRequest {
 			return &stageRequest{h, installID, surveyed.checkpoint, lower, upper, entries}
 		})
 		if err != nil {
@@ -54,7 +59,7 @@ func (c *coordinator) installPrimaries(surveyed survey, candidates quorum.Votes[
 		}
 	}
 	c.server.counters.installs.Add(1)
-	_, err := callDevices(c, switchMethod, targets, func(h header) *switchRequest {
+	_, err := callTargets(c, switchMethod, targets, surveyed.roundTimeout, func(h header) *switchRequest {
 		return &switchRequest{h, installID, reclaimed.ReclaimedThrough, makeSkippedKeys(surveyed.skippedKeys, true), reclaimed.ReclaimedWrittenAt}
 	})
 	return err
@@ -68,7 +73,7 @@ func (c *coordinator) installPrimaries(surveyed survey, candidates quorum.Votes[
 func (c *coordinator) readInstallPage(
 	surveyed survey, lower catalog.Key, reclaimed *record.Markers,
 ) (entries []Entry, upper catalog.Key, err error) {
-	replies, err := callDevices(c, scanMethod, ring.List{surveyed.source}, func(h header) *scanRequest {
+	replies, err := callTargets(c, scanMethod, ring.List{surveyed.source}, surveyed.roundTimeout, func(h header) *scanRequest {
 		return &scanRequest{Header: h, Lower: lower, Limit: recordBatchSize, WithHistory: true}
 	})
 	if err != nil {
@@ -117,12 +122,12 @@ func (c *coordinator) readInstallPage(
 func (c *coordinator) copyChanges(surveyed survey, through version.Version, targets ring.List, isNeeded func(heldChange) bool) error {
 	return c.scanChanges(surveyed, surveyed.checkpoint, through, func(page []heldChange) error {
 		needed := keepLatestChanges(slices.DeleteFunc(page, func(changed heldChange) bool { return !isNeeded(changed) }))
-		return forEachBatch(c, needed, func(batch []heldChange) error { return c.copyBatch(batch, targets) })
+		return forEachBatch(c, needed, func(batch []heldChange) error { return c.copyBatch(batch, targets, surveyed.roundTimeout) })
 	})
 }
 
 // copyBatch resolves changes, and sends each target the chosen records that it is not known to hold.
-func (c *coordinator) copyBatch(changes []heldChange, targets ring.List) error {
+func (c *coordinator) copyBatch(changes []heldChange, targets ring.List, roundTimeout time.Duration) error {
 	views, err := c.resolve(stripHolders(changes))
 	if err != nil {
 		return err
@@ -136,7 +141,7 @@ func (c *coordinator) copyBatch(changes []heldChange, targets ring.List) error {
 		}
 	}
 	if len(entries) > 0 {
-		_, err = callDevices(c, copyMethod, slices.Sorted(maps.Keys(entries)), func(h header) *copyRequest {
+		_, err = callTargets(c, copyMethod, slices.Sorted(maps.Keys(entries)), roundTimeout, func(h header) *copyRequest {
 			return &copyRequest{h, entries[h.Route.Device]}
 		})
 	}
@@ -148,9 +153,11 @@ func (c *coordinator) copyBatch(changes []heldChange, targets ring.List) error {
 //
 // A recovery passes the status of every voter that answers, and a move passes none. So a recovery skips the
 // changes that all targets still hold, and those that any quorum has accepted in their absence. It ignores skippedKeys.
-func (c *coordinator) synchronize(promises, targets, voters quorum.Votes[*statusReply], skippedKeys map[catalog.Key]version.Version) error {
+func (c *coordinator) synchronize(
+	promises, targets, voters quorum.Votes[*statusReply], skippedKeys map[catalog.Key]version.Version, roundTimeout time.Duration,
+) error {
 	surveyed, err := makeSurvey(promises)
-	surveyed.skippedKeys = skippedKeys
+	surveyed.skippedKeys, surveyed.roundTimeout = skippedKeys, roundTimeout
 	voters, _ = countPromises(c.placement, c.incarnations, voters)
 	surveyed.addMembers(voters)
 	surveyed.omitted = c.selectSynchronized(promises, targets, voters)
@@ -226,24 +233,35 @@ func (s *Server) handleMove(caller rpc.Peer, request *header) (*rpc.Empty, error
 		return nil, rpc.Errorf(rpc.CodeConflict, "partition=%v is not moving", c.placement.Partition)
 	}
 	return c.runMaintenance(func() error {
-		targets, err := callDevices(c, statusMethod, c.placement.Next[:c.placement.Partition.Policy().QuorumSize()], makeStatusRequest)
-		if err != nil {
-			return err
+		runtime := s.environment.Runtime
+		startedAt, roundTimeout := runtime.Now(), moveRoundTimeouts.Delay(int(c.lateMoveCount.Load()))
+		err := c.synchronizeMove(roundTimeout)
+		if err != nil && runtime.Now().Sub(startedAt) >= roundTimeout {
+			c.lateMoveCount.Add(1)
 		}
-		promises := targets
-		if !c.placement.HasQuorum(targets.Contains) {
-			r := newBallotRound(c, statusMethod, nil)
-			r.AddVotes(targets)
-			promises, err = runBallotRound(c, r, makeStatusRequest)
-		}
-		if err != nil {
-			return err
-		}
-		if err := c.synchronize(promises, targets, nil, nil); err != nil {
-			return err
-		}
-		return c.copyObsoleteRanges()
+		return err
 	})
+}
+
+func (c *coordinator) synchronizeMove(roundTimeout time.Duration) error {
+	primaries := c.placement.Next[:c.placement.Partition.Policy().QuorumSize()]
+	targets, err := callTargets(c, statusMethod, primaries, roundTimeout, makeStatusRequest)
+	if err != nil {
+		return err
+	}
+	promises := targets
+	if !c.placement.HasQuorum(targets.Contains) {
+		r := newBallotRound(c, statusMethod, nil)
+		r.AddVotes(targets)
+		promises, err = runBallotRound(c, r, makeStatusRequest)
+	}
+	if err != nil {
+		return err
+	}
+	if err := c.synchronize(promises, targets, nil, nil, roundTimeout); err != nil {
+		return err
+	}
+	return c.copyObsoleteRanges()
 }
 
 // copyObsoleteRanges stores the ranges on a quorum of both lists, because a voter that stays may hold a proposal that they disprove.

@@ -350,7 +350,7 @@ func (c *coordinator) listBlockedKeys() map[catalog.Key]version.Version {
 func (c *coordinator) synchronizeRecovering(promises, targets, voters quorum.Votes[*statusReply]) (map[catalog.Key]version.Version, error) {
 	var skippedKeys map[catalog.Key]version.Version
 	for {
-		err := c.synchronize(promises, targets, voters, skippedKeys)
+		err := c.synchronize(promises, targets, voters, skippedKeys, 0)
 		blockedKeys := c.listBlockedKeys()
 		if err == nil || len(blockedKeys) <= len(skippedKeys) {
 			return skippedKeys, err

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/testing/testutil"
+	"ringstore/internal/domain/repair"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -24,7 +24,11 @@ func TestMoveToSlowNodeFinishes(t *testing.T) {
 	c.removeDevice(2)
 	c.carryOverSurvey()
 	c.World.RunFor(10 * time.Minute)
-	testutil.ExpectFailure(t, "a move waits for a new primary that is slow but not marked down", !c.isMoveReported())
+	if !c.isMoveReported() {
+		t.Fatal("the move waits for a new primary that is slow but not marked down")
+	}
 	c.Network.Intercept = nil
-	c.waitUntil("move", c.isMoveReported)
+	c.commitMove()
+	c.waitForHealth(repair.Complete)
+	c.checkContents()
 }

@@ -73,13 +73,14 @@ func (r *repairRole) makeRepairer(placement ring.Placement, usesHandoffs bool, l
 func (r *repairRole) makeFilteringRepairer(
 	placement ring.Placement, usesHandoffs bool, limiter repair.Limiter, isRecorded func(repair.Health) bool,
 ) func([]repair.Object) {
-	began := r.backlog.makeAttempt(r.digestAvailability(r.environment.Maps.Current(), placement))
+	firstMap := r.environment.Maps.Current()
+	began := r.backlog.makeAttempt(r.digestAvailability(firstMap, placement))
 	return func(objects []repair.Object) {
 		copyCount, err := r.inspector.RepairObjects(objects, usesHandoffs, limiter)
 		if err := cmp.Or(err, r.inspector.RepairUnanchoredBlobs(objects, limiter)); err != nil {
 			r.options.Logger.Info("repair is incomplete and will be repeated", "partition", placement.Partition, "error", err)
 		}
-		r.limitDelayAfterTimeout(placement, objects, err)
+		r.limitDelayAfterTimeout(firstMap, placement, objects, err)
 		repairedCopyCounter.WithLabelValues(r.policy.String()).Add(float64(copyCount))
 		if len(objects) == 1 && objects[0].IsPartial {
 			// The last part has the health of the whole object.

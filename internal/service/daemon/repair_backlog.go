@@ -69,6 +69,9 @@ type backlogEntry struct {
 	availability uint64
 	attemptedAt  time.Time
 	retryCount   int
+	// slowDigest is the digestIncarnations of an attempt that has met a slow device, or 0. Such a device is suspected or marked down
+	// again and again, and each attempt adds to its load. So a change of the availability then only caps the delay.
+	slowDigest uint64
 }
 
 type recordedHealth struct {
@@ -229,7 +232,7 @@ func (b *backlog) collectChanges() (changed []repair.Progress) {
 			changed, entry.stored = append(changed, progress), nil
 		} else if !entry.isUnfinished() {
 			delete(b.unsettled, partition)
-			entry.keys = nil
+			entry.keys, entry.slowDigest = nil, 0
 			if entry.FaultDigest == 0 && entry.SurveyDigest == 0 && !entry.IsComparisonDue {
 				delete(b.entries, partition)
 			}
@@ -382,6 +385,10 @@ type retryPolicy struct {
 func (b *backlog) isDue(partition ring.PartitionID, availability uint64, policy retryPolicy) (isDue bool) {
 	b.editEntry(partition, func(entry *backlogEntry) {
 		delay, hasChanged := repairBackoff.Delay(entry.retryCount), availability != entry.availability
+		elapsed, isNewScan := b.node.Environment.Runtime.Now().Sub(entry.attemptedAt), entry.Cursor != "" && entry.availability == 0
+		if entry.slowDigest != 0 && !isNewScan && elapsed < repairBackoff.Delay(min(entry.retryCount, maxSlowRetryCount)) {
+			hasChanged = false
+		}
 		if entry.Cursor == "" {
 			if !entry.hasAllKeys() {
 				delay *= rescanDelayFactor
@@ -391,7 +398,7 @@ func (b *backlog) isDue(partition ring.PartitionID, availability uint64, policy 
 			}
 			delay = max(delay, policy.minDelay)
 		}
-		isDue = hasChanged || b.node.Environment.Runtime.Now().Sub(entry.attemptedAt) >= delay
+		isDue = hasChanged || elapsed >= delay
 	})
 	return isDue
 }
@@ -399,9 +406,12 @@ func (b *backlog) isDue(partition ring.PartitionID, availability uint64, policy 
 // beginAttempt returns the cursor of the scan, or else the keys to retry, and schedules the next retry.
 func (b *backlog) beginAttempt(partition ring.PartitionID, availability uint64) (cursor catalog.Key, keys []catalog.Key) {
 	b.editEntry(partition, func(entry *backlogEntry) {
-		if availability != entry.availability {
+		switch hasChanged := availability != entry.availability; {
+		case hasChanged && entry.slowDigest != 0:
+			entry.retryCount = min(entry.retryCount+1, maxSlowRetryCount)
+		case hasChanged:
 			entry.retryCount = 0
-		} else if !entry.attemptedAt.IsZero() {
+		case !entry.attemptedAt.IsZero():
 			entry.retryCount++
 		}
 		entry.availability, entry.attemptedAt = availability, b.node.Environment.Runtime.Now()

@@ -23,6 +23,9 @@ const changesPassDuration = 5 * time.Second
 // checkpointsPerInterval is the number of changed partitions above which a role lengthens its interval.
 const checkpointsPerInterval = 96
 
+// changesBackoff paces the attempts on a partition that fail, or that repeat an inspection. checkpoint-interval bounds it too.
+var changesBackoff = sched.Backoff{Initial: 500 * time.Millisecond, Max: 30 * time.Second}
+
 // changesJob repairs the blobs of changed keys and then takes checkpoints.
 //
 // Invariant: a checkpoint covers a change only if its object is complete or the node has stored that
@@ -60,6 +63,9 @@ type changedPartition struct {
 	// skippedAvailability is 0 unless cursor has passed objects that the backlog lacks, and that are misplaced or were inspected
 	// during a move. It is then the digest of the availability at their inspection.
 	skippedAvailability uint64
+	// No attempt starts before retryAt.
+	retryAt    time.Time
+	retryCount int
 }
 
 func (p *changedPartition) isDue(now time.Time) bool {
@@ -165,7 +171,7 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 			state.deferredAt = now
 		}
 		switch {
-		case state.awaitsMove(m, now):
+		case state.awaitsMove(m, now), now.Before(state.retryAt):
 		case isAffected || state.pageCount > 0 || j.hasStaleSkips(state):
 			due = append(due, state)
 		case !state.isDue(now):
@@ -178,7 +184,15 @@ func (j *changesJob) runPass() (hasMore bool, err error) {
 	slices.SortStableFunc(due, func(a, b *changedPartition) int { return cmp.Compare(a.pageCount, b.pageCount) })
 	deadline := runtime.Now().Add(changesPassDuration)
 	_, err = processEach(j.Daemon, due, changesConcurrency, func(state *changedPartition) error {
-		if err := j.processChanges(state, deadline); err != nil {
+		isRepetition := state.pageCount == 0 && j.hasStaleSkips(state)
+		err := j.processChanges(state, deadline)
+		if err == nil && state.skippedAvailability == 0 {
+			state.retryAt, state.retryCount = time.Time{}, 0
+		} else if err != nil || isRepetition {
+			state.retryAt = runtime.Now().Add(min(changesBackoff.DrawDelay(runtime, state.retryCount), interval))
+			state.retryCount++
+		}
+		if err != nil {
 			return fmt.Errorf("partition=%v: %w", state.work.Partition, err)
 		}
 		if hasRecentEvent && state.deferredAt.IsZero() {

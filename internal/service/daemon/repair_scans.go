@@ -18,6 +18,9 @@ const (
 	maxPassLength = 64
 	// deferredRetryDelay is the least delay of a retry that is unlikely to add a copy.
 	deferredRetryDelay = 30 * time.Second
+	// sampleDelay is how long a device is down before its partitions are sampled. Each sampled page is surveyed again when the device
+	// returns, and that load would make a slow node miss its heartbeats again.
+	sampleDelay = 15 * time.Second
 )
 
 // scansJob repairs what no change index lists. It scans a partition for a survey or during an outage
@@ -32,7 +35,15 @@ type scansJob struct {
 	recoveries        recoveryProgress
 	// unsampled holds the partitions that wait for a primary to return. Their first page shows that
 	// they have degraded objects, at a cost that does not grow with the stored objects.
-	unsampled []ring.Placement
+	unsampled []pendingSample
+}
+
+type pendingSample struct {
+	partition ring.PartitionID
+	// device has been down since downSince.
+	device    ring.DeviceID
+	downSince int64
+	dueAt     time.Time
 }
 
 func (j *scansJob) runPass() (hasMore bool, err error) {
@@ -51,6 +62,7 @@ func (j *scansJob) runPass() (hasMore bool, err error) {
 	var due []ring.Placement
 	for _, partition := range j.backlog.listUnfinished() {
 		placement, _ := m.FindPlacement(partition)
+		j.forgetSlowDevice(m, placement)
 		if j.backlog.isDue(partition, j.digestAvailability(m, placement), j.selectRetryPolicy(placement)) {
 			due = append(due, placement)
 		}
@@ -67,8 +79,8 @@ func (j *scansJob) runPass() (hasMore bool, err error) {
 			return false, j.advancePartition(m, due[index], func(placement ring.Placement) error { return j.repairPage(m, placement) })
 		},
 	})
-	j.samplePartitions()
-	return hasProgress || len(j.unsampled) > 0, cmp.Or(cmp.Or(errs...), j.backlog.save())
+	hasSampled := j.samplePartitions()
+	return hasProgress || hasSampled, cmp.Or(cmp.Or(errs...), j.backlog.save())
 }
 
 // selectRetryPolicy avoids the retries that would repeat the work of a move, or wait for the same down primary.
@@ -98,8 +110,9 @@ func (j *scansJob) startScans(m *catalog.Map) {
 		if digest := faults.computeDigest(placement); digest != 0 {
 			j.backlog.requireScan(placement.Partition, digest)
 		}
-		if slices.ContainsFunc(placement.BlobPrimaries(), isNewlyDown) && !faults.needsHandoffs(placement) {
-			j.unsampled = append(j.unsampled, placement)
+		if index := slices.IndexFunc(placement.BlobPrimaries(), isNewlyDown); index >= 0 && !faults.needsHandoffs(placement) {
+			device, dueAt := placement.BlobPrimaries()[index], j.environment.Runtime.Now().Add(sampleDelay)
+			j.unsampled = append(j.unsampled, pendingSample{placement.Partition, device, faults[device].downSince, dueAt})
 		}
 	}
 }
@@ -114,13 +127,20 @@ func (j *scansJob) cancelScans(m *catalog.Map) {
 }
 
 // samplePartitions handles few partitions in each pass, so that it hardly delays an urgent scan.
-func (j *scansJob) samplePartitions() {
-	batch := j.unsampled[:min(len(j.unsampled), repair.StepConcurrency)]
+func (j *scansJob) samplePartitions() (hasSampled bool) {
+	j.unsampled = slices.DeleteFunc(j.unsampled, func(sample pendingSample) bool {
+		current := j.faults[sample.device]
+		return !current.isDown || current.downSince != sample.downSince
+	})
+	batch, now := j.unsampled[:min(len(j.unsampled), repair.StepConcurrency)], j.environment.Runtime.Now()
+	if index := slices.IndexFunc(batch, func(sample pendingSample) bool { return now.Before(sample.dueAt) }); index >= 0 {
+		batch = batch[:index]
+	}
 	j.unsampled = j.unsampled[len(batch):]
 	// A failure only lowers the count, until the scan after repair-after.
-	_, _ = processEach(j.Daemon, batch, len(batch), func(placement ring.Placement) error {
+	_, _ = processEach(j.Daemon, batch, len(batch), func(sample pendingSample) error {
 		m := j.environment.Maps.Current()
-		placement, _ = m.FindPlacement(placement.Partition)
+		placement, _ := m.FindPlacement(sample.partition)
 		// A move inspects all objects anyway.
 		if placement.IsJoint() || countImpairedPrimaries(m, placement, false) == 0 || isMoveExpected(m, placement) {
 			return nil
@@ -131,6 +151,7 @@ func (j *scansJob) samplePartitions() {
 			return err
 		})
 	})
+	return len(batch) > 0
 }
 
 // isMoveExpected reports whether a device of placement is to be replaced, and the ring is moving.
@@ -175,7 +196,7 @@ func targetCurrentList(placement ring.Placement) ring.Placement {
 
 // repairPage scans one page, or retries the incomplete objects.
 func (j *scansJob) repairPage(m *catalog.Map, placement ring.Placement) (err error) {
-	defer func() { j.limitDelayAfterTimeout(placement, nil, err) }()
+	defer func() { j.limitDelayAfterTimeout(m, placement, nil, err) }()
 	repairObjects := j.makeRepairer(placement, j.faults.needsHandoffs(placement), j.pacer.SelectLimiter(isUrgent(m, placement)))
 	cursor, keys := j.backlog.beginAttempt(placement.Partition, j.digestAvailability(m, placement))
 	placement = targetCurrentList(placement)
