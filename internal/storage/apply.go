@@ -110,7 +110,10 @@ func (a *applier) applyOperation(operation loggedOperation, frameData []byte) er
 	a.appliedState.maxStamp = max(a.appliedState.maxStamp, operation.stamp)
 	if isNew := a.stamps.addKey(operation.key, operation.stamp); !isNew {
 		err := a.space.retryWhileExhausted(func() (err error) {
-			previous, err = a.lookUpPrevious(a.key, operation.kind)
+			if previous, err = a.lookUpPrevious(a.key, operation.kind); err != nil {
+				// The wait for a file descriptor has no bound, and a paused read may hold one.
+				a.watchdog.resumeReads()
+			}
 			return err
 		})
 		if err != nil {

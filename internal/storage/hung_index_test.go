@@ -56,3 +56,22 @@ func TestReadsWaitForLookupsOfCommitOnlyDuringBacklog(t *testing.T) {
 		f.requireErrors(results, remainingCount, nil)
 	}
 }
+
+func TestReadsContinueWhileLookupOfCommitLacksDescriptors(t *testing.T) {
+	f := newHangFixture(t, time.Hour)
+	testutil.RequireNoError(t, errors.Join(f.log.writeBehind(), f.flusher.flushBuffer()))
+	f.EvictBlob([]byte("stored"))
+	f.watchdog.classes[readCall].backlogEnd.Store(new(time.Now().Add(time.Hour)))
+	f.filesystem.hungCall.Store("read")
+	results := make(chan error, 2)
+	var batch Batch
+	batch.DeleteBlob([]byte("stored"))
+	testutil.RequireNoError(t, f.Commit(&batch, func(err error) { results <- err }))
+	f.waitUntil("the lookup pauses the reads", func() bool { return f.watchdog.readPause.Load() != nil })
+	go func() { results <- f.watchdog.admitRead() }()
+	f.filesystem.lacksDescriptors.Store(true)
+	f.filesystem.resumeCalls()
+	f.requireErrors(results, 1, nil)
+	f.filesystem.lacksDescriptors.Store(false)
+	f.requireErrors(results, 1, nil)
+}

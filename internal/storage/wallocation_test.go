@@ -202,3 +202,16 @@ func TestFormerWALTakesNoCommitAfterFailedMove(t *testing.T) {
 	_ = device.Close() // It reports the failure.
 	testutil.RequireNoError(t, verifyRecovery(filesystem, new(atomic.Uint64)))
 }
+
+// A killed process has renamed the new file, and has not synced its directory. Pebble's own sync of it is deferred on a full filesystem.
+func TestRemovalOfFormerWALIsDurableAfterItsSuccessor(t *testing.T) {
+	filesystem := newFaultFS()
+	options := buildIndexWALOptions(filesystem, func() bool { return false })
+	testutil.RequireNoError(t, openDevice(t, options).Close())
+	testutil.MustSucceed(filesystem.Create(indexWALPath, vfs.WriteCategoryUnspecified))
+	wal := &writeAheadLog{environment: newEnvironment(options)}
+	testutil.RequireNoError(t, errors.Join(wal.locateFile(), wal.removeFormerFile()))
+	if image := filesystem.cloneAfterPowerLoss(selectNone); image.findInode(indexWALPath) == nil || image.findInode(walPath) != nil {
+		t.Errorf("files=%v after a power loss, expected a write-ahead log only in the directory of the index", listFiles(image))
+	}
+}

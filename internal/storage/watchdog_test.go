@@ -24,6 +24,8 @@ type hangingFS struct {
 	resumeCalls func()
 	// interruptCount is the number of further syncs that return EINTR.
 	interruptCount atomic.Int32
+	// lacksDescriptors makes reads return EMFILE, as the opening of their file would.
+	lacksDescriptors atomic.Bool
 }
 
 func (f *hangingFS) enterCall(name string) {
@@ -63,6 +65,9 @@ func (f *hangingFile) Truncate(size int64) error { return truncateFile(f.File, s
 
 func (f *hangingFile) ReadAt(data []byte, offset int64) (int, error) {
 	f.filesystem.enterCall("read")
+	if f.filesystem.lacksDescriptors.Load() {
+		return 0, syscall.EMFILE
+	}
 	return f.File.ReadAt(data, offset)
 }
 

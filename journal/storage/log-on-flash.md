@@ -23,7 +23,7 @@ Frames now exist that only the flash holds, so a reverted flash loses acknowledg
 the ring. Two frames that the ring does not know then prove the reversion. With fewer, the device equals an old copy
 of both disks, which the log positions at the controllers and peers detect.
 
-A mutant without the directory sync in `removeFormerFile` survives, probably because Pebble syncs that directory as it opens. The sync
-stays, because Pebble's writes are deferred on a full filesystem.
+A mutant without the directory sync in `removeFormerFile` survived the crash tests, probably because Pebble syncs that directory as it opens. The sync
+stays, because Pebble's writes are deferred on a full filesystem. `TestRemovalOfFormerWALIsDurableAfterItsSuccessor` now catches it.
 
 The disk probe no longer writes to the hard disk. It removes an absent file, which should wait for a frozen filesystem. No test covers that.
