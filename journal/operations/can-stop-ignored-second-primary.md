@@ -6,6 +6,9 @@
 
 **Fix.** The verdict counts the partitions that would keep only one, and names the refusals. The refusals themselves remain, as a cost of that rule.
 
+`status` and `device stop` had the same omission. They now use the same rule: the first has the finding `no_second_primary`, and the second prints the count.
+Both did so on real processes, for a stopped device beside a killed node.
+
 **Rejected.** Exit code 1 would refuse almost every pair of nodes outside one zone, and every restart or `device stop` beside a dead node. So a script that reads only the exit code does not learn of the refusals.
 
-**Tests.** `TestStopVerdictCountsPartitionsWithoutSecondPrimary` and `TestStopVerdictStatesRefusalOfConditionalWrites`.
+**Tests.** `TestStopVerdictCountsPartitionsWithoutSecondPrimary`, `TestStopVerdictStatesRefusalOfConditionalWrites`, `TestDeviceStopStatesRefusalOfConditionalWrites` and `TestAssess`.

@@ -12,14 +12,14 @@ read the code and the journal, and reproduced none of them.
 | `status` misses an omitted recovery key | Fixed | [Entry](../repair/omitted-recovery-key-was-not-reported.md) |
 | A leader that cannot store the master key supplies none | Fixed | [Entry](../controller/leader-that-cannot-store-the-key.md) |
 | A reverted flash drive goes unnoticed | Fixed | [Entry](../storage/open-reused-container-ids.md). For its last frames, the reported log positions remain the evidence, as for any disk image. |
-| A mutant without one directory sync of the log's move survives | Lead | No test was added. |
+| A mutant without one directory sync of the log's move survives | Refuted | The sync was right, and only untested. `TestRemovalOfFormerWALIsDurableAfterItsSuccessor` fails without either sync. |
 | A filesystem without holes keeps its space | Fixed | [Entry](../storage/empty-containers-kept-disk-full.md) |
 | Sparse containers are never merged | Limit | Their holes take no space. No aged filesystem was measured. |
 | Degraded objects before any load on 240 nodes, and a first survey of over 6 minutes | Lead | [Slow holders](../repair/slow-holder-counted-as-missing-copy.md) would explain the count. The run was not repeated. |
 | Repair and moves never end on a device with a permanent backlog | Open | [With 2% of a core they almost stop](../measurements/48-nodes-with-slow-ones.md), although [the backlog](../protocol/slow-node-collected-expired-requests.md) is now bounded. |
 | The errors of the 240-node run and of its rehearsals were attributed only by inference | Lead | They need those machines. |
 | No move ended in 140 s on 14 machines with uncached objects | Lead | It may be the slow node's backlog. |
-| A commit that lacks file descriptors keeps a device's reads paused | Lead | |
+| A commit that lacks file descriptors keeps a device's reads paused | Fixed | [Entry](../storage/reads-paused-without-descriptors.md) |
 | The suspicion delay harms a saturated cluster | Lead | One pair of runs. |
 | Listings and memory after a rack's outage were checked with a fraction of the load | Lead | |
 | One undecided key makes a takeover feed more than 60 s of changes | Lead | |
@@ -33,9 +33,10 @@ read the code and the journal, and reproduced none of them.
 | One 503 with one node paused, and one refused removal after disks were emptied | Lead | Each was seen once. |
 | Stale listings during rolling upgrades | Lead | They converged. [An orderly stop](../listing/orderly-stop-omitted-writes.md) could omit writes, which would explain them. |
 | Scans of recovering partitions saturate the machines, and a snapshot download stalls | Lead | [Not reproduced](unexplained-observations.md) |
-| A completion with thousands of parts always gets `SlowDown` on a busy key | Lead | It was never timed. |
+| A completion with thousands of parts always gets `SlowDown` on a busy key | Refuted | In the simulation, by `TestCompletionOfManyPartsSucceedsOnBusyKey` with 2,000 parts. The reads and the survey of the parts count as work, up to 5 ms for each part. Combining and encoding 10,000 parts does not, and took 15 to 25 ms. None ran on real processes. |
 | A once-emptied disk that joins just before a restore counts as having lost data | Lead | It would cause a 503, and no wrong answer. |
-| After stopped clocks, a coordinator decides an earlier proposal by an old catalog | Lead | By reading, the barrier settles such a proposal before the change returns. |
+| After stopped clocks, a coordinator decides an earlier proposal by an old catalog | Refuted | For a restricting change, by `TestCoordinatorWithStoppedClockCompletesNoProposalAfterBarrier`: the barrier has made the proposal obsolete, and the voters refuse the old revision. |
+| After stopped clocks, a coordinator that completes a removal starts the trash's retention at its old cluster time | Lead | By reading `postponeExecution`. The barrier that follows the node's outage should settle such a proposal first. |
 | A daemon exited, and two tests failed once | Lead | [Not reproduced](unexplained-observations.md) |
 
 ## Changes without an independent tester

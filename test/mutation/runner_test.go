@@ -42,6 +42,7 @@ var requiredTests = map[string]string{
 	"seed-needs-empty-marker":               "^TestSeedingCannotDamageWrittenData$",
 	"seed-is-below-all-ballots":             "^(TestSeededObjectsAreOrdinary|TestSeedingCannotDamageWrittenData)$",
 	"declared-loss-silent-device":           "^TestDeclaredDeviceBehindANetworkCutIsFenced$",
+	"observer-cannot-verify":                "^TestObserverReadsButChangesNothing$",
 	"locate-waits-for-slow-node":            "^TestLocateWaitsForSlowNode$",
 }
 

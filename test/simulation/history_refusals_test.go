@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"cmp"
+	"regexp"
 	"slices"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 	"ringstore/internal/replication/register"
 )
 
+// roleRefusalPattern matches the messages of rpc.CodeForbidden that show a bug. Unlike a revocation, no fault causes them.
+var roleRefusalPattern = regexp.MustCompile(`role=\S+ may `)
+
 // observeEvaluation records the clock of a coordinator that evaluates a command of o. Earlier readings take precedence.
 func (h *history) observeEvaluation(o *operation, input register.Input) {
 	now := input.ClusterTime.UnixMilli()
@@ -18,6 +22,7 @@ func (h *history) observeEvaluation(o *operation, input register.Input) {
 	if o.kind != kindDeleteVersion {
 		return
 	}
+	o.latestReferenceTime = max(o.latestReferenceTime, input.ReferenceTime.UnixMilli())
 	for _, other := range h.operations[o.key] {
 		if other.added.id == o.versionID {
 			lockTime := now - input.Map.TimeGaps.SumSince(time.UnixMilli(other.evaluatedAt)).Milliseconds()

@@ -120,7 +120,7 @@ func (h *history) finishOperation(o *operation, err error) *operation {
 	}
 	isRead := o.kind == kindGet || o.kind == kindListVersions
 	switch {
-	case err != nil && (o.code == "" || o.code == object.CodeInternalError):
+	case err != nil && (o.code == "" || o.code == object.CodeInternalError || roleRefusalPattern.MatchString(err.Error())):
 		h.reportViolation("unexpected error: %w: %v", err, o)
 	case !h.hasRefusalCause(o):
 		h.reportViolation("refused without a cause: %w: %v", err, o)

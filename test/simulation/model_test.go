@@ -88,6 +88,8 @@ type operation struct {
 	sourceETags []string
 	// evaluatedAt is the cluster time of the coordinator. lockTime is that time without the gaps since versionID was written.
 	evaluatedAt, lockTime int64
+	// latestReferenceTime is the latest time of the controllers' clocks under which a coordinator has evaluated a kindDeleteVersion.
+	latestReferenceTime int64
 }
 
 func (o *operation) String() string {
@@ -221,10 +223,11 @@ func (s *keyState) applyOperation(o *operation) bool {
 		}
 		return s.addVersion(o)
 	case kindDeleteVersion:
-		if selected := s.findVersion(o.versionID); code != "" {
+		selected := s.findVersion(o.versionID)
+		if code != "" {
 			return code == object.CodeAccessDenied && (selected.isHeld || selected.retainUntil != 0 && selected.retainUntil > o.lockTime)
 		}
-		return s.deleteVersion(o.versionID, o)
+		return selected.retainUntil <= o.latestReferenceTime && s.deleteVersion(o.versionID, o)
 	case kindLegalHold:
 		return code == s.findReadError(o.versionID) && (code != "" || s.setLegalHold(o))
 	case kindInternal:

@@ -51,7 +51,7 @@ type siteModel struct {
 	// isPresent is false for a version that a site has listed, and later not.
 	isPresent [2]map[object.VersionID]bool
 	keyByID   map[object.VersionID]string
-	// retagged holds, for each site and key, the versions whose tags a client has tried to change.
+	// retagged holds, for each site and key, the versions whose tags a client has changed, or may have changed.
 	retagged [2]map[string][]object.VersionID
 }
 
@@ -184,10 +184,11 @@ func (m *siteModel) runRandomAction() {
 	case action < 22 && len(versions) > 0:
 		tags := []object.Tag{{Key: "parity", Value: fmt.Sprint(action % 2)}}
 		id := sim.DrawElement(m.world, versions...).VersionID
-		if !slices.Contains(m.retagged[site][name], id) {
+		_, err := m.objects.PutTags(m.makeTarget(site, name), id, tags)
+		mayHaveEffect := err == nil || object.GetCode(err) == object.CodeServiceUnavailable
+		if mayHaveEffect && !slices.Contains(m.retagged[site][name], id) {
 			m.retagged[site][name] = append(m.retagged[site][name], id)
 		}
-		_, _ = m.objects.PutTags(m.makeTarget(site, name), id, tags)
 	case action < 28:
 		_, _ = m.putMarker(site, name)
 	default:

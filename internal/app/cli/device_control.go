@@ -12,6 +12,7 @@ import (
 
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/service/admin"
 	"ringstore/internal/service/node"
 )
 
@@ -27,11 +28,11 @@ func newDeviceStopCommand() *cobra.Command {
 			if in.isFlagTrue("force") {
 				return in.controlDevices(true)
 			}
-			outcomes, err := in.client.StopDevicesSafely(in.Context(), in.arguments[0], in.arguments[1:])
+			result, err := in.client.StopDevicesSafely(in.Context(), in.arguments[0], in.arguments[1:])
 			if err != nil {
 				return err
 			}
-			return printDeviceOutcomes(in.Command, outcomes)
+			return errors.Join(printResult(in.Command, result, func(writer io.Writer) { writeDeviceStop(writer, result) }), result.JoinErrors())
 		})
 	command.Flags().Bool("force", false, "stop the devices even if objects may become unavailable")
 	return command
@@ -92,13 +93,23 @@ func checkConfigIsCurrent(path string) error {
 }
 
 func printDeviceOutcomes(command *cobra.Command, outcomes *controlapi.DeviceOutcomes) error {
-	return errors.Join(printResult(command, outcomes, func(writer io.Writer) {
-		for _, outcome := range outcomes.Devices {
-			detail := selectText(outcome.HasLostData, "; it is empty or old, and repair refills it", "")
-			if outcome.Result == controlapi.DeviceStopped {
-				detail = "; it can be unmounted"
-			}
-			fmt.Fprintf(writer, "%s\t%s%s\n", outcome.Name, outcome.Result, detail)
+	return errors.Join(printResult(command, outcomes, func(writer io.Writer) { writeDeviceOutcomes(writer, outcomes) }), outcomes.JoinErrors())
+}
+
+func writeDeviceOutcomes(writer io.Writer, outcomes *controlapi.DeviceOutcomes) {
+	for _, outcome := range outcomes.Devices {
+		detail := selectText(outcome.HasLostData, "; it is empty or old, and repair refills it", "")
+		if outcome.Result == controlapi.DeviceStopped {
+			detail = "; it can be unmounted"
 		}
-	}), outcomes.JoinErrors())
+		fmt.Fprintf(writer, "%s\t%s%s\n", outcome.Name, outcome.Result, detail)
+	}
+}
+
+func writeDeviceStop(writer io.Writer, result *admin.DeviceStopResult) {
+	writeDeviceOutcomes(writer, result.DeviceOutcomes)
+	if result.SinglePrimaryCount > 0 {
+		fmt.Fprintf(writer, "While these devices are stopped, conditional writes get 503 in %d partitions, which keep only one primary.\n",
+			result.SinglePrimaryCount)
+	}
 }

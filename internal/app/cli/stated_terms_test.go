@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/service/admin"
 )
 
@@ -47,5 +48,16 @@ func TestStopVerdictStatesRefusalOfConditionalWrites(t *testing.T) {
 	writeStopVerdict(&output, &admin.StopVerdict{CanStop: true, PartitionCount: 16, SinglePrimaryCount: 4})
 	if text := output.String(); !strings.Contains(text, "conditional writes then get 503 in 4 ") || strings.Contains(text, "stay available") {
 		t.Errorf("output=%q, expected that it names the refusals", text)
+	}
+}
+
+func TestDeviceStopStatesRefusalOfConditionalWrites(t *testing.T) {
+	outcomes := &controlapi.DeviceOutcomes{Devices: []controlapi.DeviceOutcome{{Name: "disk", Result: controlapi.DeviceStopped}}}
+	for _, count := range []int{0, 4} {
+		var output strings.Builder
+		writeDeviceStop(&output, &admin.DeviceStopResult{DeviceOutcomes: outcomes, SinglePrimaryCount: count})
+		if text := output.String(); !strings.Contains(text, "can be unmounted") || strings.Contains(text, "get 503 in 4 ") != (count > 0) {
+			t.Errorf("output=%q for single_primary_count=%d", text, count)
+		}
 	}
 }

@@ -38,7 +38,10 @@ func convertError(err error, transientCode Code) error {
 	switch cause {
 	case rpc.CodeOverloaded:
 		code = CodeSlowDown
-	case rpc.CodeInvalid, rpc.CodeForbidden:
+	case rpc.CodeForbidden:
+		// The peers refuse this process, as after its revocation, which may have followed an attempt that took effect.
+		code = CodeServiceUnavailable
+	case rpc.CodeInvalid:
 		code = CodeInternalError
 	}
 	return &Error{Code: code, Message: err.Error()}

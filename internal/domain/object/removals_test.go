@@ -2,6 +2,7 @@ package object
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -115,8 +116,10 @@ func TestNoncurrentExpiryKeepsNewestVersions(t *testing.T) {
 			CodePreconditionFailed)
 		checkCode(t, f.node.ExecuteRemoval(Removal{Kind: ExpireVersion, Key: f.key, VersionID: original[30].VersionID}, f.makePermit()),
 			CodeAccessDenied)
-		checkCode(t, f.gateway.ExecuteRemoval(Removal{Kind: ExpireVersion, Key: f.key, VersionID: original[39].VersionID}, f.makePermit()),
-			CodeInternalError)
+		err := f.gateway.ExecuteRemoval(Removal{Kind: ExpireVersion, Key: f.key, VersionID: original[39].VersionID}, f.makePermit())
+		if GetCode(err) != CodeServiceUnavailable || !strings.Contains(err.Error(), "role=gateway may") {
+			t.Errorf("error=%v, expected a refusal of the role", err)
+		}
 		checkEqual(t, "expired_count", f.executeRemovals()[ExpireVersion], 18)
 		remaining := f.listVersions()
 		checkEqual(t, "last_exempt_version", remaining[20].VersionID, original[20].VersionID)

@@ -136,7 +136,7 @@ func computeStopVerdict(
 				continue
 			}
 			affected = append(affected, placement)
-			if j.lacksSecondPrimary(placement) {
+			if lacksSecondPrimary(j.m, placement, j.isDeviceStopping) {
 				verdict.SinglePrimaryCount++
 			}
 			if !j.staysAvailable(placement) {
@@ -231,9 +231,9 @@ func (j *stopJudge) staysAvailable(placement ring.Placement) bool {
 }
 
 // lacksSecondPrimary reports whether at most one record primary keeps running, although not all others are declared lost.
-func (j *stopJudge) lacksSecondPrimary(placement ring.Placement) bool {
-	isExpected := func(id ring.DeviceID) bool { return !j.m.FindDevice(id).IsDeclaredLost }
-	isRunning := func(id ring.DeviceID) bool { return isExpected(id) && !j.m.IsDeviceDown(id) && !j.isDeviceStopping(id) }
+func lacksSecondPrimary(m *catalog.Map, placement ring.Placement, isStopping func(ring.DeviceID) bool) bool {
+	isExpected := func(id ring.DeviceID) bool { return !m.FindDevice(id).IsDeclaredLost }
+	isRunning := func(id ring.DeviceID) bool { return isExpected(id) && !m.IsDeviceDown(id) && !isStopping(id) }
 	return countMatching(placement.Primaries(), isRunning) < min(2, countMatching(placement.Primaries(), isExpected))
 }
 

@@ -57,13 +57,15 @@ func countMatching(devices ring.List, isMatch func(ring.DeviceID) bool) (count i
 
 // assessPlacements judges failures by partition, so failed devices that share none do not add up.
 func (r *Report) assessPlacements(m *catalog.Map) {
-	var withoutCopies, withoutQuorum []string
+	var withoutCopies, withoutQuorum, withoutSecondPrimary []string
 	for placement := range m.AllPlacements() {
 		if countMatching(placement.BlobPrimaries(), m.IsDeviceDown) > placement.Partition.Policy().FaultTolerance() {
 			withoutCopies = append(withoutCopies, placement.Partition.String())
 		}
 		if !m.HasQuorum(placement) {
 			withoutQuorum = append(withoutQuorum, placement.Partition.String())
+		} else if lacksSecondPrimary(m, placement, m.IsDeviceDown) {
+			withoutSecondPrimary = append(withoutSecondPrimary, placement.Partition.String())
 		}
 	}
 	r.addNames(HealthCritical, "too_many_failures", "partitions with so many failed primaries that objects may be unreadable", withoutCopies,
@@ -71,6 +73,8 @@ func (r *Report) assessPlacements(m *catalog.Map) {
 	r.addNames(HealthCritical, "no_quorum", "partitions without a quorum, which answer 503", withoutQuorum,
 		"restart their nodes; only if the disks are lost permanently, start them with empty ones and run `ringstore status` again"+
 			r.describeRevokedNodeStep())
+	r.addNames(HealthDegraded, "no_second_primary", "partitions without a second primary, where conditional writes get 503",
+		withoutSecondPrimary, "bring back one of their nodes or devices; `ringstore partition show PARTITION` names them")
 }
 
 func (r *Report) assessSurveys() {

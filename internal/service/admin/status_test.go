@@ -19,7 +19,7 @@ func TestAssess(t *testing.T) {
 		expected string
 	}{
 		{"healthy", 0, nil, "ok"},
-		{"two nodes down", 2, nil, "degraded nodes_down"},
+		{"two nodes down", 2, nil, "degraded nodes_down no_second_primary"},
 		{"three nodes down", 3, nil, "critical too_many_failures no_quorum nodes_down"},
 		{"retired node down", 1, func(s *controlapi.Status) { s.Nodes[0].Devices[0] = controlapi.DeviceStatus{IsRemoved: true} }, "ok"},
 		{"removed node down too early", 1, func(s *controlapi.Status) { s.Nodes[0].Devices[0].IsRemoved = true }, "degraded nodes_down"},

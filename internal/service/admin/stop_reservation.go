@@ -16,11 +16,18 @@ import (
 
 const reservationTimeout = 5 * time.Second
 
+// DeviceStopResult is the result of StopDevicesSafely.
+type DeviceStopResult struct {
+	*controlapi.DeviceOutcomes
+	// SinglePrimaryCount is StopVerdict.SinglePrimaryCount.
+	SinglePrimaryCount int `json:"partitions_without_conditional_writes"`
+}
+
 // StopDevicesSafely stops the devices unless objects may become unavailable.
 //
 // It reserves its devices, then lists all reservations, and then waits for new heartbeats. So of two concurrent calls, at
 // least one sees the devices of the other, as reserved or as stopped.
-func (c *Client) StopDevicesSafely(ctx context.Context, nodeName string, names []string) (*controlapi.DeviceOutcomes, error) {
+func (c *Client) StopDevicesSafely(ctx context.Context, nodeName string, names []string) (*DeviceStopResult, error) {
 	connection, err := c.Connect(ctx)
 	if err != nil {
 		return nil, err
@@ -45,7 +52,11 @@ func (c *Client) StopDevicesSafely(ctx context.Context, nodeName string, names [
 		return nil, err
 	}
 	if verdict.CanStop {
-		return c.ControlDevices(ctx, nodeName, control)
+		outcomes, err := c.ControlDevices(ctx, nodeName, control)
+		if err != nil {
+			return nil, err
+		}
+		return &DeviceStopResult{DeviceOutcomes: outcomes, SinglePrimaryCount: verdict.SinglePrimaryCount}, nil
 	}
 	var obstacles strings.Builder
 	for _, obstacle := range verdict.Obstacles {

@@ -68,7 +68,7 @@ func convertError(err error) *object.Error {
 	switch rpc.GetCode(err) {
 	case rpc.CodeOverloaded, rpc.CodeNoSpace:
 		code = object.CodeSlowDown
-	case rpc.CodeInternal, rpc.CodeInvalid, rpc.CodeForbidden:
+	case rpc.CodeInternal, rpc.CodeInvalid:
 		code = object.CodeInternalError
 	}
 	return &object.Error{Code: code, Message: err.Error()}

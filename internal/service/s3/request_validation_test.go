@@ -199,7 +199,7 @@ func testAdmission(f *fixture) {
 func TestUnknownOutcomeIsNotSlowDown(t *testing.T) {
 	for cause, expected := range map[rpc.Code]object.Code{
 		rpc.CodeUnavailable: object.CodeServiceUnavailable, rpc.CodeNoReply: object.CodeServiceUnavailable,
-		rpc.CodeOverloaded: object.CodeSlowDown, rpc.CodeNoSpace: object.CodeSlowDown,
+		rpc.CodeOverloaded: object.CodeSlowDown, rpc.CodeNoSpace: object.CodeSlowDown, rpc.CodeForbidden: object.CodeServiceUnavailable,
 	} {
 		checkEqual(t, "code", convertError(rpc.Errorf(cause, "failure")).Code, expected)
 	}
