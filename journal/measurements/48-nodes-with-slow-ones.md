@@ -26,7 +26,7 @@ and 16 ms of processor time, most of which went into receiving, refusing and pro
 | `TestMoveToSlowNodeFinishes` | A move waits for a new primary that answers late but is not marked down. Late inventories and copies alone did not stop it | The controllers would have to mark a slow node down |
 | `TestSlowStepsOfPutEndWithinClientTimeout` | Each of four steps of a PUT has a timeout, but together they take over a minute | One deadline through all steps before the commit |
 
-Neither fix was tried. Whether the request without an answer had that cause is unknown. A process without processor time can keep no deadline.
+Neither fix was tried then. The second bug is [now fixed](../gateway/timeouts-of-steps-added-up.md). Whether the request without an answer had that cause is unknown. A process without processor time can keep no deadline.
 
 **Failed attempt.** While a queue lagged, it started its newest request first, and a quarter as many scans, inventories and puts. On 14 nodes, 94 partitions moved in the last minute instead of 83,
 which is within the spread of earlier runs. It was not tried on 48 nodes, and not kept.

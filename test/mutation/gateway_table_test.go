@@ -164,6 +164,7 @@ var gatewayGroups = []mutationGroup{
 		{"logged-session-is-authenticated", "service/s3", "logAccess", "c.requester.isAuthenticated", "true"},
 		{"copy-reads-version-early", "domain/object", "PrepareReservation", "err == nil", "err != nil"},
 		{"copy-reads-encryption-early", "service/s3", "admitCopySource", "headers.describeEncryption()", "_ = headers"},
+		{"expired-upload-is-not-read", "service/s3", "CheckExpired", "a.requester.request.checkCanceled()", "nil"},
 		{"unawaited-writes-keep-order", "service/s3", "CheckCanceled", "a.acquireUnawaitedKey()", "error(nil)"},
 		{"unawaited-write-is-dated-after-predecessor", "service/s3", "MeasureAge", "request.predecessor != nil", "false"},
 		{"proxy-header-needs-trusted-peer", "service/s3", "applyForwardedHeaders",
@@ -173,6 +174,9 @@ var gatewayGroups = []mutationGroup{
 	{[]string{"internal/domain/object"}, []mutation{
 		{"overtaken-version-is-not-deferred", "domain/object", "guardAgainstAbandonment", " && h.configuration.Versioning == Unversioned", ""},
 		{"deferred-write-adds-no-version", "replication/register", "applyCommand", "d.ignoresArrivals && outcome.KeepsHistory", "false"},
+		{"expired-write-does-not-begin", "domain/object", "beginWrite", "err := h.checkExpired()", "err := error(nil)"},
+		{"expired-write-uploads-nothing", "domain/object", "beginWrite", "CodeSlowDown), h.checkExpired())", "CodeSlowDown), nil)"},
+		{"expired-write-confirms-no-copies", "domain/object", "sendCommand", "h.checkExpired()", "nil"},
 		{"work-limit-is-per-segment", "domain/object", "finishSegment", "min(r.byteCount, workSegmentSize)", "r.byteCount"},
 		{"reserved-id-is-newest", "domain/object/machine", "checkReservedID", "reserved.Timestamp <= u.value.LastTimestamp", "false"},
 		{"reserved-id-precedes-commit", "domain/object", "ReserveVersionID", "r.isCommitting && !selector.IsNull", "false"},

@@ -38,6 +38,20 @@ type Cancelable interface {
 	CheckCanceled() error
 }
 
+// Expirable is a Cancelable whose refusal can be anticipated, so that the timeouts of the steps before a commit do not add up.
+type Expirable interface {
+	// CheckExpired returns an error if CheckCanceled would. It may precede the body of the request.
+	CheckExpired() error
+}
+
+// checkExpired precedes each step of a write that waits for nodes.
+func (h *objectRequest) checkExpired() error {
+	if expirable, found := h.getRequestAuthorizer().(Expirable); found {
+		return expirable.CheckExpired()
+	}
+	return nil
+}
+
 // getRequestAuthorizer returns the Authorizer that represents the client's request.
 func (h *objectRequest) getRequestAuthorizer() register.Authorizer {
 	if joint, isJoint := h.authorizer.(jointAuthorizer); isJoint {

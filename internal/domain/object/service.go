@@ -7,6 +7,7 @@ package object
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"sync"
 	"time"
@@ -223,6 +224,9 @@ type mutation struct {
 
 // beginWrite marks the blob of a part with its upload.
 func (h *objectRequest) beginWrite(key catalog.Key, class blob.Class) (register.Write, error) {
+	if err := h.checkExpired(); err != nil {
+		return register.Write{}, err
+	}
 	write, err := h.records.Begin(key, class)
 	if err == nil && class == blob.Streamed {
 		err = h.records.CheckUploadSpace(key)
@@ -231,7 +235,7 @@ func (h *objectRequest) beginWrite(key catalog.Key, class blob.Class) (register.
 		upload, _ := key.Part()
 		write.Origin.Upload = &upload
 	}
-	return write, convertError(err, CodeSlowDown)
+	return write, cmp.Or(convertError(err, CodeSlowDown), h.checkExpired())
 }
 
 // commitBuffered uploads m.data and applies m.command.
@@ -292,6 +296,9 @@ func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *b
 	err := h.verifyServiceKey(m)
 	if err == nil {
 		err = h.attachCopyCondition(&m.command)
+	}
+	if err == nil {
+		err = h.checkExpired()
 	}
 	if err != nil {
 		if upload != nil && len(upload.Receipts) > 0 {

@@ -26,6 +26,7 @@ func (r *request) isFFmpegWrite() bool {
 
 var (
 	_ object.Cancelable     = (*authorizer)(nil)
+	_ object.Expirable      = (*authorizer)(nil)
 	_ register.TimedRequest = (*authorizer)(nil)
 )
 
@@ -61,6 +62,9 @@ func (a *authorizer) CheckCanceled() error {
 	}
 	return a.requester.request.checkCanceled()
 }
+
+// CheckExpired implements object.Expirable.
+func (a *authorizer) CheckExpired() error { return a.requester.request.checkCanceled() }
 
 // checkCanceled directly precedes each commit.
 func (r *request) checkCanceled() error {

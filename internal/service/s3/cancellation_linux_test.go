@@ -189,6 +189,12 @@ func testClosedConnection(f *fixture) {
 func testExpiredRequest(f *fixture) {
 	const maxRequestAge = 200 * time.Millisecond
 	f.checkPausedGateway(ServerOptions{MaxRequestAge: maxRequestAge}, "503 SlowDown", func([]*rawExchange) { time.Sleep(2 * maxRequestAge) })
+
+	// An expired upload starts no transfer, so it gets no 100 Continue.
+	delayed := *f
+	delayed.dependencies.Catalog = delayedCatalog{f.dependencies.Catalog, sync.OnceFunc(func() { time.Sleep(2 * maxRequestAge) })}
+	delayed.startServer(ServerOptions{MaxRequestAge: maxRequestAge})
+	delayed.sendHeaders("PUT", "/key", fmt.Sprint("Content-Length: ", 2<<20), "expect: 100-continue").readReply().expect("503 SlowDown")
 }
 
 // testLongCopyError decodes the response as the library of mc does.
