@@ -43,7 +43,7 @@ var restrictedNames = map[string][]string{
 		"replication/register/replica.go:removeRecordLocked", "replication/register/replica.go:putRecordLocked",
 		"replication/register/replica_checkpoint.go:pruneChanges", "replication/register/replica_predecessors.go:prunePredecessorsLocked",
 		"domain/repair/progress_store.go", "domain/removal/trash.go", "replication/blob/quarantine.go", "domain/removal/log_intent.go",
-		"domain/removal/log_trim.go", "storage/",
+		"domain/removal/log_trim.go", "service/node/bucket_evidence.go:storeEvidence", "storage/",
 	},
 }
 

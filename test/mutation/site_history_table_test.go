@@ -45,7 +45,8 @@ var siteHistoryGroups = []mutationGroup{
 		{"unlisted-version-starts-no-noncurrent-age", "domain/object/machine", "CheckExpiry", "bound != nil && ", "bound != nil && false && "},
 		{"locked-version-returns-in-failback", "domain/object", "planExpiredVersion", "isReturning = true", ""},
 		{"locked-version-never-returns-as-current", "domain/object", "planExpiredVersion", "gap.presentUpper == math.MaxInt64", "false && math.MaxInt64 > 0"},
-		{"missed-write-exposes-no-older-version", "domain/object", "CheckMissedWrite", "!current.IsDeleteMarker && ", "false && "},
+		{"missed-write-exposes-no-older-version", "domain/object", "CheckMissedWrite", "current != nil && ", "false && "},
+		{"missed-write-anticipates-deletions", "domain/object", "CheckMissedWrite", "k.findCurrentAfter(deletions)", "k.findCurrentAfter(nil)"},
 		{"missed-write-expires-no-retagged-version", "domain/object", "CheckMissedWrite", "!target.IsDeleteMarker && ", "false && "},
 		{"missed-write-defers-deletions", "domain/importer", "checkMissedWrite", "d.deferDeletions(errEarlierMarkerWaits)", ""},
 		{"primary-adopts-restored-version", "domain/object", "PlanVersionWithMetadata", "isPrimary && gap.trashed == nil", "false"},
@@ -63,6 +64,7 @@ var siteHistoryGroups = []mutationGroup{
 		{"delete-outweighs-unknown-removal", "domain/object/machine", "noteAbsentDeletion", " && earlier.Cause == removedByClient", ""},
 		{"expired-null-version-can-return", "domain/object/machine", "mirrorDeletion", "mirror.IsNull && !mirror.IsExpiry", "mirror.IsNull"},
 		{"replica-keeps-hold-that-primary-has-lost", "domain/object", "makeMerge", "source.HasConfirmedLock && ", "false && "},
+		{"missed-write-expires-last", "domain/object", "CheckMissedWriteOrder", "current == nil || ", "true || "},
 		{"absent-null-expiry-covers-its-version", "domain/object/machine", "FindMarkDigest", "return removed.Digest", "return digest"},
 	}},
 	{[]string{"internal/domain/object/machine"}, []mutation{

@@ -47,3 +47,16 @@ func TestFailbackAppliesNoExpiryToRetaggedVersion(t *testing.T) {
 	s.acceptDifferences()
 	s.waitForBothSites(retagged)
 }
+
+func TestFailbackReportsVersionThatTheDeletesOfAMissedWriteExpose(t *testing.T) {
+	s := newHistoryScenario(t)
+	exposed, deleted := s.addVersion(0), s.addVersion(0)
+	s.site.setLegalHold(exposed, true)
+	s.waitForSite(1)
+	s.failOver()
+	s.addVersion(0)
+	s.deleteWrite(0, siteKey, deleted)
+	s.expireAt(0, 1, 1, exposed, "expiry")
+	s.requireDeferredAdoption("delete or overwrite the key here")
+	s.waitForVersions(1, exposed, deleted)
+}

@@ -11,17 +11,53 @@ func (k *KeyImport) hasMissedWrite(expiredWrite uint64) bool {
 	return expiredWrite != 0 && k.imported[expiredWrite] == nil && !k.value.HasRemovedDigest(expiredWrite)
 }
 
+// findCurrentAfter returns the version that a GET would return after deletions, or nil.
+func (k *KeyImport) findCurrentAfter(deletions []SiteDeletion) *machine.Descriptor {
+	isDeleted := map[*machine.Descriptor]bool{}
+	for _, deletion := range deletions {
+		if k.FindDeletionTarget(deletion.ID, deletion.Time) != nil {
+			isDeleted[k.findDeletedVersion(deletion.ID)] = true
+		}
+	}
+	for _, version := range slices.Backward(k.versions) {
+		if !isDeleted[version] && version.IsDeleteMarker {
+			break
+		} else if !isDeleted[version] {
+			return version
+		}
+	}
+	return nil
+}
+
+func (k *KeyImport) isListed(stored *machine.Descriptor, history []SourceVersion) bool {
+	return slices.ContainsFunc(history, func(version SourceVersion) bool { return k.findDescriptor(version) == stored })
+}
+
+// CheckMissedWriteOrder refuses the expiry of a missed write while the removal of a version that it has replaced is still to come.
+// That expiry would be ignored afterwards.
+func (k *KeyImport) CheckMissedWriteOrder(deletion SiteDeletion, expiredWrite uint64, history []SourceVersion) error {
+	digest := new(SourceVersion{ID: deletion.ID}.MakeDescriptor()).ComputeSourceDigest()
+	if k.request.bucket.Import.IsReplica() || digest != expiredWrite || !k.hasMissedWrite(expiredWrite) {
+		return nil
+	}
+	current := k.findCurrentAfter(nil)
+	if current == nil || k.isListed(current, history) ||
+		current.Attributes.Source == nil && k.isUnreplicated(current.Timestamp, current.ComputeSourceDigest(), history) {
+		return nil
+	}
+	return machine.NewError(CodeImportConflict, "the expired write has replaced version_id=%s, which is current here: delete or overwrite the key here",
+		current.FormatID())
+}
+
 // CheckMissedWrite returns a version of this primary that conflicts with a write which has expired at the other site before it arrived.
 // No element of deletions may apply then, because the expiry of that write would hide the conflict. history is that of the other site.
 func (k *KeyImport) CheckMissedWrite(expiredWrite uint64, history []SourceVersion, deletions []SiteDeletion) (VersionID, error) {
-	if k.request.bucket.Import.IsReplica() || !k.hasMissedWrite(expiredWrite) || len(k.versions) == 0 {
+	if k.request.bucket.Import.IsReplica() || !k.hasMissedWrite(expiredWrite) {
 		return "", nil
 	}
-	current := k.versions[len(k.versions)-1]
-	isCurrent := func(version SourceVersion) bool { return k.findDescriptor(version) == current }
-	if !current.IsDeleteMarker && slices.ContainsFunc(history, isCurrent) && history[len(history)-1].IsExpiry {
+	if current := k.findCurrentAfter(deletions); current != nil && k.isListed(current, history) && history[len(history)-1].IsExpiry {
 		return current.FormatID(), machine.NewError(CodeImportConflict,
-			"the version is current here, although a write at the other site has replaced it and expired: delete or overwrite the key here")
+			"the version would be current here, although a write at the other site has replaced it and expired: delete or overwrite the key here")
 	}
 	for _, deletion := range deletions {
 		if !deletion.IsExpiry || k.FindDeletionTarget(deletion.ID, deletion.Time) == nil {

@@ -166,3 +166,17 @@ func TestReplicaReleasesHoldOnlyForUnconfirmedEdit(t *testing.T) {
 		}
 	})
 }
+
+func TestExpiryOfMissedWriteWaitsForThatOfReplacedVersion(t *testing.T) {
+	runWithImport(t, VersioningEnabled, func(f *fixture) {
+		f.setImport(catalog.Import{Run: importRun, Link: &catalog.Link{IsPrimary: true}})
+		replaced, missed, m := makeSourceVersion("replaced", sourceDate), makeSourceVersion("missed", sourceDate+1), f.node.maps.Current()
+		f.importHistory("", replaced)
+		expiredWrite, expiry := new(missed.MakeDescriptor()).ComputeSourceDigest(), SiteDeletion{ID: missed.ID, Time: sourceDate + 2, IsExpiry: true}
+		checkCode(t, f.openImport().CheckMissedWriteOrder(expiry, expiredWrite, nil), CodeImportConflict)
+		checkCode(t, f.openImport().CheckMissedWriteOrder(expiry, expiredWrite, []SourceVersion{replaced}), "")
+		permit := f.node.MakePermit(m.Epoch, m.Revision, f.node.runtime.BootNow().Add(time.Minute))
+		checkCode(t, f.openImport().MirrorDeletion(SiteDeletion{ID: replaced.ID, Time: sourceDate + 3, IsExpiry: true}, 0, &permit), "")
+		checkCode(t, f.openImport().CheckMissedWriteOrder(expiry, expiredWrite, nil), "")
+	})
+}

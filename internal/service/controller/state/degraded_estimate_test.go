@@ -86,7 +86,8 @@ func TestEstimateOfDegradedColdClassObjects(t *testing.T) {
 		}
 	}
 	s.current.ClusterVersion = rpc.ClusterVersion4
-	if estimateCount(objectCount); len(s.persistent.ColdClassCounts) > 0 {
+	estimateCount(objectCount)
+	if len(s.persistent.ColdClassCounts) > 0 {
 		t.Errorf("cold_class_counts=%v at cluster version 4, expected none", s.persistent.ColdClassCounts)
 	}
 }

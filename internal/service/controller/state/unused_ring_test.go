@@ -34,7 +34,8 @@ func TestColdRingOfRestoredCatalogIsNotDeferred(t *testing.T) {
 	restoreUnconfirmed(d, d.Snapshot().Encode(), time.Hour)
 	addTwelfthNode(d)
 	preview := testutil.MustSucceed(scheduler.Preview(d.Map(), 8))
-	if d.AdvanceRings(false); !d.Map().HasRing(ring.Cold) || len(preview.Policies) != 2 || !preview.Policies[1].IsNew {
+	d.AdvanceRings(false)
+	if !d.Map().HasRing(ring.Cold) || len(preview.Policies) != 2 || !preview.Policies[1].IsNew {
 		t.Errorf("preview=%+v has_cold_ring=%t, expected a new cold ring", preview, d.Map().HasRing(ring.Cold))
 	}
 }
