@@ -18,10 +18,12 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [If-Match disclosed objects to a requester who may not read them](access/conditional-write-disclosure.md)
 - [A running console kept an expired certificate](access/console-certificate-renewal.md)
 - [After stopped clocks, a gateway denied requests by an old catalog](access/denial-under-a-stopped-clock.md)
+- [Denied calls of STS and IAM used the tenant's request rate](access/denied-query-calls-used-the-rate.md)
 - [GetObjectAcl reported grants that were not in effect](access/disabled-acls-were-reported.md)
 - [An SSE-KMS version arrived as SSE-S3 or as plaintext](access/encryption-of-copies.md)
 - [A custom claim replaced `sub` or `aud`](access/exact-claims.md)
 - [An interrupted join used up its token](access/interrupted-join-used-token.md)
+- [A request with an invalid escape was missing from the bucket log](access/invalid-path-missing-from-bucket-log.md)
 - [Joining hosts, and the life of their certificates](access/join-tokens.md)
 - [SSE-KMS: one cached wrapping key per gateway and named key](access/key-service.md)
 - [The revocation of a root key did not name the keys that it had created](access/keys-of-a-revoked-root-key.md)
@@ -49,12 +51,15 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Empty controllers served a revoked administrator](access/revoked-administrator-rejoined.md)
 - [A gateway without controllers answered a revoked key](access/revoked-key-at-stale-gateway.md)
 - [Ending a restored move made a revoked certificate valid again](access/revoked-node-returned-with-its-certificate.md)
+- [A revoked gateway or node answered writes with 500](access/revoked-process-answered-500.md)
 - [A revoked gateway or node was ready](access/revoked-process-was-ready.md)
 - [Revoked keys of tenants take no space](access/revoked-tenant-keys.md)
 - [Authorization that depends on the object](access/s3-authorization.md)
 - [A returning controller kept plaintext secrets in its log](access/secrets-in-a-returning-controller.md)
 - [Bucket logs held SSE-C keys, signatures and tokens](access/secrets-in-bucket-logs.md)
+- [One tenant's silent identity provider refused other tenants](access/silent-provider-refused-other-tenants.md)
 - [A silent Vault made a gateway refuse unrelated requests](access/silent-vault-held-slots.md)
+- [The other site's changes ignored the replica's policy](access/site-changes-ignored-policy.md)
 - [Controllers with slow disks issued no token](access/slow-controllers-issued-no-credentials.md)
 - [A gateway without controllers answered from its stale catalog](access/stale-catalog-answers.md)
 - [A gateway without controllers kept applying a removed Deny](access/stale-denial.md)
@@ -68,6 +73,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Gateways report traffic and key uses to the controllers once a minute](access/traffic-accounting.md)
 - [The client of a trusted proxy is resolved once, before anything reads it](access/trusted-proxies.md)
 - [An unsigned DeleteObjects took gigabytes through any bucket with a policy](access/unauthorized-delete-objects.md)
+- [Two unchecked subjects of sessions](access/unchecked-session-subjects.md)
 - [The packaged gateway could read the node's credentials](access/units-shared-credentials.md)
 - [Address conditions failed open behind an unlisted proxy](access/unknown-client-address.md)
 - [Writes were acknowledged under a Vault key that was gone](access/write-under-deleted-vault-key.md)
@@ -151,11 +157,13 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A timed-out purge order undid its later cancellation](controller/tickets-of-administrative-changes.md)
 - [Two old controller logs elect a leader](controller/two-old-controller-logs.md)
 - [A working node stayed marked unreachable](controller/unreachable-mark-after-start.md)
+- [A twelfth node made 12 the minimum](controller/unused-cold-ring.md)
 - [One rack held most witnesses](controller/witnesses-across-racks.md)
 
 ## events
 
 - [A full backlog never drained](events/full-backlog-never-drains.md)
+- [A rebuild after a restore caused no gap](events/no-gap-after-restored-rebuild-count.md)
 - [Events travel in their record, and wait in one queue for each target](events/outbox-and-queues.md)
 - [A former tenant was shown a rule that sent nothing](events/rule-of-former-tenant.md)
 - [Sequencers decreased in a recreated bucket](events/sequencer-of-recreated-bucket.md)
@@ -223,6 +231,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A streamed upload was refused by the usage at its start](gateway/streamed-upload-refused-by-old-usage.md)
 - [A gateway committed abandoned writes after a suspension of its host](gateway/suspended-gateway-commits-late.md)
 - [A step of reference time made a later write look earlier](gateway/time-step-hid-later-write.md)
+- [The timeouts of a write's steps added up](gateway/timeouts-of-steps-added-up.md)
 - [Trickling uploads kept their memory while other tenants waited](gateway/trickling-transfers.md)
 - [Unread writes outlived a suspension, and short pauses were not summed](gateway/unread-request-outlives-suspension.md)
 - [Unread responses exhausted a node's memory](gateway/unread-responses.md)
@@ -267,7 +276,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Splits copy first and freeze last](listing/listing-splits.md)
 - [Listings stayed wrong after a crash during a move](listing/listing-stale-during-move.md)
 - [Lost writes were listed after the index had been rebuilt](listing/lost-writes-listed-after-index-rebuild.md)
-- [Open: a move off devices without a reserve waits for space](listing/move-without-reserve.md)
+- [A move off devices without a reserve waited for its listing shard](listing/move-without-reserve.md)
 - [An orderly stop omitted acknowledged writes from listings](listing/orderly-stop-omitted-writes.md)
 - [An overloaded listing shard counted as failed](listing/overloaded-shard-counted-as-failed.md)
 - [A relayed handover was skipped under overload](listing/relayed-handover-skipped.md)
@@ -284,6 +293,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [One stopped node stalled every write under a quota](listing/usage-count-waited-for-handover.md)
 - [A bucket was counted twice after its root shard moved](listing/usage-counted-twice-after-move.md)
 - [A deletion that a version page had shown disappeared from listings](listing/version-page-ahead-of-index.md)
+- [Listings wait 5 s for a silent coordinator](listing/wait-for-silent-coordinator.md)
 
 ## measurements
 
@@ -291,6 +301,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [240 machines, and the last runs on smaller clusters](measurements/240-machines.md)
 - [48 nodes under load, of which three are slow](measurements/48-nodes-with-slow-ones.md)
 - [Cluster version 4 with encryption costs about 6% at the archive's rate](measurements/cost-of-cluster-version-4.md)
+- [The fixes of cluster version 5 cost about 4% at saturation](measurements/cost-of-cluster-version-5.md)
 - [Safety results of earlier commits](measurements/earlier-safety-results.md)
 - [Storage figures of earlier commits](measurements/earlier-storage-figures.md)
 - [Measuring faults, overload and repair](measurements/final-fault-measurements.md)
@@ -316,6 +327,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 - [A failback reverted a tag edit that only the former primary had made](objects/adoption-of-tags.md)
 - [A source's late clock shortened lifecycle ages](objects/age-under-late-source-clock.md)
+- [A backfill released the holds that the primary had lost](objects/backfill-released-lost-holds.md)
 - [A small cold PUT became visible without all data fragments](objects/cold-put-visible-without-data-fragment.md)
 - [A replica that had lost the bytes of versions passed a comparison](objects/compare-ignored-lost-bytes.md)
 - [COMPLETED ignored later tags and locks](objects/completed-ignored-locks.md)
@@ -332,9 +344,12 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A failback took the fourth release's expiries for deletes](objects/expiries-of-the-fourth-release.md)
 - [A failback trashed a version that the former primary had retagged to keep it](objects/expiry-by-outdated-tags.md)
 - [A failback revived a version that the new primary had tagged for expiry](objects/expiry-by-tags-that-left-the-trash.md)
+- [A failback advised an impossible restore](objects/failback-advised-impossible-restore.md)
+- [A failback mishandled an overwrite that had expired before it arrived](objects/failback-after-expired-overwrite.md)
 - [A dry run canceled a failback in progress](objects/failback-dry-run.md)
 - [A failback hid a newer version below an expiry's marker](objects/failback-expiry-marker.md)
 - [A failback trashed the current version](objects/failback-expiry-of-current-version.md)
+- [A failback ignored the lock of an expired version](objects/failback-ignored-lock-of-expired-version.md)
 - [A failback kept the delete marker of an expiry by outdated tags](objects/failback-keeps-marker-of-outdated-tags.md)
 - [A failback never ended for a large version below newer ones](objects/failback-large-version.md)
 - [A failback released the hold of the old primary](objects/failback-released-hold.md)
@@ -350,9 +365,12 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An import hung after a short pause](objects/import-short-pause.md)
 - [An import never ended under the source's rate limit](objects/import-under-a-rate-limit.md)
 - [An import remembers deletions, not a position](objects/import-with-history.md)
+- [`imports finish` ended a link](objects/imports-finish-ended-link.md)
 - [A rule that keeps a number of versions never expired one that had arrived late](objects/inserted-version-never-expired.md)
 - [A late version had no position below many newer ones](objects/insertion-below-pages.md)
+- [The last step of a failback could skip the adoption](objects/last-step-skipped-the-adoption.md)
 - [A failed PUT was completed after its fragments were gone](objects/late-put-without-blob.md)
+- [`link` and `failback` refused each other](objects/link-and-failback-refused-each-other.md)
 - [A failback reverted the only tag edit after a lock edit at the new primary](objects/lock-edit-is-no-tag-edit.md)
 - [One site's wrong clock ended a retention early at the other](objects/lock-under-foreign-clock.md)
 - [After a restore, records contradicted their bucket's configuration](objects/lost-bucket-configuration.md)
@@ -375,6 +393,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Another bucket's events failed a failback](objects/other-bucket-failed-a-failback.md)
 - [Newer versions overtook a failed one for good](objects/overtaken-version-of-a-link.md)
 - [The second message of a long history overtook 2,048 waiting versions](objects/overtaking-across-messages.md)
+- [A pause of removals made a restore revive mirrored deletes](objects/paused-removals-revived-mirrored-deletes.md)
 - [A PUT counted copies on nodes that had died during its upload](objects/put-counted-lost-copies.md)
 - [Losers of racing conditional writes got 503 instead of 412](objects/racing-conditional-writes.md)
 - [A rebuild at a replica started no backfill](objects/rebuild-at-replica-started-no-backfill.md)
@@ -385,16 +404,19 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A large version was downloaded again every 20 s](objects/repeated-large-transfer.md)
 - [A replica replaced the part checksums of an upload without an algorithm](objects/replica-changed-part-checksums.md)
 - [A replica served a deleted object once its marker had expired](objects/replica-exposed-locked-version.md)
+- [A replica restored what its primary kept expired](objects/replica-restored-due-versions.md)
 - [One restart failed a large PUT after its whole body](objects/restart-failed-large-put.md)
 - [A restore at the replica revived an overwritten version](objects/restore-at-replica-revived-overwritten-version.md)
 - [A restore at the replica skipped the expiries of an outage](objects/restore-at-replica-skipped-expiries.md)
 - [A restore removed an expiry's marker only at the replica](objects/restore-removed-marker-only-at-replica.md)
 - [A restore of the trash revived a deleted object at the replica](objects/restore-revived-delete-at-replica.md)
+- [A restored null version never arrived](objects/restored-null-version-never-arrived.md)
 - [A restored suspension of versioning destroyed null versions](objects/restored-suspension-of-versioning.md)
 - [A version that had expired before its arrival never replicated after a restore](objects/restored-version-never-replicated.md)
 - [A failback revived a version that the old site had retagged and expired](objects/retagged-expiry-of-the-old-site.md)
 - [A time step voided the retention of an open upload, and two restores any retention](objects/retention-across-time-steps.md)
 - [A time step ended the retention of a paged version from the future](objects/retention-of-paged-version.md)
+- [A run with a lower revision never ended](objects/run-below-stored-progress.md)
 - [A version that both sites had expired counted as deleted](objects/second-expiry-counted-as-delete.md)
 - [A second site is two imports that never end](objects/second-site.md)
 - [Deletes that arrived one by one made a failed version a conflict](objects/single-deletes-overtake-failed-version.md)
@@ -406,6 +428,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A failback chose between two sites' tags without a finding](objects/tag-conflicts-in-a-failback.md)
 - [A restore of the trash did not fit replication](objects/trash-restore-at-two-sites.md)
 - [A gateway's crash left a part uncounted](objects/uncounted-part-after-gateway-crash.md)
+- [An undelete that arrived with an overwrite shortened an age](objects/undelete-that-arrived-with-overwrite.md)
 - [A failback revived a version that a rule with a tag filter had expired](objects/undone-expiry-needs-the-tags.md)
 - [A restore left an old primary's expiry marker at the replica](objects/undone-marker-of-an-old-primary.md)
 - [A version below the mark's limit counted as deleted](objects/versions-below-mark-limit.md)
@@ -434,6 +457,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - ["Safe to switch off" ignored the outage of another node](operations/drain-verdict-during-another-outage.md)
 - [The dry run of `controller remove` removed the controller](operations/dry-run-of-controller-removal.md)
 - [Empty controllers were not critical](operations/empty-controllers-not-critical.md)
+- [The estimate of degraded objects counted cold-class objects as replicated](operations/estimate-of-cold-class-objects.md)
 - [`status` reported a lost quorum for a key that a voter held](operations/false-lost-quorum-after-skipped-key.md)
 - [Paced, resumable verification with a fixity report](operations/fixity-reports.md)
 - [Health as positive evidence](operations/health-evidence.md)
@@ -448,6 +472,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The runbook tests overlooked a gateway that stalled for under 30 s](operations/runbook-gateway-stalls.md)
 - [Status claimed a site that recent cold objects needed](operations/site-verdict-of-recent-objects.md)
 - [`status` advised a rebuild because of a slow voter](operations/slow-voter-reported-lost.md)
+- [`status` advised deleting lost versions of a replicated bucket](operations/status-advised-deleting-replicated-versions.md)
 - [A byte order mark became part of a secret key](operations/text-files-of-operators.md)
 - [The certificate alert was silent while the renewed file could not be saved](operations/unsaved-renewal-alert.md)
 - [The memory settings of a gateway were not validated](operations/unvalidated-memory-settings.md)
@@ -497,6 +522,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An acknowledged write was declared obsolete](protocol/acknowledged-write-declared-obsolete.md)
 - [A barrier replaces a coordinator that cannot persist the catalog](protocol/barrier-and-stale-coordinator.md)
 - [A barrier never passed, because its coordinator joined the wrong ranges](protocol/barrier-joined-stored-ranges.md)
+- [A burst left a slow node up to 1,024 abandoned handlers for each method](protocol/burst-of-abandoned-handlers.md)
 - [A checkpoint covered a busy key that repair had not seen](protocol/busy-keys-in-checkpoints.md)
 - [A checkpoint voided a write that only the handoffs held](protocol/checkpoint-voided-write-on-handoffs.md)
 - [A repeated completion of a cold-class upload never ended](protocol/confirmation-in-both-rings.md)
@@ -563,7 +589,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [One removal tripped a breaker after an ordinary expiry](removals/combined-limit-shrank-after-expiry.md)
 - [Leads on drains, purges and restarts](removals/daemon-leads.md)
 - [Midnight opens a new daily limit, and a lifted hold is a backlog](removals/daily-limit-at-midnight.md)
-- [Removals before a deferral count for two windows (open)](removals/deferred-removals-stay-in-window.md)
+- [Removals before a deferral counted for two windows](removals/deferred-removals-stay-in-window.md)
 - [A bucket that a restore had dropped stopped the reclamation of all tombstones](removals/dropped-bucket-stopped-reclamation.md)
 - [A due current version kept all older versions in the trash](removals/due-current-version-blocked-restore.md)
 - [After a time step, a rule with a future date expired new objects](removals/expiration-date-after-time-step.md)
@@ -631,13 +657,14 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A corrupt copy waited for the retry delay of an outage](repair/corrupt-copy-waited-for-retry-delay.md)
 - [Taking over from a silent daemon](repair/daemon-takeover.md)
 - [Status understated the degraded objects](repair/degraded-estimate.md)
-- [A deleted bucket counts as lost after a restore](repair/deleted-bucket-counts-as-lost.md)
+- [A deleted bucket counted as lost after a restore](repair/deleted-bucket-counts-as-lost.md)
 - [Corrupt copies were found and then forgotten](repair/durable-quarantine.md)
 - [The wait for silent handoffs stopped the repair of records](repair/handoff-wait-stopped-record-repair.md)
 - [Rebuilds on hard disks](repair/hard-disk-rebuilds.md)
 - [Daemons logged `invalid progress` at the first start](repair/invalid-progress.md)
 - [`locate` reported 503 during a move of the cold partition](repair/locate-during-cold-move.md)
 - [Repair waited for minutes after a slow node had recovered](repair/long-retry-delay-after-slow-holder.md)
+- [Repair retried every lost object every 32 s](repair/lost-objects-retried-every-32-s.md)
 - [One key with many versions exceeded a daemon's memory](repair/many-versions-exceeded-daemon-memory.md)
 - [A move skipped blobs whose removed holders were restarting](repair/move-skipped-restarting-holders.md)
 - [Open: a move to three emptied disks stays unavailable](repair/move-to-emptied-disks.md)
@@ -648,6 +675,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Repair behind clients, and slow devices](repair/repair-pacing.md)
 - [What remembers that an object needs repair](repair/repair-progress.md)
 - [A copy that was corrupted again waited for the retry delay of an outage](repair/repeated-corruption-waited.md)
+- [Retries took all the time of slow nodes, and their moves stopped](repair/retries-starved-slow-nodes.md)
 - [`status` counted the objects of a slow holder as degraded](repair/slow-holder-counted-as-missing-copy.md)
 - [After the upgrade, status was ok although a dropped bucket lacked copies](repair/surveys-omit-dropped-bucket.md)
 - [`uninspected_writes` lasted for minutes beside a full device](repair/uninspected-writes-beside-a-full-device.md)
@@ -674,6 +702,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An earlier playlist replaced the final one through another gateway](s3/ffmpeg-playlists-at-different-gateways.md)
 - [An upload by ffmpeg was discarded directly after another client's write](s3/ffmpeg-upload-after-another-write.md)
 - [ffmpeg's uploads could take effect out of order](s3/ffmpeg-uploads-out-of-order.md)
+- [The first keep-alive of a copy waited for a quorum](s3/first-keep-alive-waited-for-quorum.md)
 - [The filename variable of forms was unbounded and incomplete](s3/form-filename.md)
 - [A long copy's response lacked its source version and encryption](s3/headers-of-a-long-copy.md)
 - [Clients could not parse a result that repeated an unusual key](s3/ill-formed-keys-in-results.md)
@@ -687,18 +716,19 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A long copy reserves its version ID when its headers leave](s3/long-copy-reserves-version-id.md)
 - [`mc mv` took a failed long copy for a success](s3/mc-took-copy-error-for-success.md)
 - [Behind the example nginx, ffmpeg lost a segment after every 1,000 requests](s3/nginx-ended-connection-of-ffmpeg.md)
-- [Open: an unused cold ring stays](s3/open-details-of-uploads-and-logs.md)
-- [Open: a stopping gateway discards the backlog of a fast ffmpeg](s3/stop-discarded-ffmpeg-backlog.md)
+- [An unused cold ring stayed](s3/open-details-of-uploads-and-logs.md)
 - [Serving ordinary clients](s3/ordinary-clients.md)
 - [GetObjectAttributes and partNumber numbered parts differently](s3/part-number-gaps.md)
 - [Partly open: the checksum of an empty body in a URL was not verified](s3/presigned-empty-checksum.md)
 - [pyarrow timed out on a large copy, and every attempt was committed](s3/pyarrow-large-copy-timeout.md)
+- [A refused PUT made the gateway discard ffmpeg's upload](s3/refused-write-superseded-ffmpeg-upload.md)
 - [A repeated Complete ignored the part numbers](s3/repeated-complete-ignored-numbers.md)
 - [Refusing what is not implemented](s3/s3-strict-requests.md)
 - [A copy within one key undid a write during an upgrade](s3/self-copy-before-version-3.md)
 - [A copy within one key committed after the deletion of its paged source](s3/self-copy-of-deleted-paged-version.md)
 - [A copy onto its source undid a concurrent write](s3/self-copy-undid-concurrent-write.md)
 - [A tab in a signed header got SignatureDoesNotMatch](s3/signed-header-tab.md)
+- [A stopping gateway discarded the backlog of a fast ffmpeg](s3/stop-discarded-ffmpeg-backlog.md)
 - [A tag with a control character made the tags unreadable](s3/tag-control-characters.md)
 - [The TCP port of the example HAProxy marked HTTPS as insecure](s3/tcp-port-marked-https-as-insecure.md)
 - [pyarrow's `move` deleted the source of a copy whose gateway had crashed](s3/truncated-copy-was-success.md)
@@ -750,6 +780,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An original index directory trusted containers that its image had reused](storage/open-reused-container-ids.md)
 - [Overwrites exhausted the reserve of a shard's full disks](storage/overwrites-exhausted-the-reserve.md)
 - [Parts used up the reserve of a full listing shard](storage/parts-exhaust-reserve.md)
+- [A commit without file descriptors kept the reads of its device paused](storage/reads-paused-without-descriptors.md)
 - [A repaired sector cut the log at the next start](storage/repaired-sector-cut-the-log.md)
 - [A restart ended all reads after deletes on full filesystems](storage/restart-after-deletes-on-full-filesystem.md)
 - [Scans after a start](storage/scans-after-a-start.md)
@@ -772,7 +803,8 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [One seek for a small cold GET](storage/stored-plain-copies.md)
 - [A delete of a noncurrent null version was refused on full disks](storage/suspended-delete-on-full-disks.md)
 - [Tombstones exhausted the reserve of a filesystem that another program had filled](storage/tombstones-exhausted-the-reserve.md)
-- [Open: tombstones refill a device that has freed its objects](storage/tombstones-refill-freed-device.md)
+- [Tombstones refilled a device that had freed its objects](storage/tombstones-refill-freed-device.md)
+- [The expiry of many versions paused on full devices](storage/trash-pages-on-full-disks.md)
 - [An unreadable sector of `hole-sequence` failed every start](storage/unreadable-hole-sequence.md)
 - [One unreadable sector failed every start of its device](storage/unreadable-sector-blocked-start.md)
 - [An unreadable sector of a short segment failed every start](storage/unreadable-short-segment.md)
@@ -799,7 +831,9 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Faults that have no fix](testing/faults-without-a-fix.md)
 - [The suites on the fourth release](testing/fourth-release-check.md)
 - [Storage tests failed now and then](testing/intermittent-storage-tests.md)
+- [The leads of the testers of disks and of workers](testing/leads-of-disks-and-workers.md)
 - [The leads and untested changes of the fourth release](testing/leads-of-the-fourth-release.md)
+- [Verdicts on the leads about credentials, logs and encryption](testing/leads-on-credentials.md)
 - [Running a local cluster as separate processes](testing/local-cluster-processes.md)
 - [The simulation's model refused a lock that late clocks had prolonged](testing/lock-model-ignored-late-clocks.md)
 - [Second reading of the reused memory, the storage and the swap of disks](testing/memory-reuse-review.md)
@@ -818,6 +852,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Second reading of twelve changes, and of seven weakened tests](testing/review-of-unread-test-changes.md)
 - [Second reading of the tests that cluster version 4 and the witnesses changed](testing/review-of-version-and-witness-tests.md)
 - [Faults and checks on real processes](testing/scenario-faults.md)
+- [Second reading of three loosened checks, and of three tests that had never failed](testing/second-reading-of-loosened-checks.md)
 - [Three copies of one fragment confirmed a cold blob](testing/simulated-write-without-data-fragment.md)
 - [How protocol code runs in the simulation](testing/simulation-runtime.md)
 - [Tests that needed a fast host](testing/slow-hosts.md)
