@@ -13,7 +13,7 @@ A model tester tried each lead on the unchanged executable of c75473c3, with loc
 | Refusals are missing from a bucket log | 1 of 17 kinds: an invalid escape in the path. | [Fixed](../access/invalid-path-missing-from-bucket-log.md) |
 | The first keep-alive of a copy is late | It waited for a quorum. | [Fixed](../s3/first-keep-alive-waited-for-quorum.md) |
 | An append-only key affects another's upload | Its refused PUT discarded an upload of ffmpeg, and so did a 412. | Fixed |
-| An append-only key's overwrite with a true `If-Match` | It got 412, and not the documented 403. | Not examined |
+| An append-only key's overwrite with a true `If-Match` | It got 412, and not the documented 403. | [Fixed](../access/append-only-overwrite-with-if-match.md) |
 | A revoked gateway or node | It was not ready, and served no object from before or after a rotation. Its PUT got 500. | [Fixed](../access/revoked-process-answered-500.md) |
 | An ID token is accepted early | `nbf` 290 s ahead was accepted, and `nbf` or `iat` 330 s ahead was refused. `exp` has no leeway. | Deliberate, and now documented |
 

@@ -17,6 +17,9 @@ var statedTermGroups = []mutationGroup{
 		{"survey-of-parts-is-work", "replication/register", "confirmCopies", "len(referenced) > 0", "false"},
 		{"revoked-process-is-unavailable", "domain/object", "convertError", "code = CodeServiceUnavailable", "code = CodeInternalError"},
 	}},
+	{[]string{"internal/service/s3"}, []mutation{
+		{"append-only-if-match-is-denied", "service/s3", "parseAuthorizedConditions", "u.requester.credential.IsAppendOnly", "false"},
+	}},
 	{[]string{"test/cluster"}, []mutation{
 		{"observer-cannot-verify", "app/cli", "newVerifyCommand", `in.client.RequireAdministrator("read the copies of objects")`, "error(nil)"},
 	}},

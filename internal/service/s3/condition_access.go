@@ -51,6 +51,10 @@ func (a *authorizer) authorizeDeleteConditions(input *object.DeleteInput) (err e
 func (u uploader) parseAuthorizedConditions() (object.WriteConditions, error) {
 	conditions, err := u.requester.parseWriteConditions()
 	if err == nil && conditions.IfMatch != "" {
+		if u.requester.credential.IsAppendOnly {
+			// After PreconditionFailed, a client would read the ETag again and repeat the write forever.
+			return conditions, newError(object.CodeAccessDenied, "The access key is append-only, and a write with If-Match is an overwrite.")
+		}
 		u.target.authorizer.comparedETag = conditions.IfMatch
 		conditions.Access, err = u.target.authorizer.authorizeComparison("", true)
 	}
