@@ -48,3 +48,17 @@ func (h *leaseHolder) getLease() (controlapi.Lease, error) {
 	}
 	return h.lease, err
 }
+
+// renewDuring keeps the lease live until call returns. A node asks for its permit only after it has collected the evidence, and slow
+// devices would otherwise make it collect the same evidence again and again.
+func (h *leaseHolder) renewDuring(call func()) {
+	var finished sched.Event
+	defer finished.Set()
+	h.runtime.Go(func() {
+		for !finished.Wait(h.runtime, h.runtime.Now().Add(controlapi.LeaseRenewalInterval)) {
+			// After a failure the controllers refuse the permit.
+			_, _ = h.getLease()
+		}
+	})
+	call()
+}

@@ -156,7 +156,7 @@ func (r *jobRunner) requestRemovals(j *nodeJob, request *removal.Request) (resul
 			"delay", delay)
 		r.waitWithLease(delay)
 	}
-	result, err = removal.Client(r.node).Remove(request)
+	r.leases.renewDuring(func() { result, err = removal.Client(r.node).Remove(request) })
 	j.editStatus(func(status *jobs.JobStatus) {
 		status.PlannedCount = 0
 		if err == nil {
