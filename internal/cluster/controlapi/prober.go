@@ -17,6 +17,8 @@ const (
 	probeTimeout     = 2 * HeartbeatInterval
 	// probeInterval follows a successful probe. Each probe costs a TLS handshake.
 	probeInterval = 10 * time.Second
+	// A probe that ends maxProbeLateness after its timeout shows that this process was not running.
+	maxProbeLateness = 250 * time.Millisecond
 )
 
 // Prober tests whether a few other nodes accept connections. A heartbeat shows only that a node reaches the controllers.
@@ -91,11 +93,19 @@ func (p *Prober) probeNode(ctx context.Context, node ring.NodeID, target *probeT
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	target.isInFlight, target.hasResult = false, true
-	if err == nil {
-		target.failingFor, target.dueAt = 0, startedAt.Add(probeInterval)
-		return
+	target.recordResult(startedAt, time.Since(startedAt), err)
+}
+
+func (t *probeTarget) recordResult(startedAt time.Time, duration time.Duration, err error) {
+	t.isInFlight, t.hasResult = false, true
+	switch {
+	case err == nil:
+		t.failingFor, t.dueAt = 0, startedAt.Add(probeInterval)
+	case duration >= probeTimeout+maxProbeLateness:
+		// A process that lacks processor time learns nothing about the link.
+		t.hasResult, t.failingFor = false, 0
+	default:
+		// A refused probe stands for the interval until the next.
+		t.failingFor += min(max(duration, HeartbeatInterval), probeTimeout)
 	}
-	// A refused probe stands for the interval until the next, and a pause of this process for at most one timeout.
-	target.failingFor += min(max(time.Since(startedAt), HeartbeatInterval), probeTimeout)
 }
