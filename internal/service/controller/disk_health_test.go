@@ -2,6 +2,7 @@ package controller
 
 import (
 	"bytes"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -138,8 +139,13 @@ func TestTransferRequiresADiskOfTwiceTheSpeed(t *testing.T) {
 func TestSlowLeaderWithSlowFollower(t *testing.T) {
 	t.Parallel()
 	var syncDurations [4]atomic.Int64
+	var hasTransferred atomic.Bool
 	c := startCluster(t, 3, func(options *Options) {
-		keepWholeLog(options)
+		// No election on these disks finishes within testElectionTimeout, so one stall of the host would end the service for good.
+		options.ElectionTimeout = 2 * time.Second
+		options.Logger = slog.New(slog.NewTextHandler(logWatcher(func(line []byte) {
+			hasTransferred.CompareAndSwap(false, bytes.Contains(line, []byte("writes to the Raft log are slow")))
+		}), nil))
 		syncDuration := &syncDurations[options.Credentials.Peer().ID]
 		options.syncFile = func(*os.File) error {
 			time.Sleep(time.Duration(syncDuration.Load()))
@@ -161,6 +167,9 @@ func TestSlowLeaderWithSlowFollower(t *testing.T) {
 	startedAt := time.Now()
 	c.createBucket("footage")
 	t.Logf("change_duration=%v", time.Since(startedAt))
+	if hasTransferred.Load() {
+		t.Error("the leader has started a transfer, although no majority has fast disks")
+	}
 }
 
 // diskFault makes the syncs of one controller's log hang, or fail with err if that is set.

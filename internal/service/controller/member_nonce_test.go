@@ -97,7 +97,7 @@ func TestNodeOfASecondInitializationIsRefusedAfterARestore(t *testing.T) {
 		c.eraseControllers(1)
 		c.startControllers(1)
 		c.administer(controlapi.AdminChange{Initialize: &spec})
-		m := testutil.MustSucceed(controlapi.FetchMap(c.newEndpoint(rpc.Peer{Role: rpc.RoleAdmin}), c.addresses))
+		m := c.startFollower(rpc.Peer{Role: rpc.RoleAdmin}).Current()
 		return testutil.MustSucceed(c.authority.WithNonce(m.Nodes[1].Nonce).Issue(peer))
 	}
 	original := initializeAndIssue()

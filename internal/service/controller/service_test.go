@@ -3,7 +3,6 @@ package controller
 import (
 	"errors"
 	"log/slog"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -59,15 +58,15 @@ func TestFollowersReceiveTheCatalog(t *testing.T) {
 	_, err = node.Client().Backup()
 	requireCode(t, err, rpc.CodeForbidden)
 
-	families, err := prometheus.DefaultGatherer.Gather()
-	testutil.RequireNoError(t, err)
-	var names []string
-	for _, family := range families {
-		names = append(names, family.GetName())
-	}
-	if !slices.Contains(names, "ringstore_cluster_ring_epoch") {
-		t.Errorf("metrics = %v, expected the ring epoch among them", names)
-	}
+	// Only a leader has this metric.
+	testutil.WaitUntil(t, testTimeout, "the metrics had the ring epoch", func() bool {
+		for _, family := range testutil.MustSucceed(prometheus.DefaultGatherer.Gather()) {
+			if family.GetName() == "ringstore_cluster_ring_epoch" {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 func TestOldDiskIsDetectedFromHeartbeats(t *testing.T) {
@@ -145,6 +144,15 @@ func TestNodeRemovalContinuesAfterFailover(t *testing.T) {
 	}
 }
 
+// requestPermit repeats request while the witnesses need more than permitWitnessTimeout to store the current revision.
+func (n *testNode) requestPermit(t testing.TB, request controlapi.PermitRequest) (permit controlapi.Permit, err error) {
+	testutil.WaitUntil(t, testTimeout, "the witnesses had the revision", func() bool {
+		permit, err = n.Client().RequestPermit(request)
+		return rpc.GetCode(err) != rpc.CodeUnavailable
+	})
+	return permit, err
+}
+
 func TestEpochWaitsForPermit(t *testing.T) {
 	t.Parallel()
 	for _, issuer := range []string{"current leader", "previous leader"} {
@@ -165,11 +173,12 @@ func TestEpochWaitsForPermit(t *testing.T) {
 				Epoch: 1, Lease: lease,
 				Removals: []controlapi.BucketRemoval{{Bucket: bucket.Bucket, Revision: bucket.Revision, Class: controlapi.RemovalRedundant}},
 			}
-			permit, err := nodes[1].Client().RequestPermit(request)
+			permit, err := nodes[1].requestPermit(t, request)
 			testutil.RequireNoError(t, err)
 			if issuer == "previous leader" {
 				c.stopControllers(1)
 				c.startControllers(1)
+				c.waitForStatus("the leader was confirmed", func(status *controlapi.Status) bool { return !status.IsHalted() })
 				// A restart of all controllers ends the leases.
 				lease = testutil.MustSucceed(daemon.AcquireLease("replicator"))
 				request.Lease = lease
@@ -182,7 +191,7 @@ func TestEpochWaitsForPermit(t *testing.T) {
 				t.Errorf("the epoch changed while the permit was live for another %v", remaining)
 			}
 			testutil.RequireNoError(t, daemon.RenewLease(lease))
-			_, err = nodes[1].Client().RequestPermit(request)
+			_, err = nodes[1].requestPermit(t, request)
 			requireCode(t, err, rpc.CodeStaleMap)
 			if count := c.getStatus().RefusedRemovalCount; count != 1 {
 				t.Errorf("refused_removal_count=%d, expected 1", count)

@@ -151,6 +151,8 @@ func TestJetStreamStoresEachEventOnceAcrossRestart(t *testing.T) {
 	if err := consumer.DeliverEvents(testMap, events); err == nil {
 		t.Error("the delivery succeeded without a stream")
 	}
+	// The delivery ends at its first refusal. Its other messages must reach the server before the stream exists.
+	testutil.RequireNoError(t, consumer.(*jetStream).publisher.Conn().FlushTimeout(time.Minute))
 	testutil.MustSucceed(connect().CreateStream(t.Context(), jetstream.StreamConfig{Name: "S3", Subjects: []string{"s3.>"}}))
 	testutil.RequireNoError(t, consumer.DeliverEvents(testMap, events[:2]))
 	first.Shutdown()

@@ -176,10 +176,11 @@ func testLoggingToSourceBucket(f *fixture) {
 	f.send("PUT", "?acl", "", "x-amz-acl: log-delivery-write").expect("200")
 	f.send("GET", "?acl", "").expect("200", "groups/s3/LogDelivery")
 	f.send("GET", "?policyStatus", "").expect("200", "<IsPublic>false<")
-	f.withKey(catalog.AccessKey{}).send("PUT", "/logs/key", "").expect(denied)
+	refused := f.withKey(catalog.AccessKey{}).send("PUT", "/logs/key", "").expect(denied)
 	f.waitForLog(f.send("PUT", "?logging", formatLoggingStatus(f.bucket, "")).expect("200"))
 	log := f.waitForLog(f.send("HEAD", "", "").expect("200"))
-	checkEqual(f, "number of logged writes", strings.Count(log, "REST.PUT.OBJECT"), 0)
+	// The gateway selects the log after the response, so the refused write may have a line.
+	checkEqual(f, "number of logged writes", strings.Count(log, "REST.PUT.OBJECT"), strings.Count(log, refused.header.Get("x-amz-request-id")))
 }
 
 func testLogPermissions(f *fixture) {

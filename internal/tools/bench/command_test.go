@@ -32,6 +32,14 @@ func prepareCommandTest(t *testing.T) *fakeStore {
 func executeCommand(arguments string) (string, error) {
 	var output strings.Builder
 	command := NewCommand()
+	// A stall of the host must not make the endpoint dead.
+	for _, subcommand := range append(command.Commands(), command) {
+		if flag := subcommand.Flags().Lookup("probe-timeout"); flag != nil {
+			if err := flag.Value.Set("30s"); err != nil {
+				return "", err
+			}
+		}
+	}
 	command.SetArgs(strings.Fields(arguments))
 	command.SetOut(&output)
 	command.SetErr(io.Discard)

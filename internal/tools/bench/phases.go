@@ -66,7 +66,7 @@ func (g *Generator) Run(ctx context.Context) (*Report, error) {
 			noOpLatency = g.measureNoOps(probeContext)
 		}
 	})
-	report, err := g.runWorkers(ctx, g.options.Workload, g.options.Warmup, func(ctx context.Context, w *worker) error {
+	report, err := g.runWorkers(ctx, g.options.Workload, s.start.Add(g.options.Warmup), func(ctx context.Context, w *worker) error {
 		for {
 			start, ok := s.waitForOperation(ctx)
 			if !ok {
@@ -124,10 +124,10 @@ func (s *schedule) countUnsent(ctx context.Context) int64 {
 
 // runWorkers calls runWorker once per connection, concurrently. The first error cancels the other calls.
 func (g *Generator) runWorkers(
-	ctx context.Context, name string, warmup time.Duration, runWorker func(context.Context, *worker) error,
+	ctx context.Context, name string, measuredFrom time.Time, runWorker func(context.Context, *worker) error,
 ) (*Report, error) {
 	g.phaseCount++
-	results := newRecorder(name, time.Now().Add(warmup))
+	results := newRecorder(name, measuredFrom)
 	// The monitors outlive ctx, because they abort the last requests to a paused endpoint.
 	monitorContext, stopMonitors := context.WithCancel(context.WithoutCancel(ctx))
 	var monitors sync.WaitGroup
@@ -136,7 +136,7 @@ func (g *Generator) runWorkers(
 	}
 	var serverCPU, generatorCPU float64
 	monitors.Go(func() {
-		if sleepFor(monitorContext, warmup) {
+		if sleepFor(monitorContext, time.Until(measuredFrom)) {
 			serverCPU, generatorCPU = measureCPU(monitorContext, g.options.ServerPIDs)
 		}
 	})
@@ -163,7 +163,7 @@ func (g *Generator) runTasks(
 	ctx context.Context, name string, taskCount int, runTask func(context.Context, *worker, int) error,
 ) (*Report, error) {
 	var claimedCount atomic.Int64
-	return g.runWorkers(ctx, name, 0, func(ctx context.Context, w *worker) error {
+	return g.runWorkers(ctx, name, time.Now(), func(ctx context.Context, w *worker) error {
 		for ctx.Err() == nil {
 			index := int(claimedCount.Add(1) - 1)
 			if index >= taskCount {

@@ -87,10 +87,11 @@ func TestErrorKeepsItsFields(t *testing.T) {
 }
 
 func TestDeadlineShowsWhetherRequestWasSent(t *testing.T) {
+	t.Parallel()
 	runLocalAndRemote(t, rpc.TestLimits{}, func(f *fixture, client *rpc.Endpoint) {
 		testutil.RequireNoError(f, pingServer(client))
 		requireCode(f, (<-sendRequest(client, holdMethod, &message{}, -time.Second)).err, rpc.CodeUnreachable)
-		requireCode(f, (<-sendRequest(client, holdMethod, &message{}, 500*time.Millisecond)).err, rpc.CodeNoReply)
+		requireCode(f, (<-sendRequest(client, holdMethod, &message{}, deliveryTimeout)).err, rpc.CodeNoReply)
 		(<-f.responders)()
 		testutil.RequireNoError(f, pingServer(client))
 		if len(f.responders) > 0 {

@@ -16,7 +16,11 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-const testTimeout = 20 * time.Second
+const (
+	testTimeout = 20 * time.Second
+	// deliveryTimeout is for a request that must arrive before it expires, also while the host stalls.
+	deliveryTimeout = 5 * time.Second
+)
 
 var (
 	serverPeer = rpc.NodePeer(1)

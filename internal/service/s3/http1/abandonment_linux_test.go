@@ -31,6 +31,8 @@ func TestEarlierResponseDoesNotRenewPipelinedWrite(t *testing.T) {
 func TestSuspensionAddsToIdleDuration(t *testing.T) {
 	const remainingAge = 50 * time.Millisecond
 	server, runtime := newPausedServer(time.Hour)
+	// A stall between the readings of two running clocks would shorten the measured suspension.
+	runtime.stoppedAt = time.Now()
 	runtime.suspendedDuration.Add(int64(time.Hour - remainingAge))
 	server.Handle = func(e *Exchange) {
 		time.Sleep(2 * remainingAge)

@@ -1,0 +1,39 @@
+# Tests that assumed an order which nothing guarantees
+
+**Found by** CI (`TestGateway/abandoned-deletion`), and then by a model that amplified the races. Plain repetition had not shown them.
+
+## Method
+
+The race tests of `internal/` ran in a scratch copy, on a machine with a load average of 100 to 300.
+
+| Injector | Detail |
+|---|---|
+| Goroutine delays | `go build -overlay` patched the Go runtime to sleep at a goroutine's start and wake-up, and around channel sends, `Mutex.Unlock`, `time.Now` and `write`. The probability falls with the visits of a call stack, so rare paths are hit. The limits were 60 ms, 400 ms and 2 s |
+| Late catalog | A follower received polled changes up to 300 ms late, and reconnected up to 1.5 s late. `Sync` was not delayed |
+| Late gateway | Only followers without a state directory were late, by 0.3 to 1 s. Only this one reproduced the CI failure: a change waits for the nodes, so delaying all followers hides a late one |
+| Slow syncs | One in four took up to 1.2 s |
+| `SIGSTOP` | The test and its children stopped for 0.2 to 0.9 s, or for 1 to 3 s |
+
+## Fixed
+
+| Test | Assumption | Fix |
+|---|---|---|
+| `TestGateway/abandoned-deletion` | The follower has a change once the controller has answered | `fetchBucket` calls `Sync`. Three other tests use it too |
+| `TestGateway/self-logging` | A refused request is logged before logging is turned on | Only that request's line is allowed |
+| `TestEpochWaitsForPermit` | The nodes confirm a restarted leader, and store a revision, within 750 ms. Their polls back off for up to 1 s | It waits for the confirmation, and repeats a permit request that is refused as unavailable |
+| `TestSlowLeaderWithSlowFollower` | No stall of 300 ms causes an election, which its slow disks could never finish | The election timeout is 2 s, and the test asserts that no transfer starts |
+| `TestFollowersReceiveTheCatalog` | A leader exists at the moment of the scrape | It waits for the metric |
+| `TestNodeOfASecondInitializationIsRefusedAfterARestore` | One attempt of 2 s fetches the catalog | A follower fetches it |
+| `TestJetStreamStoresEachEventOnceAcrossRestart` | The messages of a failed delivery have all reached the server | It flushes the connection before it creates the stream |
+| `TestSuspensionAddsToIdleDuration` | Two clock readings are less than 50 ms apart | The injected clock stands still |
+| `TestDeadlineShowsWhetherRequestWasSent` | A request arrives within 500 ms | It has 5 s |
+| The command tests of `bench` | A probe takes less than 1 s | They set `--probe-timeout`, as the other tests did |
+| `TestOpenLoopMeasuresFromTheScheduledTime` | None: `bench` read the clock separately for its schedule and its report, so a stall between them shortened the reported duration | Both use one start time |
+
+## Still dependent on the host
+
+| Tests | Condition |
+|---|---|
+| Those with a real cluster, such as `TestGateway` | A stall of the whole machine for about 5 s. The product then correctly answers 503 |
+| Restores with three or five controllers, `TestCredentialsAreIssuedWithSlowDisks` | Stops every 2 s, which never let a leader last |
+| `TestWritePipelinedBehindLongDownload` | The process is stopped for two thirds of the time |
