@@ -1,4 +1,4 @@
-# Open: a slow download with a large receive buffer is cut off
+# No fix: a slow download with a large receive buffer is cut off
 
 **Found by** a model's reading of the code.
 

@@ -1,4 +1,6 @@
-# Open: slow answers in an overload, and refusals below the peak
+# Partly open: slow answers in an overload, and refusals below the peak
+
+The refusals below the peak are [fixed](../gateway/overload-of-slow-nodes.md). Only the first burst of an overload still gets slow answers.
 
 **Found by** models' load runs: [6,130 requests took over 5 s](../testing/promise-check-second-release.md), and [a killed node caused 338 refusals](../gateway/overload-isolation.md) at 70% of the peak.
 

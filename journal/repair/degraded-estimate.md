@@ -16,7 +16,7 @@ it fell from 363,797 to 6,555 in 22 s.
 
 The buckets count versions, and repair counts keys, so subtracting the repaired objects may never reach 0. The estimate therefore ends when the scans do.
 
-**Open: cold-class objects count as replicated.** A listing shard sums their bytes, but not their number. A model considered these, and built none:
+**Cold-class objects counted as replicated**, until [a later fix](../operations/estimate-of-cold-class-objects.md). A listing shard sums their bytes, but not their number. A model considered these, and built none:
 
 | Option | Verdict |
 |---|---|
@@ -24,4 +24,4 @@ The buckets count versions, and repair counts keys, so subtracting the repaired 
 | The anchors that each cold survey has counted | Up to a week old, and 0 in a new cluster. |
 | A count in each shard | Exact, but it changes the stored sums, and every existing shard needs a recount. |
 
-`TestEstimateOfDegradedColdClassObjects` is an expected failure.
+`TestEstimateOfDegradedColdClassObjects` was an expected failure.

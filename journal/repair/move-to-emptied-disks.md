@@ -1,4 +1,6 @@
-# Open: a move to three emptied disks stays unavailable
+# A move to three emptied disks stayed unavailable
+
+This bug is [fixed](../protocol/stuck-control-plane.md), and its test is an assertion.
 
 **Found by** the whole-stack simulation, in one of 50,000 seeds from 2,100,000,000, which a model ran. It was not tried on real processes.
 

@@ -1,4 +1,6 @@
-# Open: a long copy has no version ID header
+# A long copy had no version ID header
+
+This bug is [fixed](long-copy-keeps-id-on-busy-key.md), and its test is an assertion.
 
 **Found by** a model's reading of the code.
 

@@ -1,4 +1,4 @@
-# Partly open: the checksum of an empty body in a URL was not verified
+# The checksum of an empty body in a URL was not verified
 
 **Found by** a model, by reading.
 

@@ -16,7 +16,7 @@ and the journal of cluster version 5, by reading. Rows that described one fault 
 
 | Fault | Class | Evidence |
 |---|---|---|
-| Below cluster version 4, a recent disk image loses writes, also after the activation | No fix | [Attempt and proof](../protocol/version-3-losses-have-no-fix.md). `TestReadFromRecentImageWhileOtherHoldersAreDown` and six more stay expected failures. |
+| Below cluster version 4, a recent disk image loses writes, also after the activation | Open | [Attempt and proof](../protocol/version-3-losses-have-no-fix.md). `TestReadFromRecentImageWhileOtherHoldersAreDown` and six more stay expected failures. |
 | A write whose client has left undoes a later one, because its delay is invisible | No fix | [The cases](../gateway/late-writes-that-look-new.md) |
 | The same after a step of reference time | Fixed | [Entry](../gateway/time-step-hid-later-write.md) |
 | The same after a takeover, if the previous coordinator had missed that step | Fixed | [Entry](../gateway/missed-time-step-hid-later-write.md) |
@@ -25,10 +25,10 @@ and the journal of cluster version 5, by reading. Rows that described one fault 
 | ffmpeg's earlier playlist replaces the final one, and its upload undoes a DELETE | Fixed | [At one gateway](../s3/ffmpeg-playlist-order.md) |
 | The same through two gateways, or from ffmpeg's send buffer | Open | [Two gateways](../s3/ffmpeg-playlists-at-different-gateways.md) within about a millisecond, and [the send buffer](../s3/ffmpeg-backlog-undoes-later-writes.md). Each entry has its test and its argument. |
 | ffmpeg's last segments are lost on a persistent connection | Fixed | [Entry](../s3/ffmpeg-exit-discarded-segments.md) |
-| The same behind an HTTP proxy | No fix | [They never leave its host](../s3/ffmpeg-behind-http-proxy.md). The example balancers now pass its connections on in TCP mode. |
+| The same behind an HTTP proxy | Open | [They never leave its host](../s3/ffmpeg-behind-http-proxy.md): `TestPipelinedUploadsBehindHAProxyOutlastTheirClient`. The example balancers have a port in TCP mode. |
 | The write of another client that closes before the response is discarded | Limit | It was never acknowledged. |
 | A coordinator's disk silently loses a record, and a conditional write replaces the object | Fixed | [Entry](../protocol/silent-record-loss-without-other-primaries.md) |
-| The same for reads and for writes without a condition | No fix | The same entry. `TestReadAfterSilentRecordLossWithoutOtherPrimaries` stays an expected failure. |
+| The same for reads and for writes without a condition | Open | The same entry. `TestReadAfterSilentRecordLossWithoutOtherPrimaries` stays an expected failure. |
 | A virtual machine that resumes with old memory outvotes absent holders | No fix | [Argument](faults-without-a-fix.md) |
 | `trash restore` cannot decide for some trash and delete markers of the first release | No fix | [Their records do not say](../removals/old-trash-blamed-clients.md). The command fails and names the keys. |
 | After many deletes of one key, an import or failback omits a version and succeeds | Fixed | [Entry](../objects/versions-below-mark-limit.md). The command fails, and names it. |
@@ -55,7 +55,7 @@ and the journal of cluster version 5, by reading. Rows that described one fault 
 |---|---|---|
 | A PUT to an overloaded listing shard gets `ServiceUnavailable`, and is saved | No fix | An [unknown outcome](faults-without-a-fix.md) |
 | A stalled or firewalled listing coordinator is skipped, so pages lack writes | Limit | The brief lets listings lag during a fault. |
-| The first page after such a pause waits 5 s | Limit | It is late, not wrong. [A shorter wait omits writes](../listing/exited-primary.md). |
+| The first page after such a pause waits 5 s | Open | [A shorter wait omits writes](../listing/wait-for-silent-coordinator.md): `TestFaultOfOneNodeCausesNoLastingWait` |
 | Below cluster version 4, a page omits a write after a shard's move | No fix | [Entry](../protocol/version-3-losses-have-no-fix.md) |
 | `status` counts degraded objects beside a slow node | Fixed | [Entry](../repair/slow-holder-counted-as-missing-copy.md) |
 | Its estimate counts transitioned objects as replicated | [Fixed](../operations/estimate-of-cold-class-objects.md) | `TestEstimateOfDegradedColdClassObjects` |
@@ -113,7 +113,7 @@ and the journal of cluster version 5, by reading. Rows that described one fault 
 | Fault | Class | Evidence |
 |---|---|---|
 | A slow node collects seals, accepts and scans until its memory is exhausted | Fixed | [Entry](../protocol/slow-node-collected-expired-requests.md). It was not repeated on 240 machines. |
-| It still admits a whole burst | Fixed | The same entry: the queues of a device share their limits. |
+| It still admits a whole burst | Open | [Fixed for the methods of a voter](../protocol/burst-of-abandoned-handlers.md), but not for those that wait for other nodes: `TestBurstOfAbandonedHandlersIsBounded` |
 | The cluster does not return to `ok` while it is slow | Open | [It recurred on 48 nodes](../measurements/48-nodes-with-slow-ones.md). It has no test, because the simulation models no processor time. |
 | A slow node keeps coordinating | Fixed | [Entry](../protocol/slow-device-kept-coordinating.md). It still receives its copies. |
 | A key whose first write failed twice answers 503 for good | Fixed | [Entry](../protocol/lineage-of-a-reproposal.md) |
@@ -133,6 +133,7 @@ and the journal of cluster version 5, by reading. Rows that described one fault 
 | A canceled purge has ended a link or import | Limit | `status` reports it, and no version is lost. |
 | Deletes get 503 during an index compaction | Fixed | [Entry](../storage/deletes-refused-during-index-compaction.md) |
 | Tombstones exhaust the reserve | Fixed | [Entry](../storage/tombstones-exhausted-the-reserve.md) |
+| Very many missed tombstones of one partition keep a device full | Open | [Entry](../storage/tombstones-refill-freed-device.md): `TestPartitionWhoseTombstonesExceedHeadroom` |
 | Deletes and reads end if another program takes all freed space | Open | `TestElectionsCommitAfterDeletesHaveUsedTheirShare` |
 | The expiry of many versions pauses on full devices | Fixed | [Entry](../storage/trash-pages-on-full-disks.md) |
 | A replicated bucket that logs to itself grows every 5 s | Fixed | [Entry](../gateway/replicated-bucket-logs-to-itself.md) |

@@ -2,13 +2,14 @@
 
 A model that wrote none of the fixes compared the docs with the promises of 98c747e1, the fourth release. It read the docs and the journal, and tested none of these changes.
 A second model, which wrote none of the docs, repeated the comparison after the later fixes. It wrote the fixes for repeated changes, long copies, denials and log targets itself.
+A third model, which wrote none of the code or docs, compared the last changes of the docs, and read the costs in their journal entries.
 The table has each documented promise that a fix has weakened or changed. Purely stronger ones are omitted, and the [README](../../README.md#known-issues) lists the bugs that still break one.
 
 | Fourth release | Now | Reason |
 |---|---|---|
 | An overtaken write succeeds before the next overwrite, as a noncurrent version if the bucket has versioning | Once a bucket has had versioning, it gets `SlowDown` | [That version became current](../gateway/overtaken-version-became-current.md) when a client deleted all that it knew |
 | A delayed write is refused only if its key has a later one, or its partition has reclaimed a later tombstone | Also if it predates its gateway's knowledge of the bucket by 600 ms, or if the time is uncertain | It undid later writes in [a recreated bucket](../gateway/delayed-write-in-recreated-bucket.md), after [a time step](../gateway/time-step-hid-later-write.md) and with [an old clock sample](../gateway/clock-sample-of-any-age.md) |
-| An upload by ffmpeg takes effect although its connection is closed | It is discarded if its successor is ready, also at another gateway, or if ffmpeg or another client has replaced or deleted its key since. ffmpeg does not notice | [An earlier playlist replaced the final one](../s3/ffmpeg-playlist-order.md), and [an upload undid a DELETE](../s3/ffmpeg-pipelined-upload-undid-delete.md) |
+| An upload by ffmpeg takes effect although its connection is closed | It is discarded if its successor has been committed or may have been, also at another gateway, or if ffmpeg or another client has replaced or deleted its key since. ffmpeg does not notice | [An earlier playlist replaced the final one](../s3/ffmpeg-playlist-order.md), and [an upload undid a DELETE](../s3/ffmpeg-pipelined-upload-undid-delete.md) |
 | A closed connection cancels every DELETE | Not that of ffmpeg | [It never awaits the response](../gateway/ffmpeg-deletes-had-no-effect.md) |
 | CompleteMultipartUpload reports an error by its status | After 1.5 s, the SDK for C++ gets a 200 without the version's headers, and an error closes the connection | [That SDK gives up after 3 s of silence](../gateway/completion-silent-during-repair.md) |
 | DeleteObjects attempts every key | After 20 s and one 503, the remaining keys get `SlowDown`. A gateway runs 4 large ones of a tenant at a time | [They stopped the other tenants](../gateway/bulk-deletes-stopped-other-tenants.md) |
@@ -66,14 +67,25 @@ The table has each documented promise that a fix has weakened or changed. Purely
 | `trash restore` returns each version to its position | What a bucket had trashed before it became a replica needs `--undelete` | [Its position is unknown](../objects/order-of-restored-versions.md) |
 | After `finish`, lifecycle rules apply to the old dates | A late clock of the source delays them by its offset | [It shortened ages](../objects/age-under-late-source-clock.md) |
 | `LastModified` rises with the order of a key's versions | A long copy can be current above versions with later dates | [It failed on a busy key](../s3/long-copy-keeps-id-on-busy-key.md) |
-| Deletes work on a full device | That of an absent key gets `SlowDown` near the end of the reserve | [Such tombstones kept the device full](../storage/foreign-tombstones-exhausted-the-reserve.md) |
+| Deletes work on a full device | That of an absent key gets `SlowDown` while the index lacks space for its compactions. Pages of the trash can take a quarter of the reserve | [Such tombstones kept the device full](../storage/foreign-tombstones-exhausted-the-reserve.md) and [refilled it](../storage/tombstones-refill-freed-device.md), and [expiries paused](../storage/trash-pages-on-full-disks.md) |
 | A restore of the trash is not replicated, and no backfill returns a removed version | A backfill fetches an expired version that the primary has restored | [The replica served an older one](../objects/restored-version-never-replicated.md) |
 | A removed delete marker goes at the replica too | It stays until the version below it has arrived | [The replica served an overwritten version](../objects/removed-marker-exposed-overwritten-version.md) |
 | A failed controller can be removed at once | After 3 s without an answer | [One missed probe counted as a failure](../controller/one-missed-probe-counted-as-a-failure.md) |
 | A noncurrent version expires `NoncurrentDays` after its successor | Up to that much later if a version has arrived above one that its source has removed | [An undelete can arrive with the overwrite](../objects/undelete-that-arrived-with-overwrite.md) |
 | A failback adopts or declines every change of the old site | It fails for a version that an expired write has replaced | [That version became current](../objects/failback-after-expired-overwrite.md) |
-| A repeated import or backfill reads only the metadata of a stored version | Also its copies, and it fails if their bytes are lost | A run succeeded although the only intact copy was at the source |
-| A stopping gateway answers the requests that it has read | It ends ffmpeg's persistent connection without a response, so ffmpeg can add a version | ffmpeg lost a segment, and [reads no response](../../docs/http.md#ffmpeg) |
+| A repeated import or backfill reads only the metadata of a stored version | Also its copies, and it fails if their bytes are lost | [A run succeeded](../objects/compare-ignored-lost-bytes.md) although the only intact copy was at the source |
+| A stopping gateway answers the requests that it has read | It ends ffmpeg's persistent connection without a response, so ffmpeg can add a version | [ffmpeg lost a segment](../s3/ffmpeg-at-a-stopping-gateway.md), and reads no response |
+| A stop ends after `shutdown_delay` and `shutdown_timeout` | With a backlog of ffmpeg it takes up to 10 more minutes. Another client's write meanwhile wins over that backlog | [A stop discarded those uploads](../s3/stop-discarded-ffmpeg-backlog.md) |
+| A write has no effect after 25 s of silence of its connection | One that ffmpeg has pipelined expires only by the gateway's pauses | [It expired behind ffmpeg's own uploads](../s3/stop-discarded-ffmpeg-backlog.md) |
+| The 25 s are checked directly before the commit | Also before each earlier step, so an upload of up to 8 MiB that has waited that long for its `100 Continue` gets `SlowDown` | [The timeouts of the steps added up](../gateway/timeouts-of-steps-added-up.md) |
+| With 12 nodes, a cold bucket can be created, and a cold class is stored as 8+4 | In a cluster that has grown to 12, the first use needs the controllers. Without them, or after 20 s, that write is stored as `STANDARD`, and CreateBucket gets 503 | [An unused cold ring made 12 nodes the minimum](../controller/unused-cold-ring.md) |
+| A failed condition gets 412 | An append-only key's write with `If-Match` gets 403, whatever the object's state | [It can never succeed, and clients repeat a 412](../access/append-only-overwrite-with-if-match.md) |
+| A valid ID token assumes its role | Above 256 calls of a tenant that wait for one provider at a gateway, it gets 503 | [A silent provider refused other tenants](../access/silent-provider-refused-other-tenants.md) |
+| Versions, deletes and tags arrive at the replica whatever its policy says of objects | They wait while it denies the link's key `s3:ReplicateObject`, `s3:ReplicateDelete` or `s3:ReplicateTags`, also by `s3:*` | [Such a Deny had no effect](../access/site-changes-ignored-policy.md) |
+| A replica's legal holds follow the primary's | One that the primary has lost in a rebuild stays, and is `different` | [A backfill released it](../objects/backfill-released-lost-holds.md) |
+| The lifecycle rules of a replica are suspended | `trash restore` there leaves what they would expire, so a wrong rule must be deleted at both sites | [The replica served what its primary kept expired](../objects/replica-restored-due-versions.md) |
+| An incomplete repair is retried when a device returns, and changed keys are inspected every `checkpoint-interval` | After a slow attempt, the retry can take 32 s. A paused node delays the steps in progress for about 5 s, and a down device is sampled after 15 s | [Retries took all the time of slow nodes](../repair/retries-starved-slow-nodes.md) |
+| A link that is silent for `node-down-after` is reported | Each stall of the probing node can delay that by as much, and a node that always stalls reports none | [A slow node reported working links as broken](../controller/stalled-prober-reported-broken-links.md) |
 
 The docs of the fourth release also promised more than its code did. These promises are weaker, and the behavior is unchanged or better.
 
@@ -87,3 +99,5 @@ The docs of the fourth release also promised more than its code did. These promi
 | `removals log` shows each removal, and only one package removes data | Except for mirrored deletes | They repeat a client's DELETE or a logged expiry of the other site, under [the same permit](../objects/mirrored-delete-permit.md), and `trash list` shows them |
 | An unreadable block costs an index recovery only the copies in it | A small copy of an earlier release also needs the block with its header | [That release wrote no labels](../storage/index-recovery-dropped-whole-frame.md) |
 | Until the activation a process can go back | Not a controller to the third release, after a leader of the fourth has refused a rate limit | [That entry forks the catalog](../controller/refused-commands-in-the-log.md) |
+| A bucket has 1,000 lifecycle rules | All of its configuration documents must fit into 2 MiB | The fourth release had the same `MaxConfigurationSize` |
+| A rolling restart behind a balancer causes no client error | Except for ffmpeg with `-http_persistent 1` on a direct connection or a port in TCP mode, which can exit with an error | [It repeats no DELETE](../s3/stop-discarded-ffmpeg-backlog.md), and [only a proxy in HTTP mode can move its requests](../s3/ffmpeg-live-stream-aborted-by-restart.md) |
