@@ -8,6 +8,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A write with If-Match revealed an absent key](access/absence-in-conditional-writes.md)
 - [Root keys, key scopes and policies that cannot apply](access/access-key-scopes.md)
 - [BlockPublicAcls, ownership and quotas were checked only when a write began](access/acl-and-quota-at-commit.md)
+- [An append-only key's overwrite with a true If-Match got 412](access/append-only-overwrite-with-if-match.md)
 - [An append-only key replaced the parts of other uploads](access/append-only-parts.md)
 - [Catalog lease](access/catalog-lease.md)
 - [Denied requests used the owner's rate and were billed](access/charge-after-the-grant.md)
@@ -154,10 +155,11 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A slow state directory made its node go down and up without end](controller/slow-state-directory-flapped.md)
 - [A controller installed one snapshot in a loop](controller/snapshot-install-loop.md)
 - [Old down marks failed every PUT without a controller majority](controller/stale-down-marks.md)
+- [A node without processor time reported broken links](controller/stalled-prober-reported-broken-links.md)
 - [A timed-out purge order undid its later cancellation](controller/tickets-of-administrative-changes.md)
 - [Two old controller logs elect a leader](controller/two-old-controller-logs.md)
 - [A working node stayed marked unreachable](controller/unreachable-mark-after-start.md)
-- [A twelfth node made 12 the minimum](controller/unused-cold-ring.md)
+- [Open: a twelfth node makes 12 the minimum](controller/unused-cold-ring.md)
 - [One rack held most witnesses](controller/witnesses-across-racks.md)
 
 ## events
@@ -224,7 +226,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Replicated log buckets grew without clients](gateway/replicated-log-cycles.md)
 - [The memory that a request touches](gateway/request-memory.md)
 - [A tenant exceeded three quarters of a gateway's memory](gateway/share-exceeded-by-one-reservation.md)
-- [Open: a slow download with a large receive buffer is cut off](gateway/slow-download-in-large-steps.md)
+- [No fix: a slow download with a large receive buffer is cut off](gateway/slow-download-in-large-steps.md)
 - [Open: one tenant's slow downloads limit another's transfers](gateway/slow-downloads-limit-another-tenant.md)
 - [Slow downloads made a gateway refuse another tenant's listings](gateway/slow-downloads-refused-listings.md)
 - [An upload above the minimum rate timed out](gateway/slow-upload-timed-out.md)
@@ -501,7 +503,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [No setting halves the cost of a small request](performance/limits-of-the-request-cost.md)
 - [24 devices on each node](performance/many-devices.md)
 - [The cost of the moves off a dead node](performance/move-cost.md)
-- [Open: slow answers in an overload, and refusals below the peak](performance/overload-latency-and-early-refusals.md)
+- [Partly open: slow answers in an overload, and refusals below the peak](performance/overload-latency-and-early-refusals.md)
 - [Few processors, and batching at the receiver](performance/processor-governor.md)
 - [The register's share of a small request](performance/register-request-path.md)
 - [The cost of a repaired copy](performance/repair-cost.md)
@@ -598,6 +600,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The fragments of a refused cold-class PUT stayed for 3 days](removals/failed-cold-class-write.md)
 - [A removal took effect after its purge was cancelled](removals/late-removal-after-cancel.md)
 - [A paused node's restore revived keys that clients deleted later](removals/late-restore.md)
+- [Removals lost their lease while they waited for slow devices](removals/lease-expired-during-slow-evidence.md)
 - [A removed device moves its log to other devices](removals/log-of-a-retired-node.md)
 - [`removals log --key` omitted cold-class entries](removals/log-omits-anchors.md)
 - [A gateway that missed purge cancel answered NoSuchBucket](removals/missed-purge-cancel.md)
@@ -667,7 +670,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Repair retried every lost object every 32 s](repair/lost-objects-retried-every-32-s.md)
 - [One key with many versions exceeded a daemon's memory](repair/many-versions-exceeded-daemon-memory.md)
 - [A move skipped blobs whose removed holders were restarting](repair/move-skipped-restarting-holders.md)
-- [Open: a move to three emptied disks stays unavailable](repair/move-to-emptied-disks.md)
+- [A move to three emptied disks stayed unavailable](repair/move-to-emptied-disks.md)
 - [`status` had no finding for an omitted recovery key](repair/omitted-recovery-key-was-not-reported.md)
 - [A restarted daemon forgot its overdue comparisons](repair/overdue-comparisons.md)
 - [The return of a rack](repair/rack-outage.md)
@@ -712,14 +715,13 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [aws s3 sync --exact-timestamps downloaded everything in every run](s3/listed-milliseconds.md)
 - [The log of a part copy's source had the wrong object size](s3/logged-size-of-a-part-copy.md)
 - [A long copy onto a busy key failed, or lacked its version ID](s3/long-copy-keeps-id-on-busy-key.md)
-- [Open: a long copy has no version ID header](s3/long-copy-lacks-version-header.md)
+- [A long copy had no version ID header](s3/long-copy-lacks-version-header.md)
 - [A long copy reserves its version ID when its headers leave](s3/long-copy-reserves-version-id.md)
 - [`mc mv` took a failed long copy for a success](s3/mc-took-copy-error-for-success.md)
 - [Behind the example nginx, ffmpeg lost a segment after every 1,000 requests](s3/nginx-ended-connection-of-ffmpeg.md)
-- [An unused cold ring stayed](s3/open-details-of-uploads-and-logs.md)
 - [Serving ordinary clients](s3/ordinary-clients.md)
 - [GetObjectAttributes and partNumber numbered parts differently](s3/part-number-gaps.md)
-- [Partly open: the checksum of an empty body in a URL was not verified](s3/presigned-empty-checksum.md)
+- [The checksum of an empty body in a URL was not verified](s3/presigned-empty-checksum.md)
 - [pyarrow timed out on a large copy, and every attempt was committed](s3/pyarrow-large-copy-timeout.md)
 - [A refused PUT made the gateway discard ffmpeg's upload](s3/refused-write-superseded-ffmpeg-upload.md)
 - [A repeated Complete ignored the part numbers](s3/repeated-complete-ignored-numbers.md)
@@ -813,6 +815,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 - [A second reader found the changed tests of abandoned writes and of three limits as strict](testing/abandoned-write-tests-review.md)
 - [The faults that the fourth release admitted](testing/admitted-faults-of-the-fourth-release.md)
+- [Tests that assumed an order which nothing guarantees](testing/amplified-races.md)
 - [Archives of linked sites](testing/archives-of-linked-sites.md)
 - [An obsolete range must outlive moves, re-proposals and later settlements](testing/barrier-and-backlog-review.md)
 - [`bench` exited with 0 when its bucket was missing](testing/bench-missing-bucket.md)

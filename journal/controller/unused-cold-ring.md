@@ -1,20 +1,17 @@
-# A twelfth node made 12 the minimum
+# Open: a twelfth node makes 12 the minimum
 
 **Found by** a model tester.
 
-**Symptom.** A cluster without cold data grew to 12 nodes. `node remove` and `node revoke` were then refused, also for a stolen host, until a replacement had joined.
+**Symptom.** A cluster without cold data grows to 12 nodes. `node remove` and `node revoke` are then refused, also for a stolen host, until a replacement has joined.
 
-**Cause.** The scheduler created the cold ring as soon as it could, and no transition drops a ring.
+**Cause.** The scheduler creates the cold ring as soon as it can, and no transition drops a ring.
 
-**Fix.** From cluster version 5, a grown cluster gets the ring on request. A gateway asks before it creates a cold bucket or stores a cold class, an import does so too,
-and a node asks when a scan meets a transition rule. Each waits for the ring. The request is volatile at the leader, and repeated.
-A restored catalog still gets the ring at once, because the disks may hold its objects.
+**Failed attempt.** 2b8d3cbd created the ring of a grown cluster at its first use. It was reverted, because another model tester showed two worse bugs on real processes.
+
+- A backup of any size could then lack the ring. Its forced restore built another one, in which 5 of 16 partitions looked empty. 8 of 32 objects answered 404, and their fragments were removed.
+- A gateway without controllers could not learn the ring from the nodes, and answered 503.
 
 **Rejected.** Dropping an unused ring: a cold-class write involves no controller, so the proof needs a fence and a search of all devices, and a mistake loses objects.
 Every running process would also have to expect a ring that disappears.
 
-**Cost.** The first use waits for one ring epoch. While no controller leads, or after 20 s, a cold-class write is stored as `STANDARD`, as in a smaller cluster, and CreateBucket gets 503.
-A cluster that is initialized with 12 nodes, or already has the ring, keeps that minimum.
-
-**Tests.** `TestUnusedColdRingPermitsARevocation`, `TestLeaderCreatesColdRingOnRequest`, `TestColdClassRequestsDeferredRing` and `TestTransitionRuleRequestsDeferredRing`.
-`TestAddedNodeMatchesPreview` no longer expects the ring, and `TestColdRingOfRestoredCatalogIsNotDeferred` has taken that check.
+**Test.** `TestUnusedColdRingPermitsARevocation`, expected to fail.

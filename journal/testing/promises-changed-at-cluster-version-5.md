@@ -78,7 +78,6 @@ The table has each documented promise that a fix has weakened or changed. Purely
 | A stop ends after `shutdown_delay` and `shutdown_timeout` | With a backlog of ffmpeg it takes up to 10 more minutes. Another client's write meanwhile wins over that backlog | [A stop discarded those uploads](../s3/stop-discarded-ffmpeg-backlog.md) |
 | A write has no effect after 25 s of silence of its connection | One that ffmpeg has pipelined expires only by the gateway's pauses | [It expired behind ffmpeg's own uploads](../s3/stop-discarded-ffmpeg-backlog.md) |
 | The 25 s are checked directly before the commit | Also before each earlier step, so an upload of up to 8 MiB that has waited that long for its `100 Continue` gets `SlowDown` | [The timeouts of the steps added up](../gateway/timeouts-of-steps-added-up.md) |
-| With 12 nodes, a cold bucket can be created, and a cold class is stored as 8+4 | In a cluster that has grown to 12, the first use needs the controllers. Without them, or after 20 s, that write is stored as `STANDARD`, and CreateBucket gets 503 | [An unused cold ring made 12 nodes the minimum](../controller/unused-cold-ring.md) |
 | A failed condition gets 412 | An append-only key's write with `If-Match` gets 403, whatever the object's state | [It can never succeed, and clients repeat a 412](../access/append-only-overwrite-with-if-match.md) |
 | A valid ID token assumes its role | Above 256 calls of a tenant that wait for one provider at a gateway, it gets 503 | [A silent provider refused other tenants](../access/silent-provider-refused-other-tenants.md) |
 | Versions, deletes and tags arrive at the replica whatever its policy says of objects | They wait while it denies the link's key `s3:ReplicateObject`, `s3:ReplicateDelete` or `s3:ReplicateTags`, also by `s3:*` | [Such a Deny had no effect](../access/site-changes-ignored-policy.md) |

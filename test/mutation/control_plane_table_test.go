@@ -1,10 +1,6 @@
 package mutation_test
 
 var controlPlaneGroups = []mutationGroup{
-	{[]string{"internal/service/controller/state"}, []mutation{
-		{"cold-ring-is-deferred", "service/controller/scheduler", "buildMissingRings", "m.IsColdRingDeferred() && ", "false && "},
-		{"restored-cold-ring-is-not-deferred", "cluster/catalog", "IsColdRingDeferred", " && m.GetRestoreEpoch() == 0", ""},
-	}},
 	{[]string{"internal/service/controller"}, []mutation{
 		{"force-needs-offered-catalogs", "service/controller", "encodeState", ", r.checkUploadedLocked())", ")"},
 		{"empty-controllers-are-halted", "service/controller", "describeCluster",

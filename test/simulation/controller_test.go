@@ -187,8 +187,6 @@ func (l *leader) runRebalancer() {
 	for planner := new(scheduler.Scheduler); ; l.process.Sleep(sched.Jitter(l.process, 200*time.Millisecond)) {
 		m := l.state.Map()
 		input := scheduler.Input{
-			IsColdRingRequested: true,
-
 			Map: m, PartitionCount: l.state.PartitionCount(), Holds: l.state.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(m),
 			DiscardedPartitions: l.monitor.ListDiscardedPartitions(), ConfirmedMoves: l.monitor.ListConfirmedMoves(m),
 			UnreportedDevices: l.monitor.ListUnreportedDevices(m), EmptiedMoves: l.monitor.ListEmptiedMoves(),

@@ -153,7 +153,7 @@ func TestNewRingOmitsNodeRemovedAfterItsPlan(t *testing.T) {
 		s.changeMembership(controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(len(s.hosts) + 1)}})
 	}
 	planned := testutil.MustSucceed(new(scheduler.Scheduler).SelectChanges(scheduler.Input{
-		Map: s.getMap(), PartitionCount: s.options.partitionCount, IsColdRingRequested: true,
+		Map: s.getMap(), PartitionCount: s.options.partitionCount,
 	}))
 	s.changeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{s.hosts[0].makeSelector()}})
 	if _, err := s.cluster.controllers.applyCommand(state.Command{Epoch: planned}); rpc.GetCode(err) != rpc.CodeConflict {

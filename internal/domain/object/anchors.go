@@ -23,20 +23,10 @@ func SupportsColdClasses(m *catalog.Map) bool {
 
 // ResolveStorageClass returns the class that a new version or upload gets if its request states name.
 func (s *Service) ResolveStorageClass(name string) lifecycle.StorageClass {
-	class := lifecycle.ParseStorageClass(name)
-	// A write does not depend on the controllers, so it is stored as in any cluster without a cold ring.
-	if !class.IsCold() || s.RequestColdRing() != nil || !SupportsColdClasses(s.maps.Current()) {
+	if name == "" || !SupportsColdClasses(s.maps.Current()) {
 		return lifecycle.Standard
 	}
-	return class
-}
-
-// RequestColdRing precedes a use of the cold ring. It waits for its creation if catalog.Map.MayRequestColdRing holds.
-func (s *Service) RequestColdRing() error {
-	if requester, found := s.maps.(catalog.ColdRingRequester); found && s.maps.Current().MayRequestColdRing() {
-		return requester.RequestColdRing()
-	}
-	return nil
+	return lifecycle.ParseStorageClass(name)
 }
 
 // GetContentPolicy returns the policy that stores the bytes of a version of class in bucket.

@@ -86,21 +86,15 @@ func (s *Service) CheckTransitionGate(rules *lifecycle.Configuration) error {
 	return nil
 }
 
-// PlanTransitions returns the transitions that are due for record, the chosen record of key. It changes no record.
+// PlanTransitions returns the transitions that are due for record, the chosen record of key. It changes nothing.
 func (s *Service) PlanTransitions(key catalog.Key, record *register.Record) (due []*Transition, err error) {
 	clock := s.readClock()
-	if !record.IsLive() || key.Kind() != catalog.KindObject || !SupportsColdClasses(clock.Map) && !clock.Map.IsColdRingDeferred() {
+	if !record.IsLive() || key.Kind() != catalog.KindObject || !SupportsColdClasses(clock.Map) {
 		return nil, nil
 	}
 	h, err := s.openKey(key)
 	if err != nil || h.bucket.State != catalog.BucketActive || !h.configuration.Lifecycle.HasTransitions() {
 		return nil, err
-	}
-	if clock.Map.IsColdRingDeferred() {
-		if err := s.RequestColdRing(); err != nil || !SupportsColdClasses(s.maps.Current()) {
-			return nil, err
-		}
-		return s.PlanTransitions(key, record)
 	}
 	var value machine.Value
 	if err := value.DecodeRecord(record); err != nil {

@@ -33,7 +33,6 @@ func (c *controller) newMux() *rpc.Mux {
 	})
 	handleOnLeader(c, mux, controlapi.FetchSnapshotMethod, (*leader).fetchSnapshot)
 	handleOnLeader(c, mux, controlapi.ChangeBucketMethod, (*leader).changeBucket)
-	handleOnLeader(c, mux, controlapi.RequestColdRingMethod, (*leader).requestColdRing)
 	handleOnLeader(c, mux, controlapi.ChangeTenantKeyMethod, (*leader).changeTenantKey)
 
 	handleOnLeader(c, mux, controlapi.GetStatusMethod, (*leader).getStatus)

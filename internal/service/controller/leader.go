@@ -37,8 +37,6 @@ type leader struct {
 	confirmations *controlapi.Coalescer
 	// reads shares confirmRead among concurrent callers.
 	reads *controlapi.Coalescer
-	// isColdRingRequested is the scheduler.Input.IsColdRingRequested of this term.
-	isColdRingRequested atomic.Bool
 	// ticket is the only controlapi.AdminChange.Ticket that is valid.
 	ticket       atomic.Uint64
 	progress     atomic.Pointer[rebalanceProgress]

@@ -40,14 +40,13 @@ func (l *leader) runRebalancer() {
 	var idleDiscarded, idleConfirmed, idleEmptied map[ring.DeviceID][]ring.PartitionID
 	var idleUnreported []ring.DeviceID
 	var nextEpochAt time.Time
-	var wasColdRingRequested bool
 	for delay := time.Duration(0); sched.SleepContext(l.lifetime, delay); {
 		l.skipPromisedEpoch()
 		input, startedAt := l.getSchedulerInput(), time.Now()
 		delay = rebalancePollInterval
 		isUnchanged := input.Map.Revision == idleRevision && maps.EqualFunc(input.DiscardedPartitions, idleDiscarded, slices.Equal) &&
 			maps.EqualFunc(input.ConfirmedMoves, idleConfirmed, slices.Equal) && slices.Equal(input.UnreportedDevices, idleUnreported) &&
-			maps.EqualFunc(input.EmptiedMoves, idleEmptied, slices.Equal) && input.IsColdRingRequested == wasColdRingRequested
+			maps.EqualFunc(input.EmptiedMoves, idleEmptied, slices.Equal)
 		if isUnchanged && len(input.FinishedMoves) == 0 || startedAt.Before(nextEpochAt) && !planner.AreAllFinished(input) {
 			continue
 		}
@@ -67,7 +66,7 @@ func (l *leader) runRebalancer() {
 			// Unrelated revisions may keep the scheduler busy for at most half of the time.
 			idleRevision, delay = input.Map.Revision, max(delay, min(time.Since(startedAt), minEpochInterval))
 			idleDiscarded, idleConfirmed, idleUnreported = input.DiscardedPartitions, input.ConfirmedMoves, input.UnreportedDevices
-			idleEmptied, wasColdRingRequested = input.EmptiedMoves, input.IsColdRingRequested
+			idleEmptied = input.EmptiedMoves
 		}
 	}
 }
@@ -78,14 +77,9 @@ func (l *leader) getSchedulerInput() scheduler.Input {
 			Map: s.Map(), PartitionCount: s.PartitionCount(), Holds: s.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(s.Map()),
 			LateNodes: l.monitor.ListLateNodes(s.Map(), time.Now()), DiscardedPartitions: l.monitor.ListDiscardedPartitions(),
 			ConfirmedMoves: l.monitor.ListConfirmedMoves(s.Map()), UnreportedDevices: l.monitor.ListUnreportedDevices(s.Map()),
-			EmptiedMoves: l.monitor.ListEmptiedMoves(), IsColdRingRequested: l.isColdRingRequested.Load(),
+			EmptiedMoves: l.monitor.ListEmptiedMoves(),
 		}
 	})
-}
-
-func (l *leader) requestColdRing(rpc.Peer, *rpc.Empty) (*rpc.Empty, error) {
-	l.isColdRingRequested.Store(true)
-	return &rpc.Empty{}, l.checkTrusted()
 }
 
 // advanceRings commits the next epoch, if there is one.

@@ -59,7 +59,7 @@ func (h bucketHandler) parseStoragePolicy(root *s3xml.Element) (ring.Policy, err
 	case location != "cold":
 		return ring.Hot, newError("InvalidLocationConstraint", "LocationConstraint is %.64q, expected hot, cold or %s.",
 			location, h.requester.catalog.Region)
-	case !h.requester.catalog.HasRing(ring.Cold) && !h.requester.catalog.MayRequestColdRing():
+	case !h.requester.catalog.HasRing(ring.Cold):
 		return ring.Hot, newError("InvalidLocationConstraint", "The cluster has too few nodes for a cold bucket.")
 	}
 	return ring.Cold, nil
@@ -92,11 +92,6 @@ func (h bucketHandler) createBucket() error {
 	documents, documentsErr := h.parseInitialDocuments(root)
 	if err := cmp.Or(validateBucketName(h.request.bucketName), rootErr, policyErr, documentsErr); err != nil {
 		return err
-	}
-	if policy == ring.Cold {
-		if err := h.objects.RequestColdRing(); err != nil {
-			return newError(object.CodeServiceUnavailable, "The cold ring cannot be created: %v", err)
-		}
 	}
 	creation := &controlapi.BucketCreation{Tenant: h.requester.tenant(), Name: h.request.bucketName, Policy: policy, Configurations: documents}
 	creation.Configurations = maps.Clone(documents)

@@ -215,9 +215,6 @@ const (
 	// GateColdClassCounts makes the controllers store how many versions of each bucket have a cold storage class.
 	GateColdClassCounts = Gate(ClusterVersion5)
 
-	// GateDeferredColdRing makes a cluster that grows to 12 nodes create its cold ring only when a process requests it.
-	GateDeferredColdRing = Gate(ClusterVersion5)
-
 	// GateAgeOffset stores by how much the clock of an imported version's source was behind.
 	GateAgeOffset = Gate(ClusterVersion5)
 

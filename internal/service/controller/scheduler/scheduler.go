@@ -29,8 +29,6 @@ type Input struct {
 	EmptiedMoves map[ring.DeviceID][]ring.PartitionID
 	// UnreportedDevices holds, in order, the devices whose DiscardedPartitions of the latest restore are unknown or truncated.
 	UnreportedDevices []ring.DeviceID
-	// IsColdRingRequested overrides catalog.Map.IsColdRingDeferred.
-	IsColdRingRequested bool
 }
 
 // Scheduler caches the plan of one membership. The zero value is ready for use.
@@ -66,9 +64,9 @@ func planMoves(policyRing *ring.Ring, members []ring.Member) ([]ring.Move, error
 }
 
 // buildMissingRings returns the rings that m lacks and has enough nodes for.
-func buildMissingRings(m *catalog.Map, partitionCount int, isColdRingRequested bool) (rings []*ring.Ring, err error) {
+func buildMissingRings(m *catalog.Map, partitionCount int) (rings []*ring.Ring, err error) {
 	for policy := range ring.Policy(ring.PolicyCount) {
-		if m.HasRing(policy) || m.IsColdRingDeferred() && !isColdRingRequested {
+		if m.HasRing(policy) {
 			continue
 		}
 		switch newRing, err := ring.Build(policy, partitionCount, listMembers(m, policy), m.Epoch+1); {
@@ -138,7 +136,7 @@ func (s *Scheduler) AreAllFinished(input Input) bool {
 // SelectChanges returns the next epoch, or nil if nothing can change. It requires UpdatePlan with
 // the same input. The caller may fail to commit the result.
 func (s *Scheduler) SelectChanges(input Input) (*state.EpochChange, error) {
-	newRings, err := buildMissingRings(input.Map, input.PartitionCount, input.IsColdRingRequested)
+	newRings, err := buildMissingRings(input.Map, input.PartitionCount)
 	if err != nil {
 		return nil, err
 	}

@@ -29,8 +29,8 @@ func TestAddedNodeMatchesPreview(t *testing.T) {
 	d := statetest.NewDriver(t, 11, 64)
 	addNode(d, 12)
 	preview, err := scheduler.Preview(d.Map(), 64)
-	if err != nil || len(preview.Policies) != 1 {
-		t.Fatalf("Preview = %+v, %v, expected no cold ring before its first use", preview, err)
+	if err != nil || len(preview.Policies) != 2 || !preview.Policies[1].IsNew {
+		t.Fatalf("Preview = %+v, %v, expected a new cold ring", preview, err)
 	}
 	d.AdvanceRings(false)
 	// Nothing moves to a node before its first start.
