@@ -114,7 +114,7 @@ and the journal of cluster version 5, by reading. Rows that described one fault 
 |---|---|---|
 | A slow node collects seals, accepts and scans until its memory is exhausted | Fixed | [Entry](../protocol/slow-node-collected-expired-requests.md). It was not repeated on 240 machines. |
 | It still admits a whole burst | Open | [Fixed for the methods of a voter](../protocol/burst-of-abandoned-handlers.md), but not for those that wait for other nodes: `TestBurstOfAbandonedHandlersIsBounded` |
-| The cluster does not return to `ok` while it is slow | Open | [It recurred on 48 nodes](../measurements/48-nodes-with-slow-ones.md). It has no test, because the simulation models no processor time. |
+| The cluster does not return to `ok` while it is slow | Open | [It recurred on 48 nodes](../measurements/48-nodes-with-slow-ones.md). `TestMoveOfSlowFirstPrimaryFinishes` shows one remaining cause. |
 | A slow node keeps coordinating | Fixed | [Entry](../protocol/slow-device-kept-coordinating.md). It still receives its copies. |
 | A key whose first write failed twice answers 503 for good | Fixed | [Entry](../protocol/lineage-of-a-reproposal.md) |
 | So does a saved object after the loss of two nodes | Fixed | The same entry |

@@ -16,7 +16,7 @@ read the code and the journal, and reproduced none of them.
 | A filesystem without holes keeps its space | Fixed | [Entry](../storage/empty-containers-kept-disk-full.md) |
 | Sparse containers are never merged | Limit | Their holes take no space. No aged filesystem was measured. |
 | Degraded objects before any load on 240 nodes, and a first survey of over 6 minutes | Lead | [Slow holders](../repair/slow-holder-counted-as-missing-copy.md) would explain the count. The run was not repeated. |
-| Repair and moves never end on a device with a permanent backlog | Open | [With 2% of a core they almost stop](../measurements/48-nodes-with-slow-ones.md), although [the backlog](../protocol/slow-node-collected-expired-requests.md) is now bounded. |
+| Repair and moves never end on a device with a permanent backlog | Open | [With 2% of a core the last ones can take over 10 minutes](../measurements/48-nodes-with-slow-ones.md), although [the backlog](../protocol/slow-node-collected-expired-requests.md) is now bounded. |
 | The errors of the 240-node run and of its rehearsals were attributed only by inference | Lead | They need those machines. |
 | No move ended in 140 s on 14 machines with uncached objects | Lead | It may be the slow node's backlog. |
 | A commit that lacks file descriptors keeps a device's reads paused | Fixed | [Entry](../storage/reads-paused-without-descriptors.md) |

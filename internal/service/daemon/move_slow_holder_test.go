@@ -6,6 +6,7 @@ import (
 
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/repair"
+	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -31,4 +32,25 @@ func TestMoveToSlowNodeFinishes(t *testing.T) {
 	c.commitMove()
 	c.waitForHealth(repair.Complete)
 	c.checkContents()
+}
+
+// Only the node of the first primary that is not suspected verifies a move, and its own calls are late too.
+func TestMoveOfSlowFirstPrimaryFinishes(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, ring.Hot)
+	c.putObjects(3)
+	c.waitForCheckpoint()
+	slow := rpc.NodePeer(c.getNodeID(0))
+	c.Network.Intercept = func(from, to rpc.Peer, _ *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		if (from == slow) != (to == slow) {
+			return 6 * time.Second, false
+		}
+		return 0, false
+	}
+	c.removeDevice(2)
+	c.carryOverSurvey()
+	c.World.RunFor(5 * time.Minute)
+	testutil.ExpectFailure(t, "no other primary takes over the move of a slow node", !c.isMoveReported())
+	c.Network.Intercept = nil
+	c.waitUntil("move", c.isMoveReported)
 }
