@@ -6,8 +6,8 @@
 
 **Cause.** The replica took any status OFF of the primary for a release.
 
-**Fix.** It releases a hold only while the primary's record lists an unconfirmed edit of that lock, which a response header states. Otherwise the version is `different`.
+**Fix.** It releases a hold only while the primary's record lists an unconfirmed release, which a response header states. A second tester showed that any edit of the lock, such as a retention, is too little evidence. Otherwise the version is `different`.
 
 **Cost.** A link from before cluster version 5 has no such evidence, and follows the primary as before. Tags follow it too, because an accepted conflict needs that.
 
-**Test.** `TestReplicaReleasesHoldOnlyForUnconfirmedEdit`. `TestBackfillRepeatsLostReleaseOfHold` shows that a release whose event is lost still arrives.
+**Test.** `TestReplicaReleasesHoldOnlyForUnconfirmedEdit` and `TestOnlyReleaseOfHoldIsUnconfirmed`. `TestBackfillRepeatsLostReleaseOfHold` shows that a release whose event is lost still arrives.

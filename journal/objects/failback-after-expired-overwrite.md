@@ -6,12 +6,12 @@
 
 **Cause.** The expiries of such a key apply at the new primary, but its markers were declined, and nothing compared the tags.
 
-**Fix.** Both are conflicts. The key's deletions stay queued meanwhile, because the mirrored expiry of the write would hide the conflict from the next attempt.
+**Fix.** Both are conflicts. The key's deletions stay queued meanwhile.
 
-A second tester broke the first version twice. It checked the version that was current before the deletions of the message, and now checks the one after them. And the write's own expiry could arrive in an earlier window than that of the replaced version, so it now waits for it.
+A second tester broke the first version twice. It checked the version that was current before the deletions of the message, and now checks the one after them. The other case has [its own entry](deferred-expiry-of-a-deleted-key.md).
 
 **Rejected.** Adopting the marker. The backfill of an adoption reads a listing, which does not show the expired write, and declines markers concurrently.
 
 **Cost.** The failback fails until a client deletes the version or writes the key, or the operator accepts the difference. Its first step does not list these conflicts.
 
-**Test.** `TestFailbackReportsCurrentVersionThatAnExpiredWriteHasReplaced`, `TestFailbackAppliesNoExpiryToRetaggedVersion`, `TestFailbackReportsVersionThatTheDeletesOfAMissedWriteExpose` and `TestExpiryOfMissedWriteWaitsForThatOfReplacedVersion`.
+**Test.** `TestFailbackReportsCurrentVersionThatAnExpiredWriteHasReplaced`, `TestFailbackAppliesNoExpiryToRetaggedVersion` and `TestFailbackReportsVersionThatTheDeletesOfAMissedWriteExpose`.

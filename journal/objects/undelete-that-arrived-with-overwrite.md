@@ -6,7 +6,7 @@
 
 **Cause.** The overwrite arrived above the marker, so the version below never became current at the destination, and kept the marker's date.
 
-**Fix.** A version that arrives directly above one which its source lacks stores its position and the time in the record. No older version expires by an earlier start.
+**Fix.** A version that arrives directly above one which its source lacks stores its position and the time in the record. No older version expires by an earlier start, or counts as due in a restore, which a second tester found missing.
 
 **Rejected.** The first fix stored that bound at each mirrored delete. The tester then showed the import, which deletes nothing. Raising `NoncurrentSince` of the neighbor fails in a page, and its equality with a marker is a proof elsewhere. Applying deletes first [exposes overwritten versions](removed-marker-exposed-overwritten-version.md).
 

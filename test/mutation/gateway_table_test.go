@@ -108,6 +108,7 @@ var gatewayGroups = []mutationGroup{
 		{"arrival-includes-clock-error", "replication/register", "getEarliestSendTime", "-u.Timing.MaxClockError", ""},
 		{"arrival-renews-clock-reading", "replication/register", "attemptWrite", "c.needsClockReading(observed.Ballot.Device)", "false"},
 		{"arrival-outlasts-time-step", "replication/register", "convertArrival", "min(lowestOffset, ", "max(lowestOffset, "},
+		{"restart-refuses-no-unawaited-write", "replication/register", "convertArrival", " && !update.Timing.IsUnawaited", ""},
 		{"arrival-before-start-is-unknown", "replication/register", "findLowest", "since >= o.knownSince", "true"},
 		{"arrival-uses-highest-offset", "replication/register", "recordArrival", ", c.server.referenceOffsets.highestRecent.Load()", ""},
 		{"arrival-uses-monotonic-clock", "replication/register", "convertArrival", "arrival.Ballot == c.ballot", "false"},

@@ -19,6 +19,7 @@ import (
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 // expiringPrefix starts the only names to which lifecycle rules apply.
@@ -163,6 +164,10 @@ func (r observedRecords) Commit(write register.Write, change register.Change) ([
 	}
 	startedAt := r.history.world.Now()
 	result, err := r.Client.Commit(write, change)
+	if rpc.GetCode(err) == rpc.CodeForbidden {
+		// A client gets 503 for it, which would hide the refusal.
+		r.history.reportViolation("the write of key=%v is forbidden: %w", write.Key, err)
+	}
 	if err == nil && !observed.appliedAt.IsZero() {
 		r.history.disks.checkWriteRule(change, startedAt, observed.chosenAt)
 	}

@@ -264,7 +264,12 @@ func TestRestoreUndoesMirroredDeletesOnlyAfterTripAndFailover(t *testing.T) {
 	s.site.requireReplicaTrash(1, true)
 	s.restoreTrash(1)
 	s.waitForVersions(1, ids[1])
+	// A planned switch is no answer to the trip.
 	s.changeMode(1, modePrimary)
+	s.restoreTrash(1)
+	s.waitForVersions(1, ids[1])
+	s.changeMode(1, modeReplica)
+	s.changeMode(1, controlapi.LinkMode{IsPrimary: true, IsPaused: true, IsFailover: true})
 	s.restoreTrash(1)
 	s.waitForVersions(1, ids...)
 }
@@ -337,6 +342,12 @@ func TestNoncurrentAgeIgnoresDeclinedMarker(t *testing.T) {
 	dueAt, second := s.world.Now().Add(dayCount*siteLifecycleDay), s.addVersion(1)
 	s.failBack()
 	s.switchRoles()
+	// A restore counts the same age.
+	s.expireAt(0, 0, 1, second)
+	s.waitForBothSites(second)
+	s.setRule(0, 0, 20)
+	s.restoreTrash(0)
+	s.restoreTrash(1)
 	s.setRule(0, 0, dayCount)
 	s.world.RunFor(dueAt.Sub(s.world.Now()))
 	s.waitForBothSites(first, second)

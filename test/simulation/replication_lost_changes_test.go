@@ -96,3 +96,22 @@ func TestBackfillRepeatsLostReleaseOfHold(t *testing.T) {
 		t.Fatalf("counts=%+v, expected one update and no difference", counts)
 	}
 }
+
+func TestOnlyReleaseOfHoldIsUnconfirmed(t *testing.T) {
+	s := newHistoryScenario(t)
+	id := s.addVersion(0)
+	s.waitForSite(1)
+	s.sites.isCut = true
+	for _, isReleased := range []bool{false, true} {
+		s.site.setLegalHold(id, !isReleased)
+		retention := object.Retention{Mode: object.Governance, RetainUntil: s.world.Now().Add(time.Hour).UnixMilli()}
+		s.runRequest(func() error { return s.objects.PutRetention(s.makeTarget(0, siteKey), id, retention, true) })
+		s.runRequest(func() error {
+			output, err := s.objects.Head(object.GetInput{Target: s.makeTarget(0, siteKey), VersionID: id})
+			if output.HasConfirmedLock == isReleased {
+				t.Errorf("has_confirmed_lock=%t with is_released=%t", output.HasConfirmedLock, isReleased)
+			}
+			return err
+		})
+	}
+}

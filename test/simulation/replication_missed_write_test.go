@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/domain/object"
 	"ringstore/internal/testing/testutil"
 )
 
@@ -59,4 +60,35 @@ func TestFailbackReportsVersionThatTheDeletesOfAMissedWriteExpose(t *testing.T) 
 	s.expireAt(0, 1, 1, exposed, "expiry")
 	s.requireDeferredAdoption("delete or overwrite the key here")
 	s.waitForVersions(1, exposed, deleted)
+}
+
+func TestFailbackAppliesExpiryThatTheReplicaHasDeferred(t *testing.T) {
+	s := newHistoryScenario(t)
+	id := s.addVersion(0)
+	s.waitForSite(1)
+	retention := object.Retention{Mode: object.Governance, RetainUntil: s.world.Now().Add(time.Hour).UnixMilli()}
+	s.runRequest(func() error { return s.objects.PutRetention(s.makeTarget(1, siteKey), id, retention, false) })
+	s.sites.isCut = true
+	s.addWrite(s.putMarker, 0, siteKey)
+	s.expireAt(0, 1, 1)
+	s.sites.isCut = false
+	s.world.RunFor(time.Minute)
+	s.failOver()
+	s.runRequest(func() error { return s.objects.PutRetention(s.makeTarget(1, siteKey), id, object.Retention{}, true) })
+	s.failBack()
+	s.waitForBothSites()
+}
+
+func TestRestoreKeepsOwnMarkerAboveVersionThatAMissedWriteHasReplaced(t *testing.T) {
+	s := newHistoryScenario(t)
+	overwritten := s.addVersion(0)
+	s.site.setLegalHold(overwritten, true)
+	s.waitForSite(1)
+	s.failOver()
+	s.expireAt(1, 1, 0, overwritten, "expiry")
+	s.addVersion(0)
+	s.expireAt(0, 1, 1, overwritten, "expiry")
+	s.failBack()
+	s.restoreTrash(1)
+	s.waitForBothSites(overwritten, "expiry")
 }

@@ -152,7 +152,7 @@ func runFailover(in *invocation) error {
 	}
 	return changeSite(in, site, "What has not arrived stays at the other site until a failback. Keep clients away from that site.",
 		"This site is the primary.", func() error {
-			return site.SetMode(in.Context(), controlapi.LinkMode{IsPrimary: true, IsPaused: true})
+			return site.SetMode(in.Context(), controlapi.LinkMode{IsPrimary: true, IsPaused: true, IsFailover: true})
 		})
 }
 

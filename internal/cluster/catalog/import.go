@@ -54,7 +54,7 @@ type Link struct {
 	MarkID Revision `msg:",omitempty"`
 	// BeganAsReplica means that the bucket had no version at CreatedAt. It needs rpc.GateSiteHistories.
 	BeganAsReplica bool `msg:",omitempty"`
-	// TrippedAt is the result of Map.FindTripTime when this site last changed from a following replica to the primary.
+	// TrippedAt is the result of Map.FindTripTime at the failover that has made this site the primary.
 	// It needs rpc.GateSiteHistories.
 	TrippedAt int64 `msg:",omitempty"`
 }

@@ -22,6 +22,8 @@ type LinkMode struct {
 	// PreviousRun must be the current run.
 	PreviousRun                   catalog.Revision
 	IsPrimary, IsPaused, IsDryRun bool
+	// IsFailover distinguishes `replication failover` from a planned switch. It needs rpc.GateSiteHistories to have an effect.
+	IsFailover bool `msg:",omitempty"`
 }
 
 // StartsWithCredential reports whether c, which may be nil, carries a secret.

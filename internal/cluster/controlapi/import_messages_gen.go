@@ -209,23 +209,41 @@ func (z *ImportChange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LinkMode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "PreviousRun"
-	o = append(o, 0x84, 0xab, 0x50, 0x72, 0x65, 0x76, 0x69, 0x6f, 0x75, 0x73, 0x52, 0x75, 0x6e)
-	o, err = z.PreviousRun.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "PreviousRun")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.IsFailover == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "IsPrimary"
-	o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x72, 0x69, 0x6d, 0x61, 0x72, 0x79)
-	o = msgp.AppendBool(o, z.IsPrimary)
-	// string "IsPaused"
-	o = append(o, 0xa8, 0x49, 0x73, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.IsPaused)
-	// string "IsDryRun"
-	o = append(o, 0xa8, 0x49, 0x73, 0x44, 0x72, 0x79, 0x52, 0x75, 0x6e)
-	o = msgp.AppendBool(o, z.IsDryRun)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "PreviousRun"
+		o = append(o, 0xab, 0x50, 0x72, 0x65, 0x76, 0x69, 0x6f, 0x75, 0x73, 0x52, 0x75, 0x6e)
+		o, err = z.PreviousRun.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PreviousRun")
+			return
+		}
+		// string "IsPrimary"
+		o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x72, 0x69, 0x6d, 0x61, 0x72, 0x79)
+		o = msgp.AppendBool(o, z.IsPrimary)
+		// string "IsPaused"
+		o = append(o, 0xa8, 0x49, 0x73, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.IsPaused)
+		// string "IsDryRun"
+		o = append(o, 0xa8, 0x49, 0x73, 0x44, 0x72, 0x79, 0x52, 0x75, 0x6e)
+		o = msgp.AppendBool(o, z.IsDryRun)
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "IsFailover"
+			o = append(o, 0xaa, 0x49, 0x73, 0x46, 0x61, 0x69, 0x6c, 0x6f, 0x76, 0x65, 0x72)
+			o = msgp.AppendBool(o, z.IsFailover)
+		}
+	}
 	return
 }
 
@@ -271,6 +289,12 @@ func (z *LinkMode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsDryRun")
 				return
 			}
+		case "IsFailover":
+			z.IsFailover, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsFailover")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -285,6 +309,6 @@ func (z *LinkMode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LinkMode) Msgsize() (s int) {
-	s = 1 + 12 + z.PreviousRun.Msgsize() + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize
+	s = 1 + 12 + z.PreviousRun.Msgsize() + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 11 + msgp.BoolSize
 	return
 }

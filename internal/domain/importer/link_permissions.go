@@ -18,19 +18,26 @@ const (
 // ActionCheck returns an error unless the signer of a message may perform action on the key name.
 type ActionCheck func(name, action string) error
 
-// checkVersions covers all of c but c.Deleted. The message does not show which of its versions are new.
-func (c *KeyChanges) checkVersions(check ActionCheck) (err error) {
+// dropDeniedVersions removes from c the delete markers and the edits that check refuses, so that they delay no version. It covers all of c
+// but c.Deleted. The message does not show which of its versions are new. isPermitted is false if nothing of c may apply.
+func (c *KeyChanges) dropDeniedVersions(check ActionCheck) (isPermitted bool, refusal error) {
 	isMarker := func(version object.SourceVersion) bool { return version.IsDeleteMarker }
 	if slices.ContainsFunc(c.Versions, func(version object.SourceVersion) bool { return !isMarker(version) }) {
-		err = check(c.Name, replicateObjectAction)
+		if err := check(c.Name, replicateObjectAction); err != nil {
+			return false, err
+		}
 	}
 	if slices.ContainsFunc(c.Versions, isMarker) {
-		err = cmp.Or(err, check(c.Name, replicateDeleteAction))
+		if refusal = check(c.Name, replicateDeleteAction); refusal != nil {
+			c.Versions = slices.DeleteFunc(c.Versions, isMarker)
+		}
 	}
 	if len(c.Edited)+len(c.PendingEdits) > 0 {
-		err = cmp.Or(err, check(c.Name, replicateTagsAction))
+		if err := check(c.Name, replicateTagsAction); err != nil {
+			refusal, c.Edited, c.PendingEdits = cmp.Or(refusal, err), nil, nil
+		}
 	}
-	return err
+	return refusal == nil || len(c.Versions) > 0, refusal
 }
 
 // ApplyPermittedChanges passes message to apply without the changes that check refuses. The reply names those as failed,
@@ -46,7 +53,7 @@ func ApplyPermittedChanges(message []byte, check ActionCheck, apply func(message
 	var originalIndexes []int
 	var refusal error
 	for index, key := range changes.Keys {
-		versionErr := key.checkVersions(check)
+		isPermitted, versionErr := key.dropDeniedVersions(check)
 		err := versionErr
 		if err == nil && len(key.Deleted) > 0 {
 			err = check(key.Name, replicateDeleteAction)
@@ -60,7 +67,8 @@ func ApplyPermittedChanges(message []byte, check ActionCheck, apply func(message
 		}
 		if versionErr != nil {
 			refused.IncompleteKeys = append(refused.IncompleteKeys, index)
-		} else {
+		}
+		if isPermitted {
 			permitted, originalIndexes = append(permitted, key), append(originalIndexes, index)
 		}
 	}

@@ -18,6 +18,7 @@ func TestDeniedChangesAreDeferredWithoutDelayingOthers(t *testing.T) {
 		{Name: replicateDeleteAction, Versions: []object.SourceVersion{{IsDeleteMarker: true}}},
 		{Name: replicateTagsAction, Versions: versions, Edited: []object.VersionID{"new"}},
 		{Name: "permitted", Versions: versions, Deleted: deleted},
+		{Name: replicateDeleteAction, Versions: []object.SourceVersion{{IsDeleteMarker: true}, versions[0]}},
 	}}
 	check := func(name, action string) error {
 		if name == action {
@@ -28,17 +29,18 @@ func TestDeniedChangesAreDeferredWithoutDelayingOthers(t *testing.T) {
 	var applied Changes
 	apply := func(message []byte) ([]byte, error) {
 		testutil.MustSucceed(applied.UnmarshalMsg(message))
-		return (&batchReply{IsDone: true, IncompleteKeys: []int{1}}).MarshalMsg(nil)
+		return (&batchReply{IsDone: true, IncompleteKeys: []int{2}}).MarshalMsg(nil)
 	}
 	var reply batchReply
 	testutil.MustSucceed(reply.UnmarshalMsg(testutil.MustSucceed(ApplyPermittedChanges(testutil.MustSucceed(changes.MarshalMsg(nil)), check, apply))))
-	if keys := applied.Keys; len(keys) != 2 || len(keys[0].Versions) != 1 || len(keys[0].Deleted) != 0 || len(keys[1].Deleted) != 1 {
-		t.Errorf("applied=%+v, expected the versions of the second key, and all of the last", keys)
+	if keys := applied.Keys; len(keys) != 4 || len(keys[0].Versions) != 1 || len(keys[0].Deleted) != 0 || len(keys[1].Versions) != 1 ||
+		len(keys[1].Edited) != 0 || len(keys[2].Deleted) != 1 || !slices.Equal(keys[3].Versions, versions) {
+		t.Errorf("applied=%+v, expected all of the permitted key, and of three others only the versions", keys)
 	}
 	expectedDeletions := []change{{replicateObjectAction, "old"}, {replicateDeleteAction, "old"}}
-	if !slices.Equal(reply.IncompleteKeys, []int{4, 0, 2, 3}) || !slices.Equal(reply.FailedDeletions, expectedDeletions) ||
-		len(reply.Report.listCauses()) != 4 {
-		t.Errorf("reply=%+v, expected the 4 refusals and the failure of the last key", reply)
+	if !slices.Equal(reply.IncompleteKeys, []int{4, 0, 2, 3, 5}) || !slices.Equal(reply.FailedDeletions, expectedDeletions) ||
+		len(reply.Report.listCauses()) != 5 {
+		t.Errorf("reply=%+v, expected the 5 refusals and the failure of the permitted key", reply)
 	}
 
 	changes.Protocol = BaseProtocol

@@ -116,7 +116,7 @@ type GetOutput struct {
 	ReplicationStatus string
 	// HasConfirmedTags means that the bucket is replicated, and that the other site has confirmed each change of the tags here.
 	HasConfirmedTags bool
-	// HasConfirmedLock means the same for the lock.
+	// HasConfirmedLock means the same for the releases of its legal hold.
 	HasConfirmedLock bool
 	// LockTime is the time against which the retention is checked now. It is zero without one.
 	LockTime time.Time

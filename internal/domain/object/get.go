@@ -184,7 +184,7 @@ func (h *objectRequest) findVersion(id VersionID, withBlob bool) (*machine.Descr
 		value.DropVoidMark(link)
 		h.replicationStatus = value.GetReplicationStatus(link, &versions[index])
 		h.hasConfirmedTags = !value.MayHaveUnconfirmedTags(link, &versions[index])
-		h.hasConfirmedLock = !value.MayHaveUnconfirmedLock(link, &versions[index])
+		h.hasConfirmedLock = !value.MayHaveUnconfirmedRelease(link, &versions[index])
 	}
 	return &versions[index], copies, machine.CheckReadable(&versions[index], s)
 }

@@ -32,7 +32,7 @@ type SourceContents struct {
 	LockTime time.Time
 	// HasConfirmedTags means that the store is the other site of a link, and that this site has received each change of the tags there.
 	HasConfirmedTags bool
-	// HasConfirmedLock means the same for the lock.
+	// HasConfirmedLock means the same for the releases of its legal hold.
 	HasConfirmedLock bool
 	// AgeOffset is the Info.AgeOffset of a version that the store has imported itself.
 	AgeOffset uint32

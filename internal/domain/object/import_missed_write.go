@@ -8,7 +8,7 @@ import (
 
 // hasMissedWrite reports whether expiredWrite, the History.ExpiredWrite of the other site, has never arrived here.
 func (k *KeyImport) hasMissedWrite(expiredWrite uint64) bool {
-	return expiredWrite != 0 && k.imported[expiredWrite] == nil && !k.value.HasRemovedDigest(expiredWrite)
+	return expiredWrite != 0 && k.imported[expiredWrite] == nil && k.value.HasNeverHeld(expiredWrite)
 }
 
 // findCurrentAfter returns the version that a GET would return after deletions, or nil.
@@ -33,24 +33,8 @@ func (k *KeyImport) isListed(stored *machine.Descriptor, history []SourceVersion
 	return slices.ContainsFunc(history, func(version SourceVersion) bool { return k.findDescriptor(version) == stored })
 }
 
-// CheckMissedWriteOrder refuses the expiry of a missed write while the removal of a version that it has replaced is still to come.
-// That expiry would be ignored afterwards.
-func (k *KeyImport) CheckMissedWriteOrder(deletion SiteDeletion, expiredWrite uint64, history []SourceVersion) error {
-	digest := new(SourceVersion{ID: deletion.ID}.MakeDescriptor()).ComputeSourceDigest()
-	if k.request.bucket.Import.IsReplica() || digest != expiredWrite || !k.hasMissedWrite(expiredWrite) {
-		return nil
-	}
-	current := k.findCurrentAfter(nil)
-	if current == nil || k.isListed(current, history) ||
-		current.Attributes.Source == nil && k.isUnreplicated(current.Timestamp, current.ComputeSourceDigest(), history) {
-		return nil
-	}
-	return machine.NewError(CodeImportConflict, "the expired write has replaced version_id=%s, which is current here: delete or overwrite the key here",
-		current.FormatID())
-}
-
 // CheckMissedWrite returns a version of this primary that conflicts with a write which has expired at the other site before it arrived.
-// No element of deletions may apply then, because the expiry of that write would hide the conflict. history is that of the other site.
+// No element of deletions may apply then. history is that of the other site.
 func (k *KeyImport) CheckMissedWrite(expiredWrite uint64, history []SourceVersion, deletions []SiteDeletion) (VersionID, error) {
 	if k.request.bucket.Import.IsReplica() || !k.hasMissedWrite(expiredWrite) {
 		return "", nil

@@ -167,16 +167,17 @@ func TestReplicaReleasesHoldOnlyForUnconfirmedEdit(t *testing.T) {
 	})
 }
 
-func TestExpiryOfMissedWriteWaitsForThatOfReplacedVersion(t *testing.T) {
+func TestWriteStaysMissedAfterItsExpiryUntilAnUndelete(t *testing.T) {
 	runWithImport(t, VersioningEnabled, func(f *fixture) {
 		f.setImport(catalog.Import{Run: importRun, Link: &catalog.Link{IsPrimary: true}})
-		replaced, missed, m := makeSourceVersion("replaced", sourceDate), makeSourceVersion("missed", sourceDate+1), f.node.maps.Current()
+		replaced := makeSourceVersion(machine.FormatVersionID(sourceDate*1000, 1), sourceDate)
+		missed := SourceVersion{ID: machine.FormatVersionID((sourceDate+1)*1000, 1)}
 		f.importHistory("", replaced)
-		expiredWrite, expiry := new(missed.MakeDescriptor()).ComputeSourceDigest(), SiteDeletion{ID: missed.ID, Time: sourceDate + 2, IsExpiry: true}
-		checkCode(t, f.openImport().CheckMissedWriteOrder(expiry, expiredWrite, nil), CodeImportConflict)
-		checkCode(t, f.openImport().CheckMissedWriteOrder(expiry, expiredWrite, []SourceVersion{replaced}), "")
-		permit := f.node.MakePermit(m.Epoch, m.Revision, f.node.runtime.BootNow().Add(time.Minute))
-		checkCode(t, f.openImport().MirrorDeletion(SiteDeletion{ID: replaced.ID, Time: sourceDate + 3, IsExpiry: true}, 0, &permit), "")
-		checkCode(t, f.openImport().CheckMissedWriteOrder(expiry, expiredWrite, nil), "")
+		expiredWrite, expiry := new(missed.MakeDescriptor()).ComputeSourceDigest(), SiteDeletion{ID: replaced.ID, Time: sourceDate + 4, IsExpiry: true}
+		checkCode(t, f.openImport().MirrorDeletion(SiteDeletion{ID: missed.ID, Time: sourceDate + 3, IsExpiry: true}, 0, nil), "")
+		checkEqual(t, "is_ignored", f.openImport().IgnoresDeletion(expiry, expiredWrite), false)
+		marker := SiteDeletion{ID: machine.FormatVersionID((sourceDate+2)*1000, 1), Time: sourceDate + 5}
+		checkCode(t, f.openImport().MirrorDeletion(marker, 0, nil), "")
+		checkEqual(t, "is_ignored after the undelete", f.openImport().IgnoresDeletion(expiry, expiredWrite), true)
 	})
 }

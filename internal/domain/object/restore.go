@@ -82,7 +82,10 @@ func (h *objectRequest) attemptRestore(undeletes bool, condition RestoreConditio
 		return RestoreOutput{}, err
 	}
 	planner := machine.RestorePlanner{
-		Value: &value, Undeletes: undeletes, UnverifiedThrough: value.GetUnverifiedThrough(read.Record), FindDueRule: h.findDueRule,
+		Value: &value, Undeletes: undeletes, UnverifiedThrough: value.GetUnverifiedThrough(read.Record),
+		FindDueRule: func(version *machine.Descriptor, newerCount int, isOnlyVersion bool) (string, bool) {
+			return h.findDueRule(&value, version, newerCount, isOnlyVersion)
+		},
 		Link: h.configuration.Link, UndoesMirroredDeletes: h.maps.Current().HasFailedOverDuringTrip(h.bucket),
 	}
 	var trashErr error
@@ -108,8 +111,8 @@ func (h *objectRequest) attemptRestore(undeletes bool, condition RestoreConditio
 	}, nil
 }
 
-func (h *objectRequest) findDueRule(version *machine.Descriptor, newerCount int, isOnlyVersion bool) (ruleID string, isDue bool) {
-	subject := version.MakeLifecycleVersion(h.key.Name(), newerCount, isOnlyVersion)
+func (h *objectRequest) findDueRule(value *machine.Value, version *machine.Descriptor, newerCount int, isOnlyVersion bool) (ruleID string, isDue bool) {
+	subject := value.NoncurrentBound.ApplyTo(version.MakeLifecycleVersion(h.key.Name(), newerCount, isOnlyVersion), version)
 	rules := h.configuration.Lifecycle
 	if h.configuration.Link != nil {
 		// The suspended rules of a replica stand for those of its primary, which keeps the same versions in its trash.

@@ -110,7 +110,8 @@ func (c *coordinator) convertArrival(arrival *Arrival, update *queuedUpdate, sin
 		return arrival.CoordinatorTime
 	}
 	lowestOffset, isKnown := c.server.referenceOffsets.findLowest(since - arrival.OffsetAge*1000)
-	if !isKnown || c.server.mayHaveMissedStep(arrival) {
+	// Nobody repeats an unawaited write, so only evidence of a step may refuse it, and not the start of this process.
+	if !isKnown && !update.Timing.IsUnawaited || c.server.mayHaveMissedStep(arrival) {
 		return update.receivedAt.Time
 	}
 	return min(arrival.ReferenceTime-min(lowestOffset, update.getReferenceOffset()), update.receivedAt.Time)

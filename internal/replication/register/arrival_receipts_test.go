@@ -63,6 +63,25 @@ func TestUnawaitedWriteUndoesNoAwaitedReplacement(t *testing.T) {
 	}
 }
 
+func TestRestartRefusesOnlyOvertakenUnawaitedWrite(t *testing.T) {
+	for _, isOvertaken := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_overtaken=", isOvertaken), func(t *testing.T) {
+			c := newScriptedCluster(t, swapMachine{})
+			upload, expected := c.receiveUpload(), rpc.CodeOverloaded
+			c.World.RunFor(time.Second)
+			c.requireCommitCode(c.receiveRequest(), 2, 0)
+			c.World.RunFor(time.Second)
+			if !isOvertaken {
+				upload, expected = c.receiveUpload(), 0
+			}
+			c.World.RunFor(2 * time.Second)
+			c.restartProcesses(1, 2, 3)
+			c.World.RunFor(10 * time.Second)
+			c.requireCode(c.commitRequest(c.gateway, upload, 1, true), expected)
+		})
+	}
+}
+
 func TestUnawaitedWriteDirectlyAfterResponseIsStored(t *testing.T) {
 	for _, isPipelined := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_pipelined=", isPipelined), func(t *testing.T) {

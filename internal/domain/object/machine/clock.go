@@ -144,12 +144,7 @@ func (c Clock) GetTrashCutoff(bucket catalog.BucketID) int64 {
 // CheckExpiry applies rules to version, which has newerCount newer versions in value. DueAt is
 // no earlier than the end of whatever else has kept the version, so that the breakers do not take that wait for a backlog.
 func (c Clock) CheckExpiry(rules *lifecycle.Configuration, name string, value *Value, version *Descriptor, newerCount int) dueCheck {
-	subject := version.MakeLifecycleVersion(name, newerCount, value.hasOneVersion())
-	check := c.CheckVersionAge(rules, subject)
-	if bound := value.NoncurrentBound; check.IsDue && bound != nil && newerCount > 0 && version.Timestamp < bound.Below {
-		subject.NoncurrentSince = slices.MaxFunc([]time.Time{subject.NoncurrentSince, ConvertTimestamp(bound.Since)}, time.Time.Compare)
-		check = c.CheckVersionAge(rules, subject)
-	}
+	check := c.CheckVersionAge(rules, value.NoncurrentBound.ApplyTo(version.MakeLifecycleVersion(name, newerCount, value.hasOneVersion()), version))
 	if !check.IsDue {
 		return check
 	}
@@ -167,6 +162,14 @@ func (c Clock) CheckExpiry(rules *lifecycle.Configuration, name string, value *V
 	}
 	check.DueAt = time.UnixMilli(dueAt)
 	return check
+}
+
+// ApplyTo returns subject, which describes version, with a noncurrent age that starts no earlier than b permits. It accepts a nil b.
+func (b *NoncurrentBound) ApplyTo(subject lifecycle.ObjectVersion, version *Descriptor) lifecycle.ObjectVersion {
+	if b != nil && !subject.NoncurrentSince.IsZero() && version.Timestamp < b.Below {
+		subject.NoncurrentSince = slices.MaxFunc([]time.Time{subject.NoncurrentSince, ConvertTimestamp(b.Since)}, time.Time.Compare)
+	}
+	return subject
 }
 
 // findLatestTrashTime returns the highest TrashedAt, or 0 without a trash.

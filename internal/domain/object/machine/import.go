@@ -86,6 +86,8 @@ type PendingEdit struct {
 	Digest, Number uint64
 	// IsLockOnly means that the tags are unchanged.
 	IsLockOnly bool
+	// ReleasesHold means that this edit, or one that it stands for, has set a legal hold to OFF.
+	ReleasesHold bool
 }
 
 // Acknowledgment means that the other site of the catalog.Link that was created at LinkedAt has the versions up to Timestamp,
@@ -107,6 +109,8 @@ type removedSource struct {
 	Cause removalCause
 	// IsNull means that the version had the null ID, and IsMirrored that the other site has removed it. Earlier releases set neither.
 	IsNull, IsMirrored bool
+	// WasAbsent means that the other site's expiry is all that this one has seen of the version.
+	WasAbsent bool
 }
 
 // removalCause states why a version that no rule of this site has expired is gone. The values are part of the disk format.

@@ -207,11 +207,11 @@ func (z *ImportMark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.EditCount)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.PendingEdits)))
 	for za0002 := range z.PendingEdits {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.PendingEdits[za0002].Digest)
-		o = msgp.AppendUint64(o, z.PendingEdits[za0002].Number)
-		o = msgp.AppendBool(o, z.PendingEdits[za0002].IsLockOnly)
+		o, err = z.PendingEdits[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PendingEdits", za0002)
+			return
+		}
 	}
 	o = msgp.AppendInt64(o, z.OwnRemovedThrough)
 	return
@@ -365,44 +365,10 @@ func (z *ImportMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.PendingEdits = make([]PendingEdit, zb0004)
 		}
 		for za0002 := range z.PendingEdits {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.PendingEdits[za0002].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PendingEdits", za0002)
 				return
-			}
-			for zb0005 > 0 {
-				z.PendingEdits[za0002].Digest, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "PendingEdits", za0002, "Digest")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.PendingEdits[za0002].Number, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "PendingEdits", za0002, "Number")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.PendingEdits[za0002].IsLockOnly, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "PendingEdits", za0002, "IsLockOnly")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -434,7 +400,11 @@ func (z *ImportMark) Msgsize() (s int) {
 	for za0001 := range z.Removed {
 		s += z.Removed[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + z.MarkID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PendingEdits) * (26 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize)) + msgp.Int64Size
+	s += msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + z.MarkID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.PendingEdits {
+		s += z.PendingEdits[za0002].Msgsize()
+	}
+	s += msgp.Int64Size
 	return
 }
 
@@ -574,13 +544,14 @@ func (z *MirroredDeletion) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z PendingEdit) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *PendingEdit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Digest)
 	o = msgp.AppendUint64(o, z.Number)
 	o = msgp.AppendBool(o, z.IsLockOnly)
+	o = msgp.AppendBool(o, z.ReleasesHold)
 	return
 }
 
@@ -617,6 +588,14 @@ func (z *PendingEdit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReleasesHold, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReleasesHold")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -630,8 +609,8 @@ func (z *PendingEdit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z PendingEdit) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+func (z *PendingEdit) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -791,8 +770,8 @@ func (z removalCause) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *removedSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Digest)
 	o = msgp.AppendInt64(o, z.ModifiedAt)
 	o = msgp.AppendInt64(o, z.DeletedAt)
@@ -801,6 +780,7 @@ func (z *removedSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Cause))
 	o = msgp.AppendBool(o, z.IsNull)
 	o = msgp.AppendBool(o, z.IsMirrored)
+	o = msgp.AppendBool(o, z.WasAbsent)
 	return
 }
 
@@ -885,6 +865,14 @@ func (z *removedSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WasAbsent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WasAbsent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -899,6 +887,6 @@ func (z *removedSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *removedSource) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }

@@ -67,13 +67,24 @@ func (v *Value) HasMirroredExpiry(digest uint64) bool {
 	})
 }
 
+// HasNeverHeld reports whether the mark of v knows the absent version with digest from nothing but its expiry at the other site, and
+// no client or restore has removed a later version since that. The answer does not depend on the order in which expiries arrive.
+func (v *Value) HasNeverHeld(digest uint64) bool {
+	mark := cmp.Or(v.ImportMark, &ImportMark{})
+	expiry := mark.findRemoved(digest)
+	return expiry == nil || !slices.ContainsFunc(mark.Removed, func(removed removedSource) bool {
+		isUndone := removed.Cause == removedByClient || removed.Cause == removedByRestore
+		return removed.Digest == digest && !removed.WasAbsent || isUndone && removed.ModifiedAt > expiry.ModifiedAt && removed.DeletedAt > expiry.DeletedAt
+	})
+}
+
 // hasMissedSuccessor reports whether the other site had a version between hidden and the delete marker with markerTimestamp when it
-// added that marker. Such a version may never have arrived here.
+// added that marker, or has expired a later one. Such a version may never have arrived here.
 func (v *Value) hasMissedSuccessor(hidden *Descriptor, markerTimestamp int64) bool {
 	addedAt := markerTimestamp / 1000
 	return v.ImportMark != nil && slices.ContainsFunc(v.ImportMark.Removed, func(removed removedSource) bool {
 		return removed.IsMirrored && removed.Digest != hidden.ComputeSourceDigest() && hidden.ModifiedAt().UnixMilli() <= removed.ModifiedAt &&
-			removed.ModifiedAt < addedAt && addedAt <= removed.DeletedAt
+			(removed.ModifiedAt < addedAt && addedAt <= removed.DeletedAt || removed.WasAbsent && removed.ModifiedAt > addedAt)
 	})
 }
 

@@ -19,11 +19,13 @@ func (u *update) notePendingEdit(version *Descriptor) {
 	mark := u.openImportMark()
 	mark.EditCount++
 	added := PendingEdit{Digest: version.ComputeSourceDigest(), Number: mark.EditCount, IsLockOnly: !edit.ReplacesTags}
-	mark.PendingEdits = slices.DeleteFunc(mark.PendingEdits, func(pending PendingEdit) bool {
-		return pending.Digest == added.Digest && pending.IsLockOnly == added.IsLockOnly
-	})
+	isReplaced := func(pending PendingEdit) bool { return pending.Digest == added.Digest && pending.IsLockOnly == added.IsLockOnly }
+	added.ReleasesHold = edit.Attributes.Lock.LegalHold == LegalHoldOff ||
+		slices.ContainsFunc(mark.PendingEdits, func(pending PendingEdit) bool { return pending.ReleasesHold && isReplaced(pending) })
+	mark.PendingEdits = slices.DeleteFunc(mark.PendingEdits, isReplaced)
 	if len(mark.PendingEdits) == maxPendingEditCount {
 		added.IsLockOnly = added.IsLockOnly && len(selectTagEdits(mark.PendingEdits)) == 0
+		added.ReleasesHold = added.ReleasesHold || slices.ContainsFunc(mark.PendingEdits, func(pending PendingEdit) bool { return pending.ReleasesHold })
 		mark.PendingEdits, added.Digest = nil, 0
 	}
 	mark.PendingEdits = append(mark.PendingEdits, added)
@@ -70,10 +72,10 @@ func (v *Value) MayHaveUnconfirmedTagEdit(link *catalog.Link, version *Descripto
 	return getMarkID(link) == 0 || v.ImportMark != nil && HasPendingEdit(selectTagEdits(v.ImportMark.PendingEdits), version)
 }
 
-// MayHaveUnconfirmedLock reports whether a client here may have given version a lock that the other site lacks. Like
+// MayHaveUnconfirmedRelease reports whether a client here may have released a hold of version that the other site still has. Like
 // MayHaveUnconfirmedTagEdit, it is true under a link from before rpc.GateSiteHistories.
-func (v *Value) MayHaveUnconfirmedLock(link *catalog.Link, version *Descriptor) bool {
+func (v *Value) MayHaveUnconfirmedRelease(link *catalog.Link, version *Descriptor) bool {
 	return getMarkID(link) == 0 || v.ImportMark != nil && slices.ContainsFunc(v.ImportMark.PendingEdits, func(edit PendingEdit) bool {
-		return edit.Digest == 0 || edit.IsLockOnly && edit.Digest == version.ComputeSourceDigest()
+		return edit.ReleasesHold && (edit.Digest == 0 || edit.Digest == version.ComputeSourceDigest())
 	})
 }

@@ -75,7 +75,7 @@ func (t *transaction) setLinkMode(bucket *catalog.Bucket, mode controlapi.LinkMo
 	updated, link := *bucket.Import, *bucket.Import.Link
 	if link.IsPrimary != mode.IsPrimary {
 		link.IsPrimary, link.TrippedAt = mode.IsPrimary, 0
-		if mode.IsPrimary && !updated.IsPaused && t.current.ClusterVersion.Permits(rpc.GateSiteHistories) {
+		if mode.IsFailover && t.current.ClusterVersion.Permits(rpc.GateSiteHistories) {
 			link.TrippedAt = t.current.FindTripTime(bucket)
 		}
 	}

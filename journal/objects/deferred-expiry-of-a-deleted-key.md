@@ -1,0 +1,15 @@
+# A failback revived deleted keys whose expiries had been deferred
+
+**Found by** a model tester.
+
+**Symptom.** Clients deleted 1,500 keys during an outage, and a rule removed their versions and markers. The other site's removals were paused for a while. After the failback both sites served 730 of the keys.
+
+**Cause.** A primary applies the old site's expiries only if their last write has never arrived. The expiry of that absent marker needs no permit, entered the mark first, and made the write count as known. The deferred expiry of the version was then ignored.
+
+**Fix.** The mark's entry states that the version was absent, and the write stays missed until a client or a restore removes a later version. A restore uses the same entry, so it no longer removes this site's marker above a version that such a write has replaced.
+
+**Rejected.** Making the marker's expiry wait at the primary. The tester bypassed that rule twice: before the failover, and below an earlier marker.
+
+**Cost.** Such a restore needs `--undelete`.
+
+**Test.** `TestFailbackAppliesExpiryThatTheReplicaHasDeferred`, `TestWriteStaysMissedAfterItsExpiryUntilAnUndelete` and `TestRestoreKeepsOwnMarkerAboveVersionThatAMissedWriteHasReplaced`.

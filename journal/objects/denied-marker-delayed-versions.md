@@ -1,0 +1,13 @@
+# A denied delete or edit delayed the new versions of its key
+
+**Found by** a model tester.
+
+**Symptom.** With a Deny of `s3:ReplicateDelete` at the replica, no new version of a key with a delete marker arrived, even if that marker was already there.
+
+**Cause.** The gateway dropped the whole key from the message.
+
+**Fix.** It drops only the denied markers and edits. The key stays deferred.
+
+**Cost.** Such a key stays in the backlog and `PENDING` while the Deny lasts, because the message does not show which markers are new.
+
+**Test.** `TestDeniedChangesAreDeferredWithoutDelayingOthers`.
