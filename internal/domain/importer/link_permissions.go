@@ -28,7 +28,8 @@ func (c *KeyChanges) dropDeniedVersions(check ActionCheck) (isPermitted bool, re
 		}
 	}
 	if slices.ContainsFunc(c.Versions, isMarker) {
-		if refusal = check(c.Name, replicateDeleteAction); refusal != nil {
+		refusal = check(c.Name, replicateDeleteAction)
+		if refusal != nil {
 			c.Versions = slices.DeleteFunc(c.Versions, isMarker)
 		}
 	}

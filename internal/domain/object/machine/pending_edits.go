@@ -19,7 +19,9 @@ func (u *update) notePendingEdit(version *Descriptor) {
 	mark := u.openImportMark()
 	mark.EditCount++
 	added := PendingEdit{Digest: version.ComputeSourceDigest(), Number: mark.EditCount, IsLockOnly: !edit.ReplacesTags}
-	isReplaced := func(pending PendingEdit) bool { return pending.Digest == added.Digest && pending.IsLockOnly == added.IsLockOnly }
+	isReplaced := func(pending PendingEdit) bool {
+		return pending.Digest == added.Digest && pending.IsLockOnly == added.IsLockOnly
+	}
 	added.ReleasesHold = edit.Attributes.Lock.LegalHold == LegalHoldOff ||
 		slices.ContainsFunc(mark.PendingEdits, func(pending PendingEdit) bool { return pending.ReleasesHold && isReplaced(pending) })
 	mark.PendingEdits = slices.DeleteFunc(mark.PendingEdits, isReplaced)
