@@ -66,7 +66,9 @@ var writeGroups = []mutationGroup{
 		{"pauses-are-summed", "service/s3/http1", "measurePauses", "gap > 2*s.MaxRequestAge/pauseSampleCount", "gap > s.MaxRequestAge"},
 		{"suspension-expires-unread-request", "service/s3/http1", "recordStart", " - c.measureSuspensions()", ""},
 		{"suspension-adds-to-idle-time", "service/s3/http1", "CheckAbandoned", "+c.measureSuspensions()", ""},
-		{"pipelined-request-expires", "service/s3/http1", "recordStart", ".inputIdleDuration", ".idleDuration"},
+		{"pipelined-request-expires", "service/s3/http1", "measureReceiptTime", ".inputIdleDuration", ".idleDuration"},
+		{"delayed-comparison-is-repeated", "service/s3/http1", "compareClocks", "count == maxComparisonCount", "true"},
+		{"delay-between-requests-is-a-wait", "service/s3/http1", "getWaitStart", "s.clock.idleSince", "time.Time{}"},
 	}},
 	{[]string{"internal/service/s3"}, []mutation{
 		{"long-work-does-not-expire", "service/s3", "checkCanceled", "(r.mayRunLong())", "(false)"},

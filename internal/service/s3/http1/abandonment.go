@@ -76,8 +76,9 @@ func (e *Exchange) RecordExpiry() {
 func (e *Exchange) recordStart() {
 	c := e.connection
 	e.latestPausedDuration = c.server.measurePauses()
-	now, waitDuration := time.Now(), readPeerState(c.socket.credit.raw).inputIdleDuration
-	e.headReceivedAt, e.headTimestamp = now.Add(-waitDuration), c.socket.timestamp
+	e.headReceivedAt, e.headTimestamp = c.socket.readReceiptTime(), c.socket.timestamp
+	now := time.Now()
+	waitDuration := now.Sub(e.headReceivedAt)
 	c.socket.clock.arrivedAt = sched.Earliest(c.socket.clock.arrivedAt, e.headReceivedAt)
 	age := c.progress.computeRequestAge(waitDuration, now, e.latestPausedDuration)
 	if c.withheld.isPipelining {

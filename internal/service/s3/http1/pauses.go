@@ -31,7 +31,7 @@ func (d *pauseDetector) getRuntime() sched.Runtime {
 // measureSuspensions returns the time for which the host has been suspended. The durations of a peerState exclude it.
 func (d *pauseDetector) measureSuspensions() time.Duration {
 	runtime := d.getRuntime()
-	return runtime.BootNow().Sub(runtime.Now())
+	return compareClocks(func() time.Duration { return runtime.BootNow().Sub(runtime.Now()) })
 }
 
 // measurePauses takes a sample itself, because after a pause it may run before samplePauses does.

@@ -1,6 +1,7 @@
 package http1
 
 import (
+	"cmp"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -21,6 +22,8 @@ type inputClock struct {
 	// blockStartedAt is the time of the read after which blockSize bytes were read.
 	blockStartedAt time.Time
 	blockSize      int
+	// idleSince is the end of the previous request until the first input of the next one has been read, or else zero.
+	idleSince time.Time
 	// waitEndedAt is the time of receipt of the input for which the current read has waited.
 	waitEndedAt time.Time
 	// resumedAt is the end of the connection's latest wait of over pipelineTimeout. Input has been continuous since then.
@@ -57,18 +60,26 @@ func (c *inputClock) recordBytes(byteCount int) {
 
 // readReceiptTime returns when the kernel last received data on s, or else accepted it.
 func (s *socket) readReceiptTime() time.Time {
-	now := time.Now()
-	return now.Add(-readPeerState(s.credit.raw).inputIdleDuration)
+	return measureReceiptTime(func() peerState { return readPeerState(s.credit.raw) })
 }
+
+func measureReceiptTime(queryState func() peerState) time.Time {
+	return compareClocks(func() time.Time { return time.Now().Add(-queryState().inputIdleDuration) })
+}
+
+// getWaitStart returns since when the current read waits for the client, or zero. A delay of the server between two requests
+// belongs to that wait: the kernel still shows when the second one arrived.
+func (s *socket) getWaitStart() time.Time { return cmp.Or(s.clock.idleSince, s.input.waitingSince) }
 
 // sampleInput precedes each attempt to read, which can open the receive window and so renew the kernel's time of receipt.
 func (s *socket) sampleInput(descriptor uintptr) {
-	if s.input.waitingSince.IsZero() {
+	startedAt := s.getWaitStart()
+	if startedAt.IsZero() {
 		return
 	}
 	s.clock.waitEndedAt = time.Now()
-	if s.clock.waitEndedAt.Sub(s.input.waitingSince) >= minSampledWait {
-		s.clock.waitEndedAt = s.clock.waitEndedAt.Add(-queryPeerState(descriptor).inputIdleDuration)
+	if s.clock.waitEndedAt.Sub(startedAt) >= minSampledWait {
+		s.clock.waitEndedAt = measureReceiptTime(func() peerState { return queryPeerState(descriptor) })
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"ringstore/internal/testing/testutil"
@@ -91,5 +92,51 @@ func TestRequestAgeIncludesDelayedHandshake(t *testing.T) {
 	testutil.MustSucceed(io.WriteString(client, putHead+"\r\n"))
 	if response := readResponse(t, bufio.NewReader(client)); response != "200 true" {
 		t.Errorf("response=%q, expected an age above %v", response, delayDuration/2)
+	}
+}
+
+// A write that is dated too early would not refuse the delayed writes that it has overtaken.
+func TestDelayBetweenRequestsDoesNotAgeTheNextOne(t *testing.T) {
+	t.Parallel()
+	const delayDuration = time.Second
+	delayed, sent, arrivals := make(chan struct{}), make(chan struct{}), make(chan time.Time, 1)
+	client := startServer(t, &Server{Handle: func(e *Exchange) {
+		if e.Method == "GET" {
+			e.connection.socket.onRead = sync.OnceFunc(func() {
+				close(delayed)
+				<-sent
+			})
+		} else {
+			sinceFirstByte, _ := e.MeasureAge()
+			arrivals <- time.Now().Add(-sinceFirstByte)
+		}
+		sendText(e, 200, "")
+	}})()
+	expectResponse(t, client, nextRequest, "200 ")
+	<-delayed
+	time.Sleep(delayDuration)
+	sentAt := time.Now()
+	testutil.MustSucceed(io.WriteString(client, putHead+"\r\n"))
+	close(sent)
+	if excessAge := sentAt.Sub(<-arrivals); excessAge > delayDuration/2 {
+		t.Errorf("the request is dated excess_age=%v before it was sent", excessAge)
+	}
+}
+
+func TestDelayedQueryDoesNotChangeReceiptTime(t *testing.T) {
+	for _, isDelayedBeforeQuery := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			receivedAt, sleepOnce := time.Now(), sync.OnceFunc(func() { time.Sleep(time.Minute) })
+			actual := measureReceiptTime(func() peerState {
+				if isDelayedBeforeQuery {
+					sleepOnce()
+				}
+				defer sleepOnce()
+				return peerState{inputIdleDuration: time.Since(receivedAt)}
+			})
+			if !actual.Equal(receivedAt) {
+				t.Errorf("is_delayed_before_query=%t: receipt_time=%v, expected %v", isDelayedBeforeQuery, actual, receivedAt)
+			}
+		})
 	}
 }

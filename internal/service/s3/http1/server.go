@@ -235,6 +235,10 @@ func (c *connection) run() {
 			return
 		}
 		c.isReused = true
+		// The latest receipt does not date the next request of a client that pipelines.
+		if !c.exchange.mayWithholdResponse() {
+			c.socket.clock.idleSince = endedAt
+		}
 		c.detectPipelining()
 		c.isBusy.Store(false)
 	}
@@ -244,6 +248,8 @@ func (c *connection) run() {
 func (c *connection) waitForRequest(timeout time.Duration) bool {
 	c.initialSuspendedDuration = time.Duration(c.server.pauses.earlierSuspendedDuration.Load())
 	err := c.peekInput(timeout)
+	// The request may have come from a buffer.
+	c.socket.clock.idleSince = time.Time{}
 	if err != nil && c.server.TLSConfig != nil {
 		c.server.Logger.Debug("http: TLS connection ended", "remote_address", c.remoteAddress, "error", err)
 		if record, isNotTLS := errors.AsType[tls.RecordHeaderError](err); isNotTLS && record.Conn != nil {

@@ -124,9 +124,10 @@ func (s *socket) readFromKernel(destination []byte) (int, error) {
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		byteCount, err = s.readWithoutWaiting(destination)
 	}
-	if !s.input.waitingSince.IsZero() {
-		s.clock.recordWait(s.input.waitingSince)
+	if startedAt := s.getWaitStart(); !startedAt.IsZero() {
+		s.clock.recordWait(startedAt)
 	}
+	s.clock.idleSince = time.Time{}
 	s.clock.recordBytes(byteCount)
 	if byteCount == 0 && err == nil && len(destination) > 0 {
 		err = io.EOF

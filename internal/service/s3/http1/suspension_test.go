@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -96,5 +98,25 @@ func TestWritesResumeAfterSuspension(t *testing.T) {
 	testutil.WaitUntil(t, testTimeout, "a write is accepted", func() bool {
 		testutil.MustSucceed(io.WriteString(client, formatPausedWrite("0")))
 		return readResponse(t, bufio.NewReader(client)) == acceptedResponse
+	})
+}
+
+// delayedRuntime calls delay after each reading of BootNow.
+type delayedRuntime struct {
+	pausedRuntime
+	delay func()
+}
+
+func (r *delayedRuntime) BootNow() time.Time {
+	defer r.delay()
+	return r.pausedRuntime.BootNow()
+}
+
+func TestDelayBetweenClockReadingsIsNoSuspension(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		detector := pauseDetector{runtime: &delayedRuntime{delay: sync.OnceFunc(func() { time.Sleep(time.Minute) })}}
+		if duration := detector.measureSuspensions(); duration != 0 {
+			t.Errorf("suspended_duration=%v, expected 0", duration)
+		}
 	})
 }
