@@ -12,4 +12,4 @@
 
 **Cost.** The older versions of such a key expire up to one `NoncurrentDays` late. Each record is one byte longer.
 
-**Test.** `TestNoncurrentAgeStartsAfterUndeleteThatArrivesWithOverwrite`, also with the version in a page, and `TestNoncurrentAgeIgnoresDeclinedMarker`.
+**Test.** `TestNoncurrentAgeStartsAfterUndeleteThatArrivesWithOverwrite`, also with the version in a page, `TestNoncurrentAgeIgnoresDeclinedMarker` and `TestRestoreCountsNoncurrentAgeFromUndelete`.

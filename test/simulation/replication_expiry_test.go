@@ -331,6 +331,22 @@ func TestNoncurrentAgeStartsAfterUndeleteThatArrivesWithOverwrite(t *testing.T) 
 	}
 }
 
+func TestRestoreCountsNoncurrentAgeFromUndelete(t *testing.T) {
+	s := newHistoryScenario(t)
+	first, marker := s.addVersion(0), s.addWrite(s.putMarker, 0, siteKey)
+	s.waitForSite(1)
+	s.world.RunFor(20 * siteLifecycleDay)
+	s.sites.isCut = true
+	s.deleteWrite(0, siteKey, marker)
+	second := s.addVersion(0)
+	s.sites.isCut = false
+	s.switchRoles()
+	s.expireAt(1, 0, 1, second)
+	s.setRule(1, 0, 15)
+	s.restoreTrash(1)
+	s.waitForVersions(1, first, second)
+}
+
 func TestNoncurrentAgeIgnoresDeclinedMarker(t *testing.T) {
 	const dayCount = 30
 	s := newHistoryScenario(t)
@@ -342,12 +358,6 @@ func TestNoncurrentAgeIgnoresDeclinedMarker(t *testing.T) {
 	dueAt, second := s.world.Now().Add(dayCount*siteLifecycleDay), s.addVersion(1)
 	s.failBack()
 	s.switchRoles()
-	// A restore counts the same age.
-	s.expireAt(0, 0, 1, second)
-	s.waitForBothSites(second)
-	s.setRule(0, 0, 20)
-	s.restoreTrash(0)
-	s.restoreTrash(1)
 	s.setRule(0, 0, dayCount)
 	s.world.RunFor(dueAt.Sub(s.world.Now()))
 	s.waitForBothSites(first, second)
