@@ -69,6 +69,7 @@ var siteHistoryGroups = []mutationGroup{
 		{"expired-null-version-can-return", "domain/object/machine", "mirrorDeletion", "mirror.IsNull && !mirror.IsExpiry", "mirror.IsNull"},
 		{"replica-keeps-hold-that-primary-has-lost", "domain/object", "makeMerge", "source.HasConfirmedLock && ", "false && "},
 		{"missed-write-outlasts-its-expiry", "domain/object/machine", "HasNeverHeld", " && !removed.WasAbsent", ""},
+		{"later-version-ends-no-missed-write", "domain/object/machine", "HasNeverHeld", " && removed.ModifiedAt <= expiry.DeletedAt", ""},
 		{"undelete-ends-missed-write", "domain/object/machine", "HasNeverHeld", "isUndone && ", "isUndone && false && "},
 		{"absent-null-expiry-covers-its-version", "domain/object/machine", "FindMarkDigest", "return removed.Digest", "return digest"},
 	}},

@@ -175,6 +175,8 @@ func TestWriteStaysMissedAfterItsExpiryUntilAnUndelete(t *testing.T) {
 		f.importHistory("", replaced)
 		expiredWrite, expiry := new(missed.MakeDescriptor()).ComputeSourceDigest(), SiteDeletion{ID: replaced.ID, Time: sourceDate + 4, IsExpiry: true}
 		checkCode(t, f.openImport().MirrorDeletion(SiteDeletion{ID: missed.ID, Time: sourceDate + 3, IsExpiry: true}, 0, nil), "")
+		temporary := SiteDeletion{ID: machine.FormatVersionID((sourceDate+6)*1000, 1), Time: sourceDate + 7}
+		checkCode(t, f.openImport().MirrorDeletion(temporary, 0, nil), "")
 		checkEqual(t, "is_ignored", f.openImport().IgnoresDeletion(expiry, expiredWrite), false)
 		marker := SiteDeletion{ID: machine.FormatVersionID((sourceDate+2)*1000, 1), Time: sourceDate + 5}
 		checkCode(t, f.openImport().MirrorDeletion(marker, 0, nil), "")
