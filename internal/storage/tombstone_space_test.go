@@ -110,3 +110,16 @@ func TestSpaceThatTombstonesAndTheirRemovalLeaveToCompactions(t *testing.T) {
 		closeFullDevice(t, device)
 	}
 }
+
+// Tables of level 0 that span all keys are compacted together, so that compaction can need the size of all unmerged entries.
+func TestTombstonesLeaveSpaceToCompactLevel0(t *testing.T) {
+	filesystem, options := buildUnmergedIndex(t)
+	filesystem.capacityBytes = filesystem.countUsedBytes() + 2<<20
+	resumed := make(chan struct{})
+	options.FS = delayedCompactionFS{filesystem, resumed}
+	device := openDevice(t, options)
+	testutil.ExpectFailure(t, "a device takes tombstones that it cannot compact or remove",
+		device.space.hasSpareReserve(1, true) && !device.space.canCompactDeletions(1))
+	close(resumed)
+	closeFullDevice(t, device)
+}
