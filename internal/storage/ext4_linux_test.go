@@ -69,7 +69,11 @@ func (f *loopFilesystem) losePower(stop func()) {
 	testutil.RequireNoError(f.t, errors.Join(unix.IoctlSetPointerInt(int(root.Fd()), shutdownRequest, flagNoLogFlush), root.Close()))
 	stop()
 	testutil.RequireNoError(f.t, waitUntil("the filesystem is unmounted", func() bool { return unix.Unmount(f.directory, 0) == nil }))
-	testutil.RequireNoError(f.t, f.mount())
+	// A mount namespace that was created meanwhile keeps the stopped filesystem, which a mount of the same file would reuse.
+	stoppedPath := f.imagePath + ".stopped"
+	testutil.RequireNoError(f.t, os.Rename(f.imagePath, stoppedPath))
+	testutil.RequireNoError(f.t, runCommand("cp", "--sparse=always", stoppedPath, f.imagePath))
+	testutil.RequireNoError(f.t, errors.Join(os.Remove(stoppedPath), f.mount()))
 }
 
 // readDiskCounters returns the fields of the block device's file stat.
