@@ -30,6 +30,13 @@ The race tests of `internal/` ran in a scratch copy, on a machine with a load av
 | The command tests of `bench` | A probe takes less than 1 s | They set `--probe-timeout`, as the other tests did |
 | `TestOpenLoopMeasuresFromTheScheduledTime` | None: `bench` read the clock separately for its schedule and its report, so a stall between them shortened the reported duration | Both use one start time |
 
+`TestDelayedRequests/late-ffmpeg-upload` showed a [bug of the gateway](../gateway/delays-that-misdated-writes.md). A CI run at a load average of 300 showed two more:
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestStartAndDeletesAfterPowerLossOnFullExt4` | A new mount namespace kept the stopped filesystem, so `mount` reused it and every call got `EIO`. `unshare -m` beside the test reproduces that | `losePower` mounts a copy of the image |
+| The scenario `site-failover` | The first fence of the failback was not yet in force, 5 s after its site had resumed. It did not recur in 6 runs, nor in 6 before the changes for slow nodes | The scenario repeats the command after that one error, as the manual says. It passed with that error injected |
+
 ## Still dependent on the host
 
 | Tests | Condition |
@@ -37,3 +44,4 @@ The race tests of `internal/` ran in a scratch copy, on a machine with a load av
 | Those with a real cluster, such as `TestGateway` | A stall of the whole machine for about 5 s. The product then correctly answers 503 |
 | Restores with three or five controllers, `TestCredentialsAreIssuedWithSlowDisks` | Stops every 2 s, which never let a leader last |
 | `TestWritePipelinedBehindLongDownload` | The process is stopped for two thirds of the time |
+| Writes in the tests of `internal/service/s3` | The gateway is delayed for 900 ms within a change of a bucket, which then correctly gets 503 |
