@@ -77,7 +77,6 @@ The table has each documented promise that a fix has weakened or changed. Purely
 | A stopping gateway answers the requests that it has read | It ends ffmpeg's persistent connection without a response, so ffmpeg can add a version | [ffmpeg lost a segment](../s3/ffmpeg-at-a-stopping-gateway.md), and reads no response |
 | A stop ends after `shutdown_delay` and `shutdown_timeout` | With a backlog of ffmpeg it takes up to 10 more minutes. Another client's write meanwhile wins over that backlog | [A stop discarded those uploads](../s3/stop-discarded-ffmpeg-backlog.md) |
 | A write has no effect after 25 s of silence of its connection | One that ffmpeg has pipelined expires only by the gateway's pauses | [It expired behind ffmpeg's own uploads](../s3/stop-discarded-ffmpeg-backlog.md) |
-| A write undoes none that arrived over 600 ms later | An upload by ffmpeg can, by up to a forward step of reference time during a restart of its coordinator | [Assuming a step at each start discarded ffmpeg's backlog](../s3/restart-discarded-ffmpeg-backlog.md) |
 | `trash restore` removes the delete marker of an expiry | Above a version that an expired write of the other site has replaced, only with `--undelete` | [That write had deleted or overwritten the version](../objects/deferred-expiry-of-a-deleted-key.md) |
 | The 25 s are checked directly before the commit | Also before each earlier step, so an upload of up to 8 MiB that has waited that long for its `100 Continue` gets `SlowDown` | [The timeouts of the steps added up](../gateway/timeouts-of-steps-added-up.md) |
 | A failed condition gets 412 | An append-only key's write with `If-Match` gets 403, whatever the object's state | [It can never succeed, and clients repeat a 412](../access/append-only-overwrite-with-if-match.md) |
