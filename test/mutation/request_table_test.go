@@ -117,6 +117,7 @@ var requestGroups = []mutationGroup{
 		{"move-waits-for-overloaded-flush", "domain/listing", "requestFlush", " || rpc.GetCode(err) == rpc.CodeOverloaded", ""},
 		{"transfer-keeps-updates", "domain/listing", "addTransferredUpdates", "s.feed.unapplied = append(s.feed.unapplied, change)", ""},
 		{"failed-transfer-is-no-flush", "domain/listing", "flushOrTransfer", "if err == nil {", "if true {"},
+		{"transfer-needs-its-gate", "domain/listing", "flushOrTransfer", " || !m.ClusterVersion.Permits(rpc.GateShardTransfer)", ""},
 		{"flush-needs-joint-epoch", "domain/listing", "handleFlush", "m.Epoch < route.Epoch || ", ""},
 		{"joining-primary-completes-no-handover", "domain/listing", "handleHandover", " && s.keepsPrimary(key, request.Ballot)", ""},
 		{"handover-asks-node-of-stopped-device", "domain/listing", "isNodeAbsent", " && !s.isOnlyDeviceDown(m, device)", ""},
