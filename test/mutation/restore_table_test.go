@@ -13,6 +13,13 @@ var restoreGroups = []mutationGroup{
 		{"only-voter-stores-activation", "replication/register", "activate", "if isVoter {", "if true {"},
 		{"hidden-loss-confirms-no-move", "replication/register", "confirmsMove",
 			"!r.device.mayLackRestoredVotes(m, placement, r.state.ActiveIncarnation)", "true"},
+		{"skipped-placement-needs-order", "replication/register", "isEpochDiscarded", "m.IsEpochSkipped(placement.Epoch)", "false"},
+		{"skipped-placement-is-reported", "service/admin", "inspectDoubtfulQuorums", " || m.HasSkippedPlacement()", ""},
+	}},
+	{[]string{"internal/service/controller/scheduler"}, []mutation{
+		{"replacement-ring-has-skipped-epoch", "service/controller/scheduler", "selectNewRings", "m.GetRestoreEpoch()-1", "m.Epoch+1"},
+		{"new-ring-waits-for-reports", "service/controller/scheduler", "selectNewRings", "m.Devices[id].IsInService()", "false"},
+		{"skipped-placement-starts-no-move", "service/controller/scheduler", "canStart", "b.Map.IsEpochSkipped(placement.Epoch) || ", ""},
 	}},
 	{[]string{"test/simulation"}, []mutation{
 		{"restore-hides-no-loss", "replication/register", "mayLackRestoredVotes", "m.GetRestoreEpoch() == 0 && ", ""},

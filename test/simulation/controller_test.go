@@ -190,6 +190,7 @@ func (l *leader) runRebalancer() {
 			Map: m, PartitionCount: l.state.PartitionCount(), Holds: l.state.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(m),
 			DiscardedPartitions: l.monitor.ListDiscardedPartitions(), ConfirmedMoves: l.monitor.ListConfirmedMoves(m),
 			UnreportedDevices: l.monitor.ListUnreportedDevices(m), EmptiedMoves: l.monitor.ListEmptiedMoves(),
+			HasRinglessReplicas: l.monitor.HasRinglessReplicas(),
 		}
 		l.movingCount = testutil.MustSucceed(planner.UpdatePlan(input)).MovingCount
 		if change := testutil.MustSucceed(planner.SelectChanges(input)); change != nil {

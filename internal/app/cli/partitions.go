@@ -99,7 +99,7 @@ missing, have older content, or exist again. A silent voter that returns afterwa
   any_record (%d partitions): any object, because no intact voter holds that checkpoint
 `, lossCounts[register.LossRecentChanges], lossCounts[register.LossAnyRecord])
 	if count := lossCounts[register.LossAfterMove]; count > 0 {
-		fmt.Fprintf(writer, "  after_move (%d partitions): any object, if the partition has completed a move since the restored backup\n", count)
+		fmt.Fprintf(writer, "  after_move (%d partitions): any object, if its ring or a completed move is newer than the backup\n", count)
 	}
 }
 

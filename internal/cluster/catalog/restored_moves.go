@@ -14,6 +14,25 @@ func (m *Map) GetRestoreEpoch() ring.Epoch {
 	return m.SkippedEpochs[len(m.SkippedEpochs)-1].Before
 }
 
+// IsEpochSkipped reports whether a restore has skipped epoch. A placement has such an epoch only if its ring replaces one that the
+// restore has lost, and no rebuild order has followed. Its voters may then never have held the partition.
+func (m *Map) IsEpochSkipped(epoch ring.Epoch) bool {
+	return slices.ContainsFunc(m.SkippedEpochs, func(r EpochRange) bool { return r.After < epoch && epoch < r.Before })
+}
+
+// HasSkippedPlacement reports whether IsEpochSkipped holds for the epoch of any placement.
+func (m *Map) HasSkippedPlacement() bool {
+	if len(m.SkippedEpochs) == 0 {
+		return false
+	}
+	for placement := range m.AllPlacements() {
+		if m.IsEpochSkipped(placement.Epoch) {
+			return true
+		}
+	}
+	return false
+}
+
 // IsRestoredMove reports whether placement is joint and predates a restore. The lost controllers may have committed or
 // aborted it, after which the voters of one list alone may know of the latest records.
 func (m *Map) IsRestoredMove(placement ring.Placement) bool {

@@ -12,14 +12,15 @@ import (
 )
 
 // isEpochDiscarded reports whether promise belongs to a placement that a restore of the controllers has omitted from m,
-// and that no rebuild order has followed.
+// and that no rebuild order has followed. In a ring that replaces a lost one, it holds for every promise, including the zero ballot.
 func isEpochDiscarded(m *catalog.Map, placement ring.Placement, promise version.Ballot) bool {
+	if m.IsEpochSkipped(placement.Epoch) {
+		return true
+	}
 	if order := m.FindLatestRebuildOrder(placement.Partition); order != nil && promise.Epoch < order.Epoch {
 		return false
 	}
-	return placement.Epoch < promise.Epoch && promise.Epoch <= m.Epoch || slices.ContainsFunc(m.SkippedEpochs, func(r catalog.EpochRange) bool {
-		return r.After < promise.Epoch && promise.Epoch < r.Before
-	})
+	return placement.Epoch < promise.Epoch && promise.Epoch <= m.Epoch || m.IsEpochSkipped(promise.Epoch)
 }
 
 // checkEpochNotDiscarded keeps the voters of an outdated list from serving reads or electing a coordinator, also in a later epoch.

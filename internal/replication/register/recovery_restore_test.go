@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/register"
 )
 
 // eraseFormerPrimaries writes firstKey, and empties the disks of its primaries after the partition has left them.
@@ -86,4 +87,25 @@ func TestActiveVotersOfADiscardedPlacementServeNoRead(t *testing.T) {
 	c.Publisher.Publish(catalogtest.OrderRebuild(c.Map(), hotPartition))
 	c.World.RunFor(10 * time.Second)
 	c.requireValue(firstKey, 1)
+}
+
+func TestPlacementOfASkippedEpochServesOnlyAfterARebuildOrder(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	// The voters of a replacement ring have no promise.
+	m := catalogtest.SetPlacement(c.Map(), hotPartition, ring.List{6, 7, 8, 9, 10}, nil)
+	skipped := catalog.EpochRange{After: m.Epoch - 1, Before: m.Epoch + 1}
+	c.publishMapTo(m)
+	c.Publisher.MaxDelay = time.Millisecond
+	c.Publisher.Publish(catalogtest.Apply(m, catalog.Delta{Epoch: skipped.Before, SkippedEpochs: []catalog.EpochRange{skipped}}))
+	c.World.RunFor(10 * time.Second)
+	if lost := c.findLostQuorums(); len(lost) != 1 || lost[0].PossibleLoss != register.LossAfterMove {
+		t.Errorf("lost_partitions=%+v, expected one with possible_loss=%s", lost, register.LossAfterMove)
+	}
+	c.requireUnavailable(firstKey)
+	c.Publisher.Publish(catalogtest.OrderRebuild(c.Map(), hotPartition))
+	c.World.RunFor(10 * time.Second)
+	c.requireNoLostQuorum()
+	c.writeValue(firstKey, 2)
+	c.requireValue(firstKey, 2)
 }

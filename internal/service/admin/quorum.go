@@ -105,11 +105,11 @@ func FindLostQuorums(environment catalog.Environment, status *controlapi.Status)
 
 // inspectDoubtfulQuorums describes the partitions that may answer 503 according to status, although a quorum of their voters is up.
 func inspectDoubtfulQuorums(environment catalog.Environment, status *controlapi.Status) []Partition {
-	if status.Statistics.RecoveringPartitionCount == 0 && status.Statistics.DiscardedEpochCount == 0 &&
-		status.Statistics.PartialReplicaCount == 0 {
+	m := environment.Maps.Current()
+	hasDiscardedEpoch := status.Statistics.DiscardedEpochCount > 0 || m.HasSkippedPlacement()
+	if status.Statistics.RecoveringPartitionCount == 0 && !hasDiscardedEpoch && status.Statistics.PartialReplicaCount == 0 {
 		return nil
 	}
-	m := environment.Maps.Current()
 	isRecovered, hasPartialReplica := status.MakeIntactTest(m), map[ring.NodeID]bool{}
 	for _, node := range status.Nodes {
 		hasPartialReplica[node.ID] = node.Statistics.PartialReplicaCount > 0
@@ -120,7 +120,7 @@ func inspectDoubtfulQuorums(environment catalog.Environment, status *controlapi.
 	for placement := range m.AllPlacements() {
 		// The only primary that took part in a rebuild may have lost its data before the others returned.
 		wasRebuilt := m.FindLatestRebuildOrder(placement.Partition) != nil
-		mayBeLost := wasRebuilt || status.Statistics.DiscardedEpochCount > 0 || !placement.HasQuorum(isCertainlyIntact)
+		mayBeLost := wasRebuilt || hasDiscardedEpoch || !placement.HasQuorum(isCertainlyIntact)
 		if mayBeLost && m.HasQuorum(placement) || mayAwaitVoter(placement) {
 			candidates = append(candidates, placement)
 		}

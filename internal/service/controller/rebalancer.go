@@ -77,7 +77,7 @@ func (l *leader) getSchedulerInput() scheduler.Input {
 			Map: s.Map(), PartitionCount: s.PartitionCount(), Holds: s.Holds(), FinishedMoves: l.monitor.ListFinishedMoves(s.Map()),
 			LateNodes: l.monitor.ListLateNodes(s.Map(), time.Now()), DiscardedPartitions: l.monitor.ListDiscardedPartitions(),
 			ConfirmedMoves: l.monitor.ListConfirmedMoves(s.Map()), UnreportedDevices: l.monitor.ListUnreportedDevices(s.Map()),
-			EmptiedMoves: l.monitor.ListEmptiedMoves(),
+			EmptiedMoves: l.monitor.ListEmptiedMoves(), HasRinglessReplicas: l.monitor.HasRinglessReplicas(),
 		}
 	})
 }

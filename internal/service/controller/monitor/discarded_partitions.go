@@ -22,6 +22,16 @@ func (m *Monitor) ListDiscardedPartitions() map[ring.DeviceID][]ring.PartitionID
 	return partitions
 }
 
+// HasRinglessReplicas reports whether the latest heartbeat of any node counts replicas of a ring that a restore has lost.
+func (m *Monitor) HasRinglessReplicas() bool {
+	for _, observed := range m.nodes {
+		if observed.heartbeat != nil && observed.heartbeat.Statistics.RinglessReplicaCount > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // ListUnreportedDevices returns, in order, the devices for which ListDiscardedPartitions may be incomplete after the latest restore.
 func (m *Monitor) ListUnreportedDevices(current *catalog.Map) (unreported []ring.DeviceID) {
 	if current.GetRestoreEpoch() == 0 {

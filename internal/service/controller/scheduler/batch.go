@@ -117,7 +117,7 @@ func getMargin(placement ring.Placement, isDeviceUp []bool) int {
 func (b *batch) canStart(placement ring.Placement, target ring.List, isDeviceUp []bool) bool {
 	policy := placement.Partition.Policy()
 	if placement.IsJoint() || b.Holds.Contains(placement.Partition) || b.needsRebuildOrder(placement) || b.awaitsReports(placement) ||
-		b.addsEmptiedDevice(placement, target) {
+		b.Map.IsEpochSkipped(placement.Epoch) || b.addsEmptiedDevice(placement, target) {
 		return false
 	}
 	for position, device := range target {

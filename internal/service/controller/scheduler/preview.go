@@ -8,7 +8,7 @@ import (
 
 // Preview describes the moves that the members of m require beyond those that have started.
 func Preview(m *catalog.Map, partitionCount int) (*controlapi.Preview, error) {
-	newRings, err := buildMissingRings(m, partitionCount)
+	newRings, err := buildMissingRings(m, partitionCount, m.Epoch+1)
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,8 @@ type Input struct {
 	EmptiedMoves map[ring.DeviceID][]ring.PartitionID
 	// UnreportedDevices holds, in order, the devices whose DiscardedPartitions of the latest restore are unknown or truncated.
 	UnreportedDevices []ring.DeviceID
+	// HasRinglessReplicas means that a device holds replicas of a ring that a restore has lost.
+	HasRinglessReplicas bool
 }
 
 // Scheduler caches the plan of one membership. The zero value is ready for use.
@@ -63,13 +65,13 @@ func planMoves(policyRing *ring.Ring, members []ring.Member) ([]ring.Move, error
 	return moves, err
 }
 
-// buildMissingRings returns the rings that m lacks and has enough nodes for.
-func buildMissingRings(m *catalog.Map, partitionCount int) (rings []*ring.Ring, err error) {
+// buildMissingRings returns the rings that m lacks and has enough nodes for, with placements of epoch.
+func buildMissingRings(m *catalog.Map, partitionCount int, epoch ring.Epoch) (rings []*ring.Ring, err error) {
 	for policy := range ring.Policy(ring.PolicyCount) {
 		if m.HasRing(policy) {
 			continue
 		}
-		switch newRing, err := ring.Build(policy, partitionCount, listMembers(m, policy), m.Epoch+1); {
+		switch newRing, err := ring.Build(policy, partitionCount, listMembers(m, policy), epoch); {
 		case err == nil:
 			rings = append(rings, newRing)
 		case !errors.Is(err, ring.ErrTooFewNodes):
@@ -77,6 +79,20 @@ func buildMissingRings(m *catalog.Map, partitionCount int) (rings []*ring.Ring, 
 		}
 	}
 	return rings, nil
+}
+
+// selectNewRings returns the rings to create in the next epoch. After a restore, a ring may replace a lost one with unrelated lists.
+// It then gets a skipped epoch, so that no partition serves, moves or loses a blob before its rebuild order.
+func selectNewRings(input Input) ([]*ring.Ring, error) {
+	m := input.Map
+	if input.HasRinglessReplicas && m.GetRestoreEpoch() > 0 {
+		return buildMissingRings(m, input.PartitionCount, m.GetRestoreEpoch()-1)
+	}
+	mayHoldReplicas := func(id ring.DeviceID) bool { return m.Devices[id].IsInService() && m.Devices[id].Incarnation > 0 }
+	if slices.ContainsFunc(input.UnreportedDevices, mayHoldReplicas) {
+		return nil, nil
+	}
+	return buildMissingRings(m, input.PartitionCount, m.Epoch+1)
 }
 
 // MoveCounts holds the numbers of partitions that have yet to move.
@@ -136,7 +152,7 @@ func (s *Scheduler) AreAllFinished(input Input) bool {
 // SelectChanges returns the next epoch, or nil if nothing can change. It requires UpdatePlan with
 // the same input. The caller may fail to commit the result.
 func (s *Scheduler) SelectChanges(input Input) (*state.EpochChange, error) {
-	newRings, err := buildMissingRings(input.Map, input.PartitionCount)
+	newRings, err := selectNewRings(input)
 	if err != nil {
 		return nil, err
 	}
