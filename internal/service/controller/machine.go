@@ -11,6 +11,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/service/controller/format1"
 	"ringstore/internal/service/controller/raftstore"
 	"ringstore/internal/service/controller/state"
@@ -128,8 +129,9 @@ func (m *stateMachine) Apply(entry *raft.Log) any {
 		m.dueSnapshotCount.Store(raftstore.RetainedSnapshotCount)
 	}
 	if response.delta != nil {
-		// A new ring may exceed one message, so followers fetch it as a snapshot, in chunks.
-		if len(response.delta.NewRings) == 0 {
+		// The history omits the first rings, so that a new follower starts from a snapshot. Append omits a later ring only if it
+		// exceeds one message, because nodes can pass only deltas to a process that reaches no controller.
+		if len(response.delta.NewRings) == 0 || response.previous.HasRing(ring.Hot) {
 			m.history.Append(response.delta, response.delta.Encode())
 		}
 		select {
