@@ -35,7 +35,7 @@ The race tests of `internal/` ran in a scratch copy, on a machine with a load av
 | Test | Cause | Fix |
 |---|---|---|
 | `TestStartAndDeletesAfterPowerLossOnFullExt4` | A new mount namespace kept the stopped filesystem, so `mount` reused it and every call got `EIO`. `unshare -m` beside the test reproduces that | `losePower` mounts a copy of the image |
-| The scenario `site-failover` | The first fence of the failback was not yet in force, 5 s after its site had resumed. It did not recur in 6 runs, nor in 6 before the changes for slow nodes | The scenario repeats the command after that one error, as the manual says. It passed with that error injected |
+| The scenario `site-failover` | The first fence of the failback was not yet in force, 5 s after its site had resumed. It did not recur in 6 runs, nor in 6 before the changes for slow nodes | None. Repeating the command after that error was tried and reverted, because it makes a fault test more lenient |
 
 ## Still dependent on the host
 

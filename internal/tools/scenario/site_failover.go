@@ -13,7 +13,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"ringstore/internal/base/sched"
-	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/service/admin"
 	"ringstore/internal/tools/devcluster"
@@ -70,18 +69,6 @@ func (s *siteFailover) runCommand(at *site, result any, arguments ...string) err
 		"PEER_ACCESS_KEY_ID=" + s.b.AccessKey, "PEER_SECRET_ACCESS_KEY=" + s.b.SecretKey,
 	}
 	return s.runBinary(ctx, result, "", variables, append(append([]string{"replication"}, arguments...), "--config", at.AdminConfigPath)...)
-}
-
-// runFailback repeats the command, as an operator would, if a change of role is not yet in force. A site that has just resumed
-// can need longer to settle its writes than the controllers wait. result keeps the reports that a repetition omits.
-func (s *siteFailover) runFailback(at, peer *site, result any) error {
-	const maxAttemptCount = 3
-	for attemptCount := 1; ; attemptCount++ {
-		err := s.runCommand(at, result, "failback", replicatedBucket, "--peer-config", peer.AdminConfigPath, "--yes")
-		if err == nil || attemptCount == maxAttemptCount || !strings.Contains(err.Error(), controlapi.ErrNotInForce.Error()) {
-			return err
-		}
-	}
 }
 
 func (s *siteFailover) linkSites() error {
@@ -216,7 +203,7 @@ func (s *siteFailover) failBack() error {
 	var result struct {
 		Plan struct{ Unreplicated admin.Link }
 	}
-	if err := s.runFailback(s.a, s.b, &result); err != nil {
+	if err := s.runCommand(s.a, &result, "failback", replicatedBucket, "--peer-config", s.b.AdminConfigPath, "--yes"); err != nil {
 		return err
 	}
 	counts := result.Plan.Unreplicated.Report.Counts
@@ -239,7 +226,7 @@ func (s *siteFailover) switchSites() error {
 	var result struct {
 		Plan struct{ Backfill admin.Link }
 	}
-	if err := s.runFailback(s.b, s.a, &result); err != nil {
+	if err := s.runCommand(s.b, &result, "failback", replicatedBucket, "--peer-config", s.a.AdminConfigPath, "--yes"); err != nil {
 		return err
 	}
 	if run := result.Plan.Backfill; run.IsVerification || !run.IsDone {
