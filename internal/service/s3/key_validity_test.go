@@ -1,17 +1,33 @@
 package s3
 
 import (
+	"cmp"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 const suspended = "403 AccountProblem"
 
+// withExpiringKey extends the key's lifetime until its creation precedes its expiry, as the controllers require.
+func (f *fixture) withExpiringKey(label string) (_ *fixture, expiresAt time.Time) {
+	key := controlapi.GenerateAccessKey(f.key.Tenant)
+	for lifetime := time.Millisecond; ; lifetime *= 4 {
+		expiresAt = time.Now().Add(lifetime)
+		key.Label, key.ExpiresAt = label, expiresAt.UnixMilli()
+		_, err := f.cluster.Admin.Administer(controlapi.AdminChange{CreateAccessKey: new(key)})
+		if rpc.GetCode(err) != rpc.CodeInvalid || lifetime > time.Minute {
+			testutil.RequireNoError(f, cmp.Or(err, f.dependencies.Catalog.Sync()))
+			return f.withKey(key), expiresAt
+		}
+	}
+}
+
 func testKeyExpiry(f *fixture) {
-	expiresAt := time.Now().Add(3 * time.Second)
-	expiring := f.withNewKey(catalog.AccessKey{Label: "vendor", ExpiresAt: expiresAt.UnixMilli()})
+	expiring, expiresAt := f.withExpiringKey("vendor")
 	f.withNewKey(catalog.AccessKey{ExpiresAt: expiresAt.Add(time.Hour).UnixMilli()}).send("PUT", "/key", "content").expect("200")
 	stored := f.dependencies.Catalog.Current().FindAccessKey(expiring.key.ID)
 	checkEqual(f, "label", stored.Label, "vendor")

@@ -16,8 +16,7 @@ import (
 
 func testDeniedQueryCallsTakeNoTokens(f *fixture) {
 	session, reader := f.withCredentials(f.assumeRole()), f.withNewKey(catalog.AccessKey{IsReadOnly: true})
-	expiresAt := time.Now().Add(2 * time.Second)
-	expired := f.withNewKey(catalog.AccessKey{ExpiresAt: expiresAt.UnixMilli()})
+	expired, expiresAt := f.withExpiringKey("")
 	f.administer(controlapi.AdminChange{SetQuota: &controlapi.QuotaChange{Tenant: f.key.Tenant, Quota: catalog.Quota{MaxRequestsPerSecond: 1}}})
 	time.Sleep(time.Until(expiresAt))
 	var tasks sync.WaitGroup
