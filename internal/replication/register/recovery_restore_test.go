@@ -8,6 +8,7 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/testing/testutil"
 )
 
 // eraseFormerPrimaries writes firstKey, and empties the disks of its primaries after the partition has left them.
@@ -106,6 +107,7 @@ func TestPlacementOfASkippedEpochServesOnlyAfterARebuildOrder(t *testing.T) {
 	c.Publisher.Publish(catalogtest.OrderRebuild(c.Map(), hotPartition))
 	c.World.RunFor(10 * time.Second)
 	c.requireNoLostQuorum()
+	testutil.ExpectFailure(t, "the rebuild omits the intact records of devices outside the new list", c.readValue(firstKey) == 0)
 	c.writeValue(firstKey, 2)
 	c.requireValue(firstKey, 2)
 }
