@@ -6,9 +6,9 @@
 
 **Cause.** A primary applies the old site's expiries only if their last write has never arrived. The expiry of that absent marker needs no permit, entered the mark first, and made the write count as known. The deferred expiry of the version was then ignored.
 
-**Fix.** The mark's entry states that the version was absent, and the write stays missed until a client or a restore removes a version that hid it at its expiry. A restore uses the same entry, so it no longer removes this site's marker above a version that such a write has replaced.
+**Fix.** The mark's entry states that the version was absent, and the write stays missed for every expiry before a client or a restore removes a version that hid it at its expiry. A restore uses the same entry, so it no longer removes this site's marker above a version that such a write has replaced.
 
-**Rejected.** Making the marker's expiry wait at the primary. The tester bypassed that rule twice: before the failover, and below an earlier marker. Taking the delete of any later version for an undelete also revived keys.
+**Rejected.** Making the marker's expiry wait at the primary. The tester bypassed that rule twice: before the failover, and below an earlier marker. Taking the delete of any later version for an undelete also revived keys, and so did letting it cancel the expiries before it.
 
 **Cost.** Such a restore needs `--undelete`.
 

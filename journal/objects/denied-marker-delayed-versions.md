@@ -6,7 +6,7 @@
 
 **Cause.** The gateway dropped the whole key from the message.
 
-**Fix.** It drops only the denied markers and edits. The key stays deferred.
+**Fix.** At a replica it drops only the denied markers and edits. The key stays deferred. Another tester showed that doing so at an adopting primary returned a deleted, expired version as current.
 
 **Cost.** Such a key stays in the backlog and `PENDING` while the Deny lasts, because the message does not show which markers are new.
 

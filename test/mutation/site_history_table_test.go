@@ -3,7 +3,7 @@ package mutation_test
 var siteHistoryGroups = []mutationGroup{
 	{[]string{"test/simulation"}, []mutation{
 		{"primary-ignores-mirrored-expiry", "domain/object", "IgnoresDeletion", "deletion.IsExpiry && ", "false && "},
-		{"expiry-after-missed-write-applies", "domain/object", "IgnoresDeletion", " && !k.hasMissedWrite(expiredWrite)", ""},
+		{"expiry-after-missed-write-applies", "domain/object", "IgnoresDeletion", " && !k.hasMissedWrite(expiredWrite, deletion.Time)", ""},
 		{"declined-marker-is-removed", "domain/object", "declineMarker", "request.Mirror.DeclinedID = marker.ID", ""},
 		{"version-lies-above-local-expiry", "domain/object", "findGap", "isLocal && !stored.IsExpiryMarker() && k", "isLocal && k"},
 		{"replica-fetches-its-expired-versions", "domain/object", "PlanVersionWithMetadata", "hasExpired && h.bucket.Import.IsReplica()", "false"},
@@ -70,6 +70,7 @@ var siteHistoryGroups = []mutationGroup{
 		{"replica-keeps-hold-that-primary-has-lost", "domain/object", "makeMerge", "source.HasConfirmedLock && ", "false && "},
 		{"missed-write-outlasts-its-expiry", "domain/object/machine", "HasNeverHeld", " && !removed.WasAbsent", ""},
 		{"later-version-ends-no-missed-write", "domain/object/machine", "HasNeverHeld", " && removed.ModifiedAt <= expiry.DeletedAt", ""},
+		{"undelete-cancels-no-earlier-expiry", "domain/object/machine", "HasNeverHeld", " && removed.DeletedAt < until", ""},
 		{"undelete-ends-missed-write", "domain/object/machine", "HasNeverHeld", "isUndone && ", "isUndone && false && "},
 		{"absent-null-expiry-covers-its-version", "domain/object/machine", "FindMarkDigest", "return removed.Digest", "return digest"},
 	}},

@@ -42,8 +42,8 @@ func (c *KeyChanges) dropDeniedVersions(check ActionCheck) (isPermitted bool, re
 }
 
 // ApplyPermittedChanges passes message to apply without the changes that check refuses. The reply names those as failed,
-// so that the Sender defers them.
-func ApplyPermittedChanges(message []byte, check ActionCheck, apply func(message []byte) ([]byte, error)) ([]byte, error) {
+// so that the Sender defers them. Only a replica takes a part of a history, because a primary would revive what an omitted marker hides.
+func ApplyPermittedChanges(message []byte, isReplica bool, check ActionCheck, apply func(message []byte) ([]byte, error)) ([]byte, error) {
 	var changes Changes
 	_, err := changes.UnmarshalMsg(message)
 	if err != nil {
@@ -69,7 +69,7 @@ func ApplyPermittedChanges(message []byte, check ActionCheck, apply func(message
 		if versionErr != nil {
 			refused.IncompleteKeys = append(refused.IncompleteKeys, index)
 		}
-		if isPermitted {
+		if isPermitted && (isReplica || versionErr == nil) {
 			permitted, originalIndexes = append(permitted, key), append(originalIndexes, index)
 		}
 	}

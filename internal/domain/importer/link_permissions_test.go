@@ -29,10 +29,10 @@ func TestDeniedChangesAreDeferredWithoutDelayingOthers(t *testing.T) {
 	var applied Changes
 	apply := func(message []byte) ([]byte, error) {
 		testutil.MustSucceed(applied.UnmarshalMsg(message))
-		return (&batchReply{IsDone: true, IncompleteKeys: []int{2}}).MarshalMsg(nil)
+		return (&batchReply{IsDone: true, IncompleteKeys: []int{len(applied.Keys) - 2}}).MarshalMsg(nil)
 	}
 	var reply batchReply
-	testutil.MustSucceed(reply.UnmarshalMsg(testutil.MustSucceed(ApplyPermittedChanges(testutil.MustSucceed(changes.MarshalMsg(nil)), check, apply))))
+	testutil.MustSucceed(reply.UnmarshalMsg(testutil.MustSucceed(ApplyPermittedChanges(testutil.MustSucceed(changes.MarshalMsg(nil)), true, check, apply))))
 	if keys := applied.Keys; len(keys) != 4 || len(keys[0].Versions) != 1 || len(keys[0].Deleted) != 0 || len(keys[1].Versions) != 1 ||
 		len(keys[1].Edited) != 0 || len(keys[2].Deleted) != 1 || !slices.Equal(keys[3].Versions, versions) {
 		t.Errorf("applied=%+v, expected all of the permitted key, and of three others only the versions", keys)
@@ -43,8 +43,13 @@ func TestDeniedChangesAreDeferredWithoutDelayingOthers(t *testing.T) {
 		t.Errorf("reply=%+v, expected the 5 refusals and the failure of the permitted key", reply)
 	}
 
+	testutil.MustSucceed(ApplyPermittedChanges(testutil.MustSucceed(changes.MarshalMsg(nil)), false, check, apply))
+	if len(applied.Keys) != 2 {
+		t.Errorf("applied=%+v at a primary, expected only the two keys with whole histories", applied.Keys)
+	}
+
 	changes.Protocol = BaseProtocol
-	if _, err := ApplyPermittedChanges(testutil.MustSucceed(changes.MarshalMsg(nil)), check, apply); object.GetCode(err) != object.CodeAccessDenied {
+	if _, err := ApplyPermittedChanges(testutil.MustSucceed(changes.MarshalMsg(nil)), true, check, apply); object.GetCode(err) != object.CodeAccessDenied {
 		t.Errorf("error=%v for BaseProtocol, expected AccessDenied", err)
 	}
 }

@@ -6,9 +6,10 @@ import (
 	"ringstore/internal/domain/object/machine"
 )
 
-// hasMissedWrite reports whether expiredWrite, the History.ExpiredWrite of the other site, has never arrived here.
-func (k *KeyImport) hasMissedWrite(expiredWrite uint64) bool {
-	return expiredWrite != 0 && k.imported[expiredWrite] == nil && k.value.HasNeverHeld(expiredWrite)
+// hasMissedWrite reports whether expiredWrite, the History.ExpiredWrite of the other site, has never arrived here, and still
+// decided the key there at expiredAt, in Unix milliseconds.
+func (k *KeyImport) hasMissedWrite(expiredWrite uint64, expiredAt int64) bool {
+	return expiredWrite != 0 && k.imported[expiredWrite] == nil && k.value.HasNeverHeld(expiredWrite, expiredAt)
 }
 
 // findCurrentAfter returns the version that a GET would return after deletions, or nil.
@@ -36,10 +37,12 @@ func (k *KeyImport) isListed(stored *machine.Descriptor, history []SourceVersion
 // CheckMissedWrite returns a version of this primary that conflicts with a write which has expired at the other site before it arrived.
 // No element of deletions may apply then. history is that of the other site.
 func (k *KeyImport) CheckMissedWrite(expiredWrite uint64, history []SourceVersion, deletions []SiteDeletion) (VersionID, error) {
-	if k.request.bucket.Import.IsReplica() || !k.hasMissedWrite(expiredWrite) {
+	if k.request.bucket.Import.IsReplica() {
 		return "", nil
 	}
-	if current := k.findCurrentAfter(deletions); current != nil && k.isListed(current, history) && history[len(history)-1].IsExpiry {
+	deletions = slices.DeleteFunc(slices.Clone(deletions), func(deletion SiteDeletion) bool { return k.IgnoresDeletion(deletion, expiredWrite) })
+	if current := k.findCurrentAfter(deletions); current != nil && k.isListed(current, history) && history[len(history)-1].IsExpiry &&
+		k.hasMissedWrite(expiredWrite, history[len(history)-1].ModifiedAt) {
 		return current.FormatID(), machine.NewError(CodeImportConflict,
 			"the version would be current here, although a write at the other site has replaced it and expired: delete or overwrite the key here")
 	}

@@ -128,7 +128,7 @@ type SiteDeletion struct {
 // is due in its history. expiredWrite is the History.ExpiredWrite of the other site. If that write has never arrived, the expiries
 // apply, because they are all that remains of its effect.
 func (k *KeyImport) IgnoresDeletion(deletion SiteDeletion, expiredWrite uint64) bool {
-	return deletion.IsExpiry && !k.request.bucket.Import.IsReplica() && !k.hasMissedWrite(expiredWrite)
+	return deletion.IsExpiry && !k.request.bucket.Import.IsReplica() && !k.hasMissedWrite(expiredWrite, deletion.Time)
 }
 
 // CheckDeletionOrder refuses a deletion at a replica that must wait for another change of its key. history is that of the primary.

@@ -177,9 +177,11 @@ func TestWriteStaysMissedAfterItsExpiryUntilAnUndelete(t *testing.T) {
 		checkCode(t, f.openImport().MirrorDeletion(SiteDeletion{ID: missed.ID, Time: sourceDate + 3, IsExpiry: true}, 0, nil), "")
 		temporary := SiteDeletion{ID: machine.FormatVersionID((sourceDate+6)*1000, 1), Time: sourceDate + 7}
 		checkCode(t, f.openImport().MirrorDeletion(temporary, 0, nil), "")
-		checkEqual(t, "is_ignored", f.openImport().IgnoresDeletion(expiry, expiredWrite), false)
+		lateExpiry := SiteDeletion{ID: replaced.ID, Time: sourceDate + 8, IsExpiry: true}
+		checkEqual(t, "is_ignored", f.openImport().IgnoresDeletion(lateExpiry, expiredWrite), false)
 		marker := SiteDeletion{ID: machine.FormatVersionID((sourceDate+2)*1000, 1), Time: sourceDate + 5}
 		checkCode(t, f.openImport().MirrorDeletion(marker, 0, nil), "")
-		checkEqual(t, "is_ignored after the undelete", f.openImport().IgnoresDeletion(expiry, expiredWrite), true)
+		checkEqual(t, "is_ignored before the undelete", f.openImport().IgnoresDeletion(expiry, expiredWrite), false)
+		checkEqual(t, "is_ignored after the undelete", f.openImport().IgnoresDeletion(lateExpiry, expiredWrite), true)
 	})
 }

@@ -24,7 +24,8 @@ func (c *call) replicateChanges() error {
 	if c.target.bucket.Import.FindLink() == nil {
 		return newError(object.CodeInvalidBucketState, "The bucket is not replicated.")
 	}
-	reply, err := importer.ApplyPermittedChanges(c.request.document, c.checkReplicationAction, func(message []byte) ([]byte, error) {
+	isReplica := c.target.bucket.Import.IsReplica()
+	reply, err := importer.ApplyPermittedChanges(c.request.document, isReplica, c.checkReplicationAction, func(message []byte) ([]byte, error) {
 		return c.handler.applyChanges(c.target.bucket, c.requester.credential.ID, message)
 	})
 	if err != nil {

@@ -68,14 +68,15 @@ func (v *Value) HasMirroredExpiry(digest uint64) bool {
 }
 
 // HasNeverHeld reports whether the mark of v knows the absent version with digest from nothing but its expiry at the other site, and
-// no client or restore has since removed a version that hid it then. The answer does not depend on the order in which expiries arrive.
-func (v *Value) HasNeverHeld(digest uint64) bool {
+// no client or restore has removed a version that hid it then, between that expiry and until. That is a time of the other site in Unix
+// milliseconds, so the answer does not depend on the order in which changes arrive.
+func (v *Value) HasNeverHeld(digest uint64, until int64) bool {
 	mark := cmp.Or(v.ImportMark, &ImportMark{})
 	expiry := mark.findRemoved(digest)
 	return expiry == nil || !slices.ContainsFunc(mark.Removed, func(removed removedSource) bool {
 		isUndone := removed.Cause == removedByClient || removed.Cause == removedByRestore
 		wasAbove := expiry.ModifiedAt < removed.ModifiedAt && removed.ModifiedAt <= expiry.DeletedAt && expiry.DeletedAt < removed.DeletedAt
-		return removed.Digest == digest && !removed.WasAbsent || isUndone && wasAbove
+		return removed.Digest == digest && !removed.WasAbsent || isUndone && wasAbove && removed.DeletedAt < until
 	})
 }
 
