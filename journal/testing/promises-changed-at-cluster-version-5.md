@@ -101,3 +101,4 @@ The docs of the fourth release also promised more than its code did. These promi
 | Until the activation a process can go back | Not a controller to the third release, after a leader of the fourth has refused a rate limit | [That entry forks the catalog](../controller/refused-commands-in-the-log.md) |
 | A bucket has 1,000 lifecycle rules | All of its configuration documents must fit into 2 MiB | The fourth release had the same `MaxConfigurationSize` |
 | A rolling restart behind a balancer causes no client error | Except for ffmpeg with `-http_persistent 1` on a direct connection or a port in TCP mode, which can exit with an error | [It repeats no DELETE](../s3/stop-discarded-ffmpeg-backlog.md), and [only a proxy in HTTP mode can move its requests](../s3/ffmpeg-live-stream-aborted-by-restart.md) |
+| The keys, a backup of any age and the data disks recover the cluster | Not the cold objects, if the backup predates the cold ring and no node has a catalog. Its partitions answer 503, and their rebuild can lose most objects | [The ring that replaces it has other lists](../controller/replacement-cold-ring.md) |
