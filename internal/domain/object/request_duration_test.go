@@ -36,9 +36,11 @@ func TestSlowStepsOfPutEndWithinClientTimeout(t *testing.T) {
 	stallDurations := map[string]time.Duration{
 		"register.probe": 18 * time.Second, "register.observe": 18 * time.Second, "blob.put": 13 * time.Second, "blob.inventory": 13 * time.Second,
 	}
-	// The request must end with the step in which it expires: the first, the second or the third.
+	// The request must end with the step in which it expires: the first, the second or the third. One that has not expired succeeds.
+	const unreachedMaxAge = 2 * time.Minute
 	for maxAge, maxDuration := range map[time.Duration]time.Duration{
 		10 * time.Second: 20 * time.Second, 25 * time.Second: 40 * time.Second, 45 * time.Second: 55 * time.Second,
+		unreachedMaxAge: unreachedMaxAge,
 	} {
 		runInCluster(t, catalogtest.ColdBucket, func(f *fixture) {
 			stallEnds := map[string]time.Time{}
@@ -55,6 +57,12 @@ func TestSlowStepsOfPutEndWithinClientTimeout(t *testing.T) {
 			input := PutInput{Target: f.target, Payload: makePayload(f.makeData(maxBufferedSize + 1)), Conditions: WriteConditions{IfNoneMatch: "*"}}
 			input.Authorizer = expiringAuthorizer{f.runtime, f.gateway.maps.Current().FindBucket(f.target.Bucket).Tenant, startedAt.Add(maxAge)}
 			_, err := f.gateway.Put(input)
+			if maxAge == unreachedMaxAge {
+				checkCode(t, err, "")
+				_, err = f.gateway.Head(GetInput{Target: f.target})
+				checkCode(t, err, "")
+				return
+			}
 			checkCode(t, err, CodeSlowDown)
 			if elapsed := f.runtime.Now().Sub(startedAt); elapsed > maxDuration {
 				t.Errorf("max_age=%v: elapsed=%v, expected at most %v", maxAge, elapsed, maxDuration)

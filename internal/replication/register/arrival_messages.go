@@ -26,4 +26,6 @@ type requestTiming struct {
 	IsUnawaited, ReplacesValue bool
 	// These fields are in microseconds, and zero unless IsUnawaited is set. EarliestSentAt is a lower bound on the coordinator's clock.
 	EarliestSentAt, SinceFirstReceipt, SinceLastReceipt int64
+	// These fields are those of the RequestAge, and zero unless IsUnawaited is set.
+	ConnectionID, RequestNumber uint64
 }

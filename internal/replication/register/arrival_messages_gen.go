@@ -71,8 +71,8 @@ func (z clockReading) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *requestTiming) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, z.SentAt.ClockID)
@@ -88,6 +88,8 @@ func (z *requestTiming) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.EarliestSentAt)
 	o = msgp.AppendInt64(o, z.SinceFirstReceipt)
 	o = msgp.AppendInt64(o, z.SinceLastReceipt)
+	o = msgp.AppendUint64(o, z.ConnectionID)
+	o = msgp.AppendUint64(o, z.RequestNumber)
 	return
 }
 
@@ -222,6 +224,22 @@ func (z *requestTiming) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ConnectionID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ConnectionID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RequestNumber, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -236,6 +254,6 @@ func (z *requestTiming) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *requestTiming) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }

@@ -31,6 +31,8 @@ type RequestAge struct {
 	// SinceLastReceipt is the exact age of the last byte of such a request, or 0 if that is unknown. SinceFirstReceipt is that of
 	// its head, or 0 unless the times of receipt show the order in which the client has sent its uploads.
 	SinceFirstReceipt, SinceLastReceipt time.Duration
+	// ConnectionID identifies the connection of such a request among those of all gateways, or is 0. RequestNumber ascends within it.
+	ConnectionID, RequestNumber uint64
 }
 
 // ComputeMaxCheckDuration returns the time for which a check of the metadata of refs counts as work: 1 ms for each MiB.
@@ -74,6 +76,7 @@ func (c *Client) makeTiming(m *catalog.Map, w *writeState, coordinator ring.Devi
 		if age.IsUnawaited {
 			timing.EarliestSentAt = bounds.lower.Microseconds()
 			timing.SinceFirstReceipt, timing.SinceLastReceipt = age.SinceFirstReceipt.Microseconds(), age.SinceLastReceipt.Microseconds()
+			timing.ConnectionID, timing.RequestNumber = age.ConnectionID, age.RequestNumber
 		}
 	}
 	return timing
@@ -124,6 +127,9 @@ func (c *coordinator) isOvertaken(history *History, update *queuedUpdate) bool {
 	if update.Timing == nil || !update.Timing.MayUndoWrites || history.LatestArrival == nil {
 		return false
 	}
+	if update.followsOwnWrite(history.LatestArrival) {
+		return false
+	}
 	if c.precedesUpload(update, history.LatestArrival) {
 		return true
 	}
@@ -132,6 +138,12 @@ func (c *coordinator) isOvertaken(history *History, update *queuedUpdate) bool {
 		overtakenAfter += MaxReordering.Milliseconds()
 	}
 	return c.convertArrival(history.LatestArrival, update, overtakenAfter) > overtakenAfter
+}
+
+// followsOwnWrite reports whether the last write of a record was an earlier request on the connection of u. That request has replaced
+// the value, so u undoes no other client's write, whatever the error of convertArrival is.
+func (u *queuedUpdate) followsOwnWrite(latest *Arrival) bool {
+	return latest.ConnectionID != 0 && latest.ConnectionID == u.Timing.ConnectionID && latest.RequestNumber < u.Timing.RequestNumber
 }
 
 // isAwaitedReplacement is false for an earlier ballot, because an error of its conversion would discard a write that nobody repeats.
@@ -149,6 +161,9 @@ func (c *coordinator) recordArrival(history *History, update *queuedUpdate) {
 		IsAwaitedReplacement: update.Timing.ReplacesValue && !update.Timing.IsUnawaited,
 	}
 	latest.ReceivedAt, latest.UploadStartedAt = update.receivedAt.toMicroseconds(), update.computeEarliestTime(update.Timing.SinceFirstReceipt)
+	if update.Timing.MayUndoWrites && update.Timing.ReplacesValue {
+		latest.ConnectionID, latest.RequestNumber = update.Timing.ConnectionID, update.Timing.RequestNumber
+	}
 	if previous := history.LatestArrival; previous != nil {
 		if stored := c.convertArrival(previous, update, latest.CoordinatorTime); stored > latest.CoordinatorTime {
 			latest.CoordinatorTime, latest.IsAwaitedReplacement, latest.ReceivedAt = stored, c.isAwaitedReplacement(previous), previous.ReceivedAt

@@ -82,6 +82,49 @@ func TestRestartRefusesOnlyOvertakenUnawaitedWrite(t *testing.T) {
 	}
 }
 
+// backlogRequest is a pipelined upload that a stopping gateway dates at the start of its stop.
+type backlogRequest struct {
+	timedRequest
+	connectionID, requestNumber uint64
+}
+
+func (r backlogRequest) MeasureAge() register.RequestAge {
+	age := unawaitedRequest{r.timedRequest, true}.MeasureAge()
+	age.ConnectionID, age.RequestNumber = r.connectionID, r.requestNumber
+	return age
+}
+
+// The next coordinator converts the arrival of request 2 on connection 7 one second too late.
+func TestUploadAfterTakeoverFollowsOnlyItsOwnConnection(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		connectionID, requestNumber uint64
+		hasLaterWrite, isEdit       bool
+		expected                    rpc.Code
+	}{
+		"next request":       {connectionID: 7, requestNumber: 3},
+		"previous request":   {connectionID: 7, requestNumber: 1, expected: rpc.CodeOverloaded},
+		"another connection": {connectionID: 8, requestNumber: 3, expected: rpc.CodeOverloaded},
+		"later write":        {connectionID: 7, requestNumber: 3, hasLaterWrite: true, expected: rpc.CodeOverloaded},
+		"after an edit":      {connectionID: 7, requestNumber: 3, isEdit: true, expected: rpc.CodeOverloaded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newScriptedCluster(t, swapMachine{})
+			c.Nodes[1].Source.ReferenceOffset, c.Nodes[2].Source.ReferenceOffset = -time.Second, -time.Second
+			stop := c.receiveRequest()
+			c.World.RunFor(2 * time.Second)
+			c.requireNoError(c.commitRequest(c.gateway, backlogRequest{stop, 7, 2}, 1, !testCase.isEdit))
+			if testCase.hasLaterWrite {
+				c.requireCommitCode(c.receiveRequest(), 2, 0)
+			}
+			c.Kill(1)
+			request := backlogRequest{stop, testCase.connectionID, testCase.requestNumber}
+			c.requireCode(c.commitRequest(c.gateway, request, 3, true), testCase.expected)
+			request.requestNumber++
+			c.requireCode(c.commitRequest(c.gateway, request, 4, true), testCase.expected)
+		})
+	}
+}
+
 func TestUnawaitedWriteDirectlyAfterResponseIsStored(t *testing.T) {
 	for _, isPipelined := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_pipelined=", isPipelined), func(t *testing.T) {

@@ -39,6 +39,7 @@ func (a *authorizer) MeasureAge() (age register.RequestAge) {
 		return age
 	}
 	age.SinceFirstReceipt, age.SinceLastReceipt = request.exchange.MeasureReceipts()
+	age.ConnectionID, age.RequestNumber = request.exchange.IdentifyRequest()
 	if request.Method != "PUT" || request.operation.subresource != "" {
 		age.SinceFirstReceipt = 0
 	}

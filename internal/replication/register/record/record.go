@@ -98,6 +98,9 @@ type Arrival struct {
 	// ClusterTime, in Unix seconds, is the last that the coordinator had received. OffsetAge is the number of seconds beyond a minute
 	// for which it had received no later one, and so may have missed a step of ReferenceTime. Both are 0 before rpc.GateClockErrorBound.
 	ClusterTime, OffsetAge int64
+	// These fields identify the request that was applied last, even if it did not arrive last. They are 0 unless it is an unawaited
+	// one that has put or deleted a value, and so before rpc.GateUnawaitedWrites.
+	ConnectionID, RequestNumber uint64
 }
 
 // AppliedWrite records that a write took effect.

@@ -104,8 +104,8 @@ func (z *AppliedWrite) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Arrival) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Ballot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ballot")
@@ -118,6 +118,8 @@ func (z *Arrival) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.UploadStartedAt)
 	o = msgp.AppendInt64(o, z.ClusterTime)
 	o = msgp.AppendInt64(o, z.OffsetAge)
+	o = msgp.AppendUint64(o, z.ConnectionID)
+	o = msgp.AppendUint64(o, z.RequestNumber)
 	return
 }
 
@@ -194,6 +196,22 @@ func (z *Arrival) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ConnectionID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ConnectionID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RequestNumber, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -208,7 +226,7 @@ func (z *Arrival) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Arrival) Msgsize() (s int) {
-	s = 1 + z.Ballot.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + z.Ballot.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -35,6 +35,11 @@ func (e *Exchange) DescribeArrival() Arrival {
 	return arrival
 }
 
+// IdentifyRequest returns the random ID of the connection of e, and a number that ascends with each request on it.
+func (e *Exchange) IdentifyRequest() (connectionID, requestNumber uint64) {
+	return e.connection.randomID, e.connection.requestCount
+}
+
 // MeasureAge returns the duration since the last receipt of a.
 func (a Arrival) MeasureAge() time.Duration { return time.Since(a.receivedAt) }
 

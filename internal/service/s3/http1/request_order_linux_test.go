@@ -36,6 +36,27 @@ func TestUploadAboveReceiveWindowPrecedesTheNextConnection(t *testing.T) {
 	}
 }
 
+func TestRequestsAreNumberedWithinTheirConnection(t *testing.T) {
+	type requestID struct{ connectionID, requestNumber uint64 }
+	requestIDs := make(chan requestID, 2)
+	dial, startServing := prepareServer(t, &Server{Handle: func(e *Exchange) {
+		connectionID, requestNumber := e.IdentifyRequest()
+		requestIDs <- requestID{connectionID, requestNumber}
+		sendText(e, 200, "")
+	}})
+	startServing()
+	const request = "DELETE /key HTTP/1.1\r\nHost: h\r\n\r\n"
+	testutil.MustSucceed(io.WriteString(dial(), request+request))
+	first, second := <-requestIDs, <-requestIDs
+	if first.connectionID != second.connectionID || first.requestNumber >= second.requestNumber {
+		t.Errorf("first=%+v second=%+v, expected one connectionID and an ascending requestNumber", first, second)
+	}
+	testutil.MustSucceed(io.WriteString(dial(), request))
+	if other := <-requestIDs; other.connectionID == first.connectionID {
+		t.Errorf("two connections have connectionID=%d", other.connectionID)
+	}
+}
+
 func TestRecordingDoesNotPrecedeAnUploadThatItOutlasts(t *testing.T) {
 	now := time.Now()
 	endedAt := now.Add(2 * maxUploadOverlap)

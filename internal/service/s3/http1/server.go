@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"runtime/debug"
 	"sync"
@@ -170,7 +171,9 @@ type connection struct {
 	connectedAt time.Time
 	// isReused is set after the first request.
 	isReused bool
-	withheld withheldResponses
+	// randomID distinguishes the connection from those of other processes. requestCount excludes the current request.
+	randomID, requestCount uint64
+	withheld               withheldResponses
 	// isPersistent is the mayWithholdResponse of the latest request. shouldEndInput is set by FinishBacklogs.
 	isPersistent, shouldEndInput atomic.Bool
 	hasEndedOutput               bool
@@ -215,6 +218,7 @@ func (c *connection) run() {
 		defer s.mutex.Unlock()
 		delete(s.connections, c)
 	}()
+	c.randomID = rand.Uint64()
 	// The connection may have waited in the accept queue.
 	c.connectedAt = c.socket.readReceiptTime()
 	c.socket.clock.restartAt(c.connectedAt)
@@ -235,6 +239,7 @@ func (c *connection) run() {
 			return
 		}
 		c.isReused = true
+		c.requestCount++
 		// The latest receipt does not date the next request of a client that pipelines.
 		if !c.exchange.mayWithholdResponse() {
 			c.socket.clock.idleSince = endedAt
