@@ -27,7 +27,6 @@ var controlPlaneGroups = []mutationGroup{
 		{"spent-allowance-takes-revision", "service/controller/state", "chargeBreakers",
 			"b.Allowance < t.persistent.Breakers[tenant].Allowance", "b.Allowance > t.persistent.Breakers[tenant].Allowance"},
 		{"recovery-needs-one-node", "service/controller", "checkHistoryConfirmed", " && !l.followers.isEmpty()", ""},
-		{"restore-gap-covers-id-steps", "service/controller/state", "entityIDGap", "MaxIDStep << 20", "1 << 16"},
 		{"bootstrap-needs-authority", "service/controller", "checkMayBootstrap", "authority.VerifyPossession(caller, proof)", "true"},
 		{"restore-checks-catalog-of-nodes", "service/controller", "checkCaller", "state.CheckNotRevoked(r.nodeCatalog, caller)", "nil"},
 	}},

@@ -58,13 +58,11 @@ func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map
 			persistent.RevokedKeys[key.ID] = true
 		}
 	}
+	backup.raiseEntityIDs(snapshot)
 	backup.current = restored
 
-	for _, tenant := range snapshot.Tenants {
-		persistent.LastTenant = max(persistent.LastTenant, tenant.ID)
-	}
 	for _, bucket := range snapshot.Buckets {
-		persistent.LastBucket, persistent.ClusterTime = max(persistent.LastBucket, bucket.ID), max(persistent.ClusterTime, bucket.StateSince)
+		persistent.ClusterTime = max(persistent.ClusterTime, bucket.StateSince)
 	}
 	backup.RaiseClusterTime(restored.GetLatestGapTime())
 	for _, device := range snapshot.Devices {
@@ -73,8 +71,6 @@ func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map
 		// An incarnation that is newer than the backup may have voted.
 		backup.recordPositions([]controlapi.DevicePosition{{Device: device.ID, Position: controlapi.Position{Incarnation: device.Incarnation}}})
 	}
-	persistent.LastTenant += entityIDGap
-	persistent.LastBucket += entityIDGap
 	persistent.IncarnationFloor += incarnationGap
 	persistent.CachedResults, persistent.ForkEvidence = nil, ""
 	persistent.discardOutdatedGrants(restored.Revision)

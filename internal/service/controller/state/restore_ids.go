@@ -15,6 +15,8 @@ const MaxIDStep = 1 << 24
 const (
 	// idsPerMillisecond covers the random ID steps of about 30 new tenants or buckets per second.
 	idsPerMillisecond = MaxIDStep / 64
+	// minEntityIDGap equals about a second of idsPerMillisecond, which is less than the duration of a restore.
+	minEntityIDGap = MaxIDStep << 4
 	// maxBackupAge keeps a wrong clock from exhausting the ring epochs.
 	maxBackupAge = 5 * 365 * 24 * time.Hour
 	// minEpochInterval is the shortest time between two epochs of the scheduler.
@@ -45,6 +47,29 @@ func (s *State) SkipIssuedIDs(now time.Time) {
 		s.clockRevision -= min(s.revisionJitter, s.clockRevision)
 	}
 	s.backupAge = now.Sub(time.UnixMilli(s.persistent.ClusterTime)).Abs()
+}
+
+// raiseEntityIDs sets the tenant and bucket counters of the backup s above the IDs that it or snapshot may lack.
+//
+// Confirmed restores add entityIDGap only once to a history, and then raise the counters no faster than idsPerMillisecond.
+// So a later restore of an older backup, which cannot count them, still passes their IDs.
+func (s *State) raiseEntityIDs(snapshot *catalog.Delta) {
+	backupGap, catalogGap := uint64(entityIDGap), uint64(entityIDGap)
+	if !s.isUnconfirmed {
+		catalogGap = minEntityIDGap
+		if hasSkippedByAge := s.skippedEpoch > s.current.Epoch; hasSkippedByAge && s.current.LastDroppedBucket != 0 {
+			backupGap = 0
+		}
+	}
+	lastTenant := uint64(s.persistent.LastTenant) + backupGap
+	for _, tenant := range snapshot.Tenants {
+		lastTenant = max(lastTenant, uint64(tenant.ID)+catalogGap)
+	}
+	lastBucket := max(uint64(s.persistent.LastBucket)+backupGap, snapshot.LastDroppedBucket+minEntityIDGap)
+	for _, bucket := range snapshot.Buckets {
+		lastBucket = max(lastBucket, uint64(bucket.ID)+catalogGap)
+	}
+	s.persistent.LastTenant, s.persistent.LastBucket = catalog.TenantID(lastTenant), catalog.BucketID(lastBucket)
 }
 
 // SkipHeldRevision precedes PrepareRestore. A running process holds revision, and would take a lower one for outdated.

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/service/controller/state/statetest"
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 func restoreAt(d *statetest.Driver, encoded []byte, age time.Duration) {
@@ -38,6 +40,69 @@ func TestSecondRestoreSkipsRandomIDSteps(t *testing.T) {
 	restoreAt(d, backup, time.Hour+time.Second)
 	if bucket := d.CreateBucket(1, "later"); bucket <= highest {
 		t.Errorf("bucket_id=%d, expected one above %d", bucket, highest)
+	}
+}
+
+func TestForcedRestorePassesTheIDsOfEarlierRestores(t *testing.T) {
+	for _, testCase := range []struct{ isBackupRenewed, areAllForced bool }{
+		{}, {isBackupRenewed: true}, {areAllForced: true}, {isBackupRenewed: true, areAllForced: true},
+	} {
+		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
+			d := statetest.NewDriver(t, 5, 8)
+			firstBackup, now := d.Snapshot().Encode(), time.UnixMilli(d.ClusterTime())
+			restoreBackup := func(encoded []byte, isForced bool) {
+				backup, newest := testutil.MustSucceed(state.Decode(encoded)), d.Map()
+				now = now.Add(4 * time.Second)
+				backup.SkipIssuedIDs(now)
+				if isForced {
+					backup.MarkUnconfirmed()
+					newest = backup.Map()
+				}
+				backup.RaiseClusterTime(now.UnixMilli())
+				d.State = state.New()
+				encoded = testutil.MustSucceed(state.PrepareRestore(backup, newest))
+				d.Execute(state.Command{Restore: encoded, ActivateVersion: uint8(rpc.SupportedClusterVersion)}, 0)
+			}
+			var tenant catalog.TenantID
+			var bucket catalog.BucketID
+			for index := range 5 {
+				backup := firstBackup
+				if testCase.isBackupRenewed {
+					backup = d.Snapshot().Encode()
+				}
+				restoreBackup(backup, testCase.areAllForced)
+				tenant, bucket = d.CreateTenant(fmt.Sprint("lost-", index)), d.CreateBucket(1, fmt.Sprint("lost-", index))
+			}
+			restoreBackup(firstBackup, true)
+			if testCase.isBackupRenewed && testCase.areAllForced {
+				testutil.ExpectFailure(t, "the ID gaps of forced restores accumulate", !d.Map().IsBucketDropped(bucket))
+			} else if !d.Map().IsBucketDropped(bucket) || d.CreateTenant("later") <= tenant {
+				t.Errorf("the forced restore has not skipped both bucket_id=%d and tenant_id=%d", bucket, tenant)
+			}
+		})
+	}
+}
+
+func TestRestoreWithoutBackupAgeSkipsManyIDSteps(t *testing.T) {
+	d := statetest.NewDriver(t, 5, 8)
+	for index := range 2 {
+		highest := d.CreateBucket(1, fmt.Sprint("earlier-", index)) + 1000*state.MaxIDStep
+		restoreAt(d, d.Snapshot().Encode(), 0)
+		d.CreateTenant(fmt.Sprint("tenant-", index))
+		if !d.Map().IsBucketDropped(highest) {
+			t.Errorf("restore_index=%d has not skipped bucket_id=%d", index, highest)
+		}
+	}
+}
+
+func TestRestoreIssuesNoDroppedBucketID(t *testing.T) {
+	d := statetest.NewDriver(t, 5, 8)
+	backup, snapshot := testutil.MustSucceed(state.Decode(d.Snapshot().Encode())), d.Map().Snapshot()
+	snapshot.LastDroppedBucket = 1 << 50
+	newest := testutil.MustSucceed(catalog.NewMapFromSnapshot(snapshot))
+	d.State = testutil.MustSucceed(state.Decode(testutil.MustSucceed(state.PrepareRestore(backup, newest))))
+	if bucket := d.CreateBucket(1, "later"); bucket <= newest.LastDroppedBucket {
+		t.Errorf("bucket_id=%d, expected one above %d", bucket, newest.LastDroppedBucket)
 	}
 }
 
