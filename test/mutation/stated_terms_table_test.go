@@ -15,7 +15,7 @@ var statedTermGroups = []mutationGroup{
 	}},
 	{[]string{"internal/domain/object"}, []mutation{
 		{"survey-of-parts-is-work", "replication/register", "confirmCopies", "len(referenced) > 0", "false"},
-		{"revoked-process-is-unavailable", "domain/object", "convertError", "code = CodeServiceUnavailable", "code = CodeInternalError"},
+		{"revoked-process-is-unavailable", "domain/object", "convertError", "Code: CodeServiceUnavailable", "Code: CodeInternalError"},
 	}},
 	{[]string{"internal/service/s3"}, []mutation{
 		{"append-only-if-match-is-denied", "service/s3", "parseAuthorizedConditions", "u.requester.credential.IsAppendOnly", "false"},

@@ -3,7 +3,6 @@ package simulation
 import (
 	"bytes"
 	"cmp"
-	"regexp"
 	"slices"
 	"time"
 
@@ -11,9 +10,6 @@ import (
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/register"
 )
-
-// roleRefusalPattern matches the messages of rpc.CodeForbidden that show a bug. Unlike a revocation, no fault causes them.
-var roleRefusalPattern = regexp.MustCompile(`role=\S+ may `)
 
 // observeEvaluation records the clock of a coordinator that evaluates a command of o. Earlier readings take precedence.
 func (h *history) observeEvaluation(o *operation, input register.Input) {

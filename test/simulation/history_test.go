@@ -19,7 +19,6 @@ import (
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/testing/testutil"
-	"ringstore/internal/transport/rpc"
 )
 
 // expiringPrefix starts the only names to which lifecycle rules apply.
@@ -121,7 +120,7 @@ func (h *history) finishOperation(o *operation, err error) *operation {
 	}
 	isRead := o.kind == kindGet || o.kind == kindListVersions
 	switch {
-	case err != nil && (o.code == "" || o.code == object.CodeInternalError || roleRefusalPattern.MatchString(err.Error())):
+	case err != nil && (o.code == "" || o.code == object.CodeInternalError || strings.Contains(err.Error(), object.ForbiddenPrefix)):
 		h.reportViolation("unexpected error: %w: %v", err, o)
 	case !h.hasRefusalCause(o):
 		h.reportViolation("refused without a cause: %w: %v", err, o)
@@ -164,10 +163,6 @@ func (r observedRecords) Commit(write register.Write, change register.Change) ([
 	}
 	startedAt := r.history.world.Now()
 	result, err := r.Client.Commit(write, change)
-	if rpc.GetCode(err) == rpc.CodeForbidden {
-		// A client gets 503 for it, which would hide the refusal.
-		r.history.reportViolation("the write of key=%v is forbidden: %w", write.Key, err)
-	}
 	if err == nil && !observed.appliedAt.IsZero() {
 		r.history.disks.checkWriteRule(change, startedAt, observed.chosenAt)
 	}

@@ -27,6 +27,9 @@ func convertReadError(err error) error {
 	return convertError(err, CodeServiceUnavailable)
 }
 
+// ForbiddenPrefix begins the message of an error that stands for rpc.CodeForbidden.
+const ForbiddenPrefix = "the cluster refuses this process: "
+
 // convertError turns a failure of a lower layer into an *Error, which has transientCode unless the
 // failure is an overload or permanent. It returns any other error unchanged.
 func convertError(err error, transientCode Code) error {
@@ -40,7 +43,7 @@ func convertError(err error, transientCode Code) error {
 		code = CodeSlowDown
 	case rpc.CodeForbidden:
 		// The peers refuse this process, as after its revocation, which may have followed an attempt that took effect.
-		code = CodeServiceUnavailable
+		return &Error{Code: CodeServiceUnavailable, Message: ForbiddenPrefix + err.Error()}
 	case rpc.CodeInvalid:
 		code = CodeInternalError
 	}
