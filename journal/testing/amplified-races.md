@@ -22,7 +22,7 @@ The race tests of `internal/` ran in a scratch copy, on a machine with a load av
 | `TestGateway/self-logging` | A refused request is logged before logging is turned on | Only that request's line is allowed |
 | `testKeyExpiry`, `testDeniedQueryCallsTakeNoTokens` (by reading) | The leader creates a key within its lifetime of 2 or 3 s, and so does not refuse it | `withExpiringKey` extends the lifetime after a refusal |
 | `TestEpochWaitsForPermit` | The nodes confirm a restarted leader, and store a revision, within 750 ms. Their polls back off for up to 1 s | It waits for the confirmation, and repeats a permit request that is refused as unavailable |
-| `TestSlowLeaderWithSlowFollower` | No stall of 300 ms causes an election, which its slow disks could never finish | The election timeout is 2 s, and the test asserts that no transfer starts |
+| `TestSlowLeaderWithSlowFollower` | No stall of 300 ms causes an election, which its slow disks could never finish | It runs alone in its package, and asserts that no transfer starts. A second reader rejected an election timeout of 2 s as less strict, so a stall can still fail it |
 | `TestFollowersReceiveTheCatalog` | A leader exists at the moment of the scrape | It waits for the metric |
 | `TestNodeOfASecondInitializationIsRefusedAfterARestore` | One attempt of 2 s fetches the catalog | A follower fetches it |
 | `TestJetStreamStoresEachEventOnceAcrossRestart` | The messages of a failed delivery have all reached the server | It flushes the connection before it creates the stream |

@@ -136,13 +136,12 @@ func TestTransferRequiresADiskOfTwiceTheSpeed(t *testing.T) {
 	})
 }
 
+// This test runs alone, because no election on its disks can finish, and a stall of the process would start one.
 func TestSlowLeaderWithSlowFollower(t *testing.T) {
-	t.Parallel()
 	var syncDurations [4]atomic.Int64
 	var hasTransferred atomic.Bool
 	c := startCluster(t, 3, func(options *Options) {
-		// No election on these disks finishes within testElectionTimeout, so one stall of the host would end the service for good.
-		options.ElectionTimeout = 2 * time.Second
+		keepWholeLog(options)
 		options.Logger = slog.New(slog.NewTextHandler(logWatcher(func(line []byte) {
 			hasTransferred.CompareAndSwap(false, bytes.Contains(line, []byte("writes to the Raft log are slow")))
 		}), nil))

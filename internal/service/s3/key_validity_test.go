@@ -15,7 +15,7 @@ const suspended = "403 AccountProblem"
 // withExpiringKey extends the key's lifetime until its creation precedes its expiry, as the controllers require.
 func (f *fixture) withExpiringKey(label string) (_ *fixture, expiresAt time.Time) {
 	key := controlapi.GenerateAccessKey(f.key.Tenant)
-	for lifetime := time.Millisecond; ; lifetime *= 4 {
+	for lifetime := 3 * time.Second; ; lifetime *= 4 {
 		expiresAt = time.Now().Add(lifetime)
 		key.Label, key.ExpiresAt = label, expiresAt.UnixMilli()
 		_, err := f.cluster.Admin.Administer(controlapi.AdminChange{CreateAccessKey: new(key)})

@@ -61,3 +61,18 @@ func TestDrainingServerKeepsConnectionWithBacklog(t *testing.T) {
 		t.Errorf("error=%v, expected an open connection without input", err)
 	}
 }
+
+// ffmpeg ignores a failure of its last DASH upload, and its write shows none.
+func TestUploadAfterShutdownOfIdleConnection(t *testing.T) {
+	served := make(chan struct{}, 2)
+	server := &Server{Handle: func(e *Exchange) {
+		handleOptionalUpload(e)
+		served <- struct{}{}
+	}}
+	client := startServer(t, server)()
+	testutil.MustSucceed(io.WriteString(client, formatPersistentUpload(1)))
+	<-served
+	testutil.RequireNoError(t, server.Shutdown(t.Context()))
+	_, err := io.WriteString(client, formatPersistentUpload(2))
+	testutil.ExpectFailure(t, "an upload after the stop is lost without an error of its write", err == nil && len(served) == 0)
+}
