@@ -82,11 +82,13 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 ## controller
 
 - [An abandoned election made a complete log count as incomplete](controller/abandoned-election-needed-the-witnesses.md)
+- [The ID gaps of confirmed restores accumulated](controller/accumulated-restore-id-gaps.md)
 - [After a restore, a move to dead nodes could not be aborted](controller/announced-commits.md)
 - [Controllers that go back in time](controller/catalog-forks.md)
 - [Why 385 MB of bucket documents cost 4 to 6 GB](controller/catalog-memory.md)
 - [An earlier release could receive a catalog of cluster version 3](controller/catalog-reply-after-activation.md)
 - [A node exited if it needed a catalog snapshot on a full filesystem](controller/catalog-snapshot-on-full-filesystem.md)
+- [A gateway without the controllers could not pass the creation of the cold ring](controller/cold-ring-at-stale-gateway.md)
 - [A controller exited on a full filesystem](controller/controller-full-filesystem.md)
 - [Checksums and digests for the controllers' state](controller/controller-log-format.md)
 - [Upgrading the controllers from format 1](controller/controller-migration.md)
@@ -133,6 +135,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Refused bucket documents passed through Raft](controller/refused-documents-in-raft.md)
 - [rclone could not upload a file without controllers](controller/repeated-creation-needed-controllers.md)
 - [A restore that had succeeded reported "the cluster is already initialized"](controller/repeated-restore-reported-a-conflict.md)
+- [A cold ring that replaced a lost one served as empty](controller/replacement-cold-ring.md)
 - [`scenario chaos` passed after a node had crashed](controller/restart-hid-crash.md)
 - [A restore without the nodes' catalogs reused epochs and IDs](controller/restore-below-disk-epochs.md)
 - [A backup from before cluster version 3 gave stale reads](controller/restore-below-version-3.md)
@@ -187,6 +190,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A copy sent no keep-alive while it waited for memory](gateway/copy-silent-during-memory-wait.md)
 - [A deferred write waited in a ballot that had ended](gateway/deferred-write-stayed-in-ended-ballot.md)
 - [A delayed write appeared in a later bucket of the same name](gateway/delayed-write-in-recreated-bucket.md)
+- [A delay of the gateway could misdate a write](gateway/delays-that-misdated-writes.md)
 - [A tenant at its limit of downloads could not list](gateway/downloads-block-listings.md)
 - [Pauses that preceded a pipelined write expired it](gateway/earlier-pauses-expired-pipelined-write.md)
 - [The DELETEs of ffmpeg had no effect](gateway/ffmpeg-deletes-had-no-effect.md)
@@ -337,6 +341,8 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An import revived a version after a conditional DELETE](objects/conditional-delete-before-import.md)
 - [An import took a proxy's Date for the clock of its source](objects/date-of-proxy.md)
 - [A deferred expiry confirmed the tag edit before it](objects/deferred-expiry-confirmed-its-tags.md)
+- [A failback revived deleted keys whose expiries had been deferred](objects/deferred-expiry-of-a-deleted-key.md)
+- [A denied delete or edit delayed the new versions of its key](objects/denied-marker-delayed-versions.md)
 - [A failback revived an expired version of a divided history](objects/divided-history-undid-an-expiry.md)
 - [A version that the fourth release had stored twice survived its DELETE](objects/doubled-versions.md)
 - [Deletes never reached the replica, and a switch revived them](objects/dropped-mirrored-deletes.md)
@@ -707,6 +713,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [ffmpeg's uploads could take effect out of order](s3/ffmpeg-uploads-out-of-order.md)
 - [The first keep-alive of a copy waited for a quorum](s3/first-keep-alive-waited-for-quorum.md)
 - [The filename variable of forms was unbounded and incomplete](s3/form-filename.md)
+- [The example HAProxy discarded a slow backlog of ffmpeg](s3/haproxy-timeout-discarded-ffmpeg-backlog.md)
 - [A long copy's response lacked its source version and encryption](s3/headers-of-a-long-copy.md)
 - [Clients could not parse a result that repeated an unusual key](s3/ill-formed-keys-in-results.md)
 - [An interrupted DeleteBucket made objects unreadable for 2 minutes](s3/interrupted-delete-bucket.md)
@@ -725,6 +732,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [pyarrow timed out on a large copy, and every attempt was committed](s3/pyarrow-large-copy-timeout.md)
 - [A refused PUT made the gateway discard ffmpeg's upload](s3/refused-write-superseded-ffmpeg-upload.md)
 - [A repeated Complete ignored the part numbers](s3/repeated-complete-ignored-numbers.md)
+- [Another node's restart discarded ffmpeg's backlog](s3/restart-discarded-ffmpeg-backlog.md)
 - [Refusing what is not implemented](s3/s3-strict-requests.md)
 - [A copy within one key undid a write during an upgrade](s3/self-copy-before-version-3.md)
 - [A copy within one key committed after the deletion of its paged source](s3/self-copy-of-deleted-paged-version.md)
@@ -732,6 +740,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A tab in a signed header got SignatureDoesNotMatch](s3/signed-header-tab.md)
 - [A stopping gateway discarded the backlog of a fast ffmpeg](s3/stop-discarded-ffmpeg-backlog.md)
 - [A tag with a control character made the tags unreadable](s3/tag-control-characters.md)
+- [A takeover froze the playlist at a stopping gateway](s3/takeover-froze-ffmpeg-playlist.md)
 - [The TCP port of the example HAProxy marked HTTPS as insecure](s3/tcp-port-marked-https-as-insecure.md)
 - [pyarrow's `move` deleted the source of a copy whose gateway had crashed](s3/truncated-copy-was-success.md)
 - [Pages of uploads disagreed during a rolling upgrade](s3/upload-order-during-upgrade.md)
@@ -779,6 +788,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The write-ahead log moves to the index's disk](storage/log-on-flash.md)
 - [The end of the blob migration was not logged](storage/migration-end-was-not-logged.md)
 - [A node exited if all its disks were slow at its start](storage/node-exited-on-slow-disks.md)
+- [Open: missed tombstones of many partitions keep a device full](storage/open-level-0-of-missed-tombstones.md)
 - [An original index directory trusted containers that its image had reused](storage/open-reused-container-ids.md)
 - [Overwrites exhausted the reserve of a shard's full disks](storage/overwrites-exhausted-the-reserve.md)
 - [Parts used up the reserve of a full listing shard](storage/parts-exhaust-reserve.md)
