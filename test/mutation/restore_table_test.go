@@ -70,6 +70,7 @@ var restoreGroups = []mutationGroup{
 		{"restore-gap-covers-id-steps", "service/controller/state", "entityIDGap", "MaxIDStep << 20", "1 << 16"},
 		{"catalog-id-gaps-do-not-accumulate", "service/controller/state", "raiseEntityIDs", "catalogGap = minEntityIDGap", ""},
 		{"backup-id-gaps-do-not-accumulate", "service/controller/state", "raiseEntityIDs", "backupGap = 0", ""},
+		{"other-lineage-keeps-id-gap", "service/controller/state", "raiseEntityIDs", "&& isSameLineage", "&& (isSameLineage || true)"},
 		{"restore-passes-dropped-ids", "service/controller/state", "raiseEntityIDs", "snapshot.LastDroppedBucket+minEntityIDGap", "0"},
 		{"restore-revision-follows-clock", "service/controller/state", "selectRestoreRevision", "s.clockRevision > 0", "false"},
 		{"clamped-revision-has-jitter", "service/controller/state", "SkipIssuedIDs", "s.clockRevision -= min(s.revisionJitter, s.clockRevision)", ""},

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -80,15 +81,22 @@ func TestFailbackAppliesExpiryThatTheReplicaHasDeferred(t *testing.T) {
 }
 
 func TestRestoreKeepsOwnMarkerAboveVersionThatAMissedWriteHasReplaced(t *testing.T) {
-	s := newHistoryScenario(t)
-	overwritten := s.addVersion(0)
-	s.site.setLegalHold(overwritten, true)
-	s.waitForSite(1)
-	s.failOver()
-	s.expireAt(1, 1, 0, overwritten, "expiry")
-	s.addVersion(0)
-	s.expireAt(0, 1, 1, overwritten, "expiry")
-	s.failBack()
-	s.restoreTrash(1)
-	s.waitForBothSites(overwritten, "expiry")
+	for _, isMarkerFirst := range []bool{true, false} {
+		t.Run(fmt.Sprint("is_marker_first=", isMarkerFirst), func(t *testing.T) {
+			s := newHistoryScenario(t)
+			overwritten := s.addVersion(0)
+			s.site.setLegalHold(overwritten, true)
+			s.waitForSite(1)
+			s.failOver()
+			if isMarkerFirst {
+				s.expireAt(1, 1, 0, overwritten, "expiry")
+			}
+			s.addVersion(0)
+			s.expireAt(0, 1, 1, overwritten, "expiry")
+			s.expireAt(1, 1, 0, overwritten, "expiry")
+			s.failBack()
+			s.restoreTrash(1)
+			s.waitForBothSites(overwritten, "expiry")
+		})
+	}
 }

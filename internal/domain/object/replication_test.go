@@ -7,6 +7,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object/machine"
+	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -183,5 +184,40 @@ func TestWriteStaysMissedAfterItsExpiryUntilAnUndelete(t *testing.T) {
 		checkCode(t, f.openImport().MirrorDeletion(marker, 0, nil), "")
 		checkEqual(t, "is_ignored before the undelete", f.openImport().IgnoresDeletion(expiry, expiredWrite), false)
 		checkEqual(t, "is_ignored after the undelete", f.openImport().IgnoresDeletion(lateExpiry, expiredWrite), true)
+	})
+}
+
+func TestOnlyImportedMarkerEndsMissedWriteAtThisSite(t *testing.T) {
+	runWithImport(t, VersioningEnabled, func(f *fixture) {
+		f.setImport(catalog.Import{Run: importRun, Link: &catalog.Link{IsPrimary: true}})
+		writtenAt := f.node.ReadClock().ClusterTime - time.Hour.Milliseconds()
+		replaced := makeSourceVersion(machine.FormatVersionID(writtenAt*1000, 1), writtenAt)
+		missed := SourceVersion{ID: machine.FormatVersionID((writtenAt+1)*1000, 1)}
+		marker := SourceVersion{ID: machine.FormatVersionID((writtenAt+2)*1000, 1), ModifiedAt: writtenAt + 2, IsDeleteMarker: true}
+		f.importHistory("", replaced, marker)
+		// The other site's clock is an hour ahead at the expiry of the write.
+		expiredAt := writtenAt + 2*time.Hour.Milliseconds()
+		checkCode(t, f.openImport().MirrorDeletion(SiteDeletion{ID: missed.ID, Time: expiredAt, IsExpiry: true}, 0, nil), "")
+		expiredWrite, expiry := new(missed.MakeDescriptor()).ComputeSourceDigest(), SiteDeletion{ID: replaced.ID, Time: expiredAt, IsExpiry: true}
+		temporary := testutil.MustSucceed(f.gateway.Delete(DeleteInput{Target: f.target})).VersionID
+		for _, id := range []VersionID{temporary, marker.ID} {
+			testutil.MustSucceed(f.gateway.Delete(DeleteInput{Target: f.target, VersionID: id}))
+			checkEqual(t, "is_ignored", f.openImport().IgnoresDeletion(expiry, expiredWrite), id == marker.ID)
+		}
+	})
+}
+
+func TestRepeatedExpiryOfNullVersionIsNoMissedWrite(t *testing.T) {
+	runWithImport(t, VersioningEnabled, func(f *fixture) {
+		f.setImport(catalog.Import{Run: importRun, Link: &catalog.Link{}})
+		now, m := f.node.ReadClock().ClusterTime, f.node.maps.Current()
+		version := makeSourceVersion(NullVersion, now-2)
+		f.importHistory("", version, SourceVersion{ID: "marker", ModifiedAt: now - 1, IsDeleteMarker: true, IsExpiry: true})
+		permit := f.node.MakePermit(m.Epoch, m.Revision, f.node.runtime.BootNow().Add(time.Minute))
+		for _, terms := range []*Permit{&permit, nil} {
+			checkCode(t, f.openImport().MirrorDeletion(SiteDeletion{ID: NullVersion, Time: now, IsExpiry: true}, 0, terms), "")
+		}
+		testutil.MustSucceed(f.node.Restore(catalog.MakeObjectKey(f.target.Bucket, f.target.Name), false, RestoreCondition{}))
+		f.checkHistory(version)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/testing/sim"
+	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -35,6 +36,12 @@ func TestReadOfAnAnchoredBlobFetchesTheColdRing(t *testing.T) {
 		upload, err = c.client.UploadBytes(catalog.MakeAnchorKey(c.owner, id), id, Origin{}, contents)
 		return err
 	})
+	var staleErr error
+	c.requireSuccess(func() error {
+		_, staleErr = NewClient(environment).UploadBytes(catalog.MakeAnchorKey(c.owner, id), id, Origin{}, contents)
+		return nil
+	})
+	testutil.ExpectFailure(t, "an upload does not fetch the cold ring", staleErr != nil)
 	ref := upload.Ref
 	ref.IsAnchored = true
 	var actual bytes.Buffer

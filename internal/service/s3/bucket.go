@@ -60,7 +60,7 @@ func (h bucketHandler) parseStoragePolicy(root *s3xml.Element) (ring.Policy, err
 		return ring.Hot, newError("InvalidLocationConstraint", "LocationConstraint is %.64q, expected hot, cold or %s.",
 			location, h.requester.catalog.Region)
 	case !h.requester.catalog.HasRing(ring.Cold):
-		return ring.Hot, newError("InvalidLocationConstraint", "The cluster has too few nodes for a cold bucket.")
+		return ring.Hot, newError("InvalidLocationConstraint", "The cluster has too few nodes for a cold bucket, or waits for a node after a restore.")
 	}
 	return ring.Cold, nil
 }

@@ -111,6 +111,8 @@ type removedSource struct {
 	IsNull, IsMirrored bool
 	// WasAbsent means that the other site's expiry is all that this one has seen of the version.
 	WasAbsent bool
+	// WasImported means that the version came from the other site or store. It has no meaning with IsMirrored.
+	WasImported bool
 }
 
 // removalCause states why a version that no rule of this site has expired is gone. The values are part of the disk format.
@@ -384,6 +386,7 @@ func (u *update) noteRemovedSource(version *Descriptor) {
 func describeRemoved(version *Descriptor, deletedAt int64) removedSource {
 	return removedSource{
 		Digest: version.ComputeSourceDigest(), ModifiedAt: version.ModifiedAt().UnixMilli(), DeletedAt: deletedAt, IsNull: version.IsNull,
+		WasImported: version.Attributes.Source != nil,
 	}
 }
 

@@ -68,25 +68,29 @@ func (v *Value) HasMirroredExpiry(digest uint64) bool {
 }
 
 // HasNeverHeld reports whether the mark of v knows the absent version with digest from nothing but its expiry at the other site, and
-// no client or restore has removed a version that hid it then, between that expiry and until. That is a time of the other site in Unix
-// milliseconds, so the answer does not depend on the order in which changes arrive.
+// no client or restore has since removed a version that hid it then. A removal there counts only before until, a time of that site in
+// Unix milliseconds. So the answer depends neither on the order in which changes arrive, nor on the clock of this site.
 func (v *Value) HasNeverHeld(digest uint64, until int64) bool {
 	mark := cmp.Or(v.ImportMark, &ImportMark{})
 	expiry := mark.findRemoved(digest)
 	return expiry == nil || !slices.ContainsFunc(mark.Removed, func(removed removedSource) bool {
 		isUndone := removed.Cause == removedByClient || removed.Cause == removedByRestore
-		wasAbove := expiry.ModifiedAt < removed.ModifiedAt && removed.ModifiedAt <= expiry.DeletedAt && expiry.DeletedAt < removed.DeletedAt
-		return removed.Digest == digest && !removed.WasAbsent || isUndone && wasAbove && removed.DeletedAt < until
+		wasAbove := expiry.ModifiedAt < removed.ModifiedAt && removed.ModifiedAt <= expiry.DeletedAt
+		isUndelete := removed.WasImported
+		if removed.IsMirrored {
+			isUndelete = expiry.DeletedAt < removed.DeletedAt && removed.DeletedAt < until
+		}
+		return removed.Digest == digest && !removed.WasAbsent || isUndone && wasAbove && isUndelete
 	})
 }
 
 // hasMissedSuccessor reports whether the other site had a version between hidden and the delete marker with markerTimestamp when it
-// added that marker, or has expired a later one. Such a version may never have arrived here.
+// added that marker, or has expired one after hidden that was absent here. The entry of an absent null version has no true date.
 func (v *Value) hasMissedSuccessor(hidden *Descriptor, markerTimestamp int64) bool {
 	addedAt := markerTimestamp / 1000
 	return v.ImportMark != nil && slices.ContainsFunc(v.ImportMark.Removed, func(removed removedSource) bool {
 		return removed.IsMirrored && removed.Digest != hidden.ComputeSourceDigest() && hidden.ModifiedAt().UnixMilli() <= removed.ModifiedAt &&
-			(removed.ModifiedAt < addedAt && addedAt <= removed.DeletedAt || removed.WasAbsent && removed.ModifiedAt > addedAt)
+			(removed.ModifiedAt < addedAt && addedAt <= removed.DeletedAt || removed.WasAbsent && !removed.IsNull)
 	})
 }
 

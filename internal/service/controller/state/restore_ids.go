@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -57,7 +58,9 @@ func (s *State) raiseEntityIDs(snapshot *catalog.Delta) {
 	backupGap, catalogGap := uint64(entityIDGap), uint64(entityIDGap)
 	if !s.isUnconfirmed {
 		catalogGap = minEntityIDGap
-		if hasSkippedByAge := s.skippedEpoch > s.current.Epoch; hasSkippedByAge && s.current.LastDroppedBucket != 0 {
+		// After another restore, snapshot does not show the IDs that a forced restore of s may have issued.
+		isSameLineage := *cmp.Or(snapshot.Lineage, &catalog.Lineage{}) == s.current.Lineage
+		if hasSkippedByAge := s.skippedEpoch > s.current.Epoch; hasSkippedByAge && isSameLineage && s.current.LastDroppedBucket != 0 {
 			backupGap = 0
 		}
 	}

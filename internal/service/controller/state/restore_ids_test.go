@@ -43,6 +43,35 @@ func TestSecondRestoreSkipsRandomIDSteps(t *testing.T) {
 	}
 }
 
+// restoreLater advances now, and restores the backup encoded at that time.
+func restoreLater(d *statetest.Driver, now *time.Time, encoded []byte, isForced bool) {
+	backup, newest := testutil.MustSucceed(state.Decode(encoded)), d.Map()
+	*now = now.Add(4 * time.Second)
+	backup.SkipIssuedIDs(*now)
+	if isForced {
+		backup.MarkUnconfirmed()
+		newest = backup.Map()
+	}
+	backup.RaiseClusterTime(now.UnixMilli())
+	d.State = state.New()
+	encoded = testutil.MustSucceed(state.PrepareRestore(backup, newest))
+	d.Execute(state.Command{Restore: encoded, ActivateVersion: uint8(rpc.SupportedClusterVersion)}, 0)
+}
+
+func TestConfirmedRestorePassesTheIDsOfAForcedOneInAnotherLineage(t *testing.T) {
+	d := statetest.NewDriver(t, 5, 8)
+	first, now := d.Snapshot().Encode(), time.UnixMilli(d.ClusterTime())
+	restoreLater(d, &now, first, false)
+	second := d.Snapshot().Encode()
+	restoreLater(d, &now, second, true)
+	bucket := d.CreateBucket(1, "lost")
+	restoreLater(d, &now, first, true)
+	restoreLater(d, &now, second, false)
+	if !d.Map().IsBucketDropped(bucket) {
+		t.Errorf("the restore has not skipped bucket_id=%d", bucket)
+	}
+}
+
 func TestForcedRestorePassesTheIDsOfEarlierRestores(t *testing.T) {
 	for _, testCase := range []struct{ isBackupRenewed, areAllForced bool }{
 		{}, {isBackupRenewed: true}, {areAllForced: true}, {isBackupRenewed: true, areAllForced: true},
@@ -50,19 +79,7 @@ func TestForcedRestorePassesTheIDsOfEarlierRestores(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
 			d := statetest.NewDriver(t, 5, 8)
 			firstBackup, now := d.Snapshot().Encode(), time.UnixMilli(d.ClusterTime())
-			restoreBackup := func(encoded []byte, isForced bool) {
-				backup, newest := testutil.MustSucceed(state.Decode(encoded)), d.Map()
-				now = now.Add(4 * time.Second)
-				backup.SkipIssuedIDs(now)
-				if isForced {
-					backup.MarkUnconfirmed()
-					newest = backup.Map()
-				}
-				backup.RaiseClusterTime(now.UnixMilli())
-				d.State = state.New()
-				encoded = testutil.MustSucceed(state.PrepareRestore(backup, newest))
-				d.Execute(state.Command{Restore: encoded, ActivateVersion: uint8(rpc.SupportedClusterVersion)}, 0)
-			}
+			restoreBackup := func(encoded []byte, isForced bool) { restoreLater(d, &now, encoded, isForced) }
 			var tenant catalog.TenantID
 			var bucket catalog.BucketID
 			for index := range 5 {
