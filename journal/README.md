@@ -844,6 +844,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Faults that have no fix](testing/faults-without-a-fix.md)
 - [The suites on the fourth release](testing/fourth-release-check.md)
 - [Storage tests failed now and then](testing/intermittent-storage-tests.md)
+- [Leads from the testers of the later fixes](testing/leads-after-the-fixes-of-failbacks.md)
 - [The leads of the testers of disks and of workers](testing/leads-of-disks-and-workers.md)
 - [The leads and untested changes of the fourth release](testing/leads-of-the-fourth-release.md)
 - [Verdicts on the leads about credentials, logs and encryption](testing/leads-on-credentials.md)
