@@ -100,3 +100,19 @@ func TestRestoreKeepsOwnMarkerAboveVersionThatAMissedWriteHasReplaced(t *testing
 		})
 	}
 }
+
+func TestRestoreUndoesExpiryOfVersionThatWasUndeletedAfterAMissedWrite(t *testing.T) {
+	s := newHistoryScenario(t)
+	undeleted := s.addVersion(0)
+	s.site.setLegalHold(undeleted, true)
+	s.waitForSite(1)
+	s.sites.isCut = true
+	s.addVersion(0)
+	s.expireAt(0, 1, 1, undeleted, "expiry")
+	s.sites.isCut = false
+	s.switchRoles()
+	s.site.removeVersion(1, s.listVersions(1, siteKey)[0].VersionID)
+	s.expireAt(1, 1, 0, undeleted, "expiry")
+	s.restoreTrash(1)
+	s.waitForVersions(1, undeleted)
+}

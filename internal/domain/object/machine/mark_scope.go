@@ -88,9 +88,12 @@ func (v *Value) HasNeverHeld(digest uint64, until int64) bool {
 // added that marker, or has expired one after hidden that was absent here. The entry of an absent null version has no true date.
 func (v *Value) hasMissedSuccessor(hidden *Descriptor, markerTimestamp int64) bool {
 	addedAt := markerTimestamp / 1000
+	isMissed := func(removed removedSource) bool {
+		return removed.WasAbsent && !removed.IsNull && v.HasNeverHeld(removed.Digest, addedAt)
+	}
 	return v.ImportMark != nil && slices.ContainsFunc(v.ImportMark.Removed, func(removed removedSource) bool {
 		return removed.IsMirrored && removed.Digest != hidden.ComputeSourceDigest() && hidden.ModifiedAt().UnixMilli() <= removed.ModifiedAt &&
-			(removed.ModifiedAt < addedAt && addedAt <= removed.DeletedAt || removed.WasAbsent && !removed.IsNull)
+			(removed.ModifiedAt < addedAt && addedAt <= removed.DeletedAt || isMissed(removed))
 	})
 }
 
