@@ -328,6 +328,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Sustained small-object load](measurements/sustained-load.md)
 - [Measuring sustained rates](measurements/sustained-measurements.md)
 - [Health, power loss and the upgrade on separate machines](measurements/upgrade-and-health-on-machines.md)
+- [Where the time goes: 240 nodes on one host](measurements/where-the-time-goes.md)
 
 ## objects
 
