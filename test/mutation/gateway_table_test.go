@@ -131,6 +131,8 @@ var gatewayGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/s3/http1"}, []mutation{
 		{"arrival-includes-handshake", "service/s3/http1", "run", "c.socket.readReceiptTime()", "time.Now()"},
+		{"arrival-includes-pause-after-response", "service/s3/http1", "run", "idleSince = startedAt", "idleSince = endedAt"},
+		{"arrival-is-not-that-of-earlier-input", "service/s3/http1", "sampleInput", " && isReadable(descriptor)", ""},
 		{"long-upload-keeps-connection-order", "service/s3/http1", "precedesByConnection", "a.arrivedAt.Sub(other.startedAt) <= maxUploadOverlap",
 			"a.completedAt.Sub(other.startedAt) <= ArrivalResolution"},
 		{"pipelined-responses-are-withheld", "service/s3/http1", "writeBytes", "c.exchange.mayWithholdResponse()", "false"},

@@ -1,6 +1,7 @@
 package http1
 
 import (
+	"errors"
 	"net"
 	"syscall"
 	"time"
@@ -34,10 +35,20 @@ func stopListening(listener net.Listener) {
 	}
 	_ = rawListener.Control(func(descriptor uintptr) {
 		for deadline := time.Now().Add(acceptQueueTimeout); time.Now().Before(deadline); time.Sleep(acceptQueuePollInterval) {
-			if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0); count == 0 {
+			if !isReadable(descriptor) {
 				break
 			}
 		}
 		_ = unix.Shutdown(int(descriptor), unix.SHUT_RD)
 	})
+}
+
+// isReadable reports whether a read or an accept would return at once. It is also true if the query fails.
+func isReadable(descriptor uintptr) bool {
+	for {
+		count, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
+		if !errors.Is(err, unix.EINTR) {
+			return count != 0
+		}
+	}
 }

@@ -22,7 +22,7 @@ type inputClock struct {
 	// blockStartedAt is the time of the read after which blockSize bytes were read.
 	blockStartedAt time.Time
 	blockSize      int
-	// idleSince is the end of the previous request until the first input of the next one has been read, or else zero.
+	// idleSince is the start of the previous request until the first input of the next one has been read, or else zero.
 	idleSince time.Time
 	// waitEndedAt is the time of receipt of the input for which the current read has waited.
 	waitEndedAt time.Time
@@ -78,7 +78,8 @@ func (s *socket) sampleInput(descriptor uintptr) {
 		return
 	}
 	s.clock.waitEndedAt = time.Now()
-	if s.clock.waitEndedAt.Sub(startedAt) >= minSampledWait {
+	// Without unread input, the kernel shows the receipt of earlier input, which would misdate any that arrives before the read.
+	if s.clock.waitEndedAt.Sub(startedAt) >= minSampledWait && isReadable(descriptor) {
 		s.clock.waitEndedAt = measureReceiptTime(func() peerState { return queryPeerState(descriptor) })
 	}
 }

@@ -123,6 +123,79 @@ func TestDelayBetweenRequestsDoesNotAgeTheNextOne(t *testing.T) {
 	}
 }
 
+func waitUntilReadable(t *testing.T, s *socket) {
+	testutil.WaitUntil(t, testTimeout, "the socket has input", func() (hasInput bool) {
+		testutil.RequireNoError(t, s.credit.raw.Control(func(descriptor uintptr) { hasInput = isReadable(descriptor) }))
+		return hasInput
+	})
+}
+
+// The first read of a request can open the receive window, after which the kernel shows only the receipt of the rest.
+func TestDelayAfterResponseAgesTheNextRequest(t *testing.T) {
+	t.Parallel()
+	const delayDuration = 500 * time.Millisecond
+	var client net.Conn
+	sendInput := func(s *socket, input string) {
+		testutil.MustSucceed(io.WriteString(client, input))
+		waitUntilReadable(t, s)
+	}
+	ages := make(chan time.Duration, 1)
+	dial, startServing := prepareServer(t, &Server{Handle: func(e *Exchange) {
+		sendText(e, 200, "")
+		if e.Method == "PUT" {
+			_, sinceLastByte := e.MeasureAge()
+			ages <- sinceLastByte
+			return
+		}
+		s, readCount := e.connection.socket, 0
+		sendInput(s, putHead)
+		time.Sleep(delayDuration)
+		s.onRead = func() {
+			readCount++
+			if readCount == 2 {
+				sendInput(s, "\r\n")
+			}
+		}
+	}})
+	client = dial()
+	testutil.MustSucceed(io.WriteString(client, nextRequest))
+	startServing()
+	if age := <-ages; age < delayDuration/2 {
+		t.Errorf("age=%v, expected at least the delay of %v", age, delayDuration)
+	}
+}
+
+func TestRequestBetweenSampleAndReadIsNotDatedByPreviousOne(t *testing.T) {
+	t.Parallel()
+	var client net.Conn
+	var sentAt time.Time
+	excessAges := make(chan time.Duration, 1)
+	dial, startServing := prepareServer(t, &Server{Handle: func(e *Exchange) {
+		s := e.connection.socket
+		if e.RawPath == "/second" {
+			excessAges <- sentAt.Sub(s.clock.arrivedAt)
+		} else {
+			time.Sleep(shortTimeout)
+			sendOnce := sync.OnceFunc(func() {
+				testutil.MustSucceed(io.WriteString(client, "GET /second HTTP/1.1\r\nHost: h\r\n\r\n"))
+				waitUntilReadable(t, s)
+			})
+			sentAt = time.Now()
+			s.input.onAttempt = func(descriptor uintptr) {
+				s.sampleInput(descriptor)
+				sendOnce()
+			}
+		}
+		sendText(e, 200, "")
+	}})
+	client = dial()
+	testutil.MustSucceed(io.WriteString(client, nextRequest))
+	startServing()
+	if excessAge := <-excessAges; excessAge > shortTimeout/2 {
+		t.Errorf("the request is dated excess_age=%v before the response to the previous one", excessAge)
+	}
+}
+
 func TestDelayedQueryDoesNotChangeReceiptTime(t *testing.T) {
 	for _, isDelayedBeforeQuery := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {

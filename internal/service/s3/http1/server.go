@@ -242,7 +242,8 @@ func (c *connection) run() {
 		c.requestCount++
 		// The latest receipt does not date the next request of a client that pipelines.
 		if !c.exchange.mayWithholdResponse() {
-			c.socket.clock.idleSince = endedAt
+			// A pause can lie between the response and endedAt, so the next request can have arrived before that time.
+			c.socket.clock.idleSince = startedAt
 		}
 		c.detectPipelining()
 		c.isBusy.Store(false)
