@@ -8,6 +8,7 @@ import (
 
 	"ringstore/internal/domain/object"
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 // requireDeferredAdoption starts the adoption of site 1, and expects that site 0 keeps a change queued with expectedCause.
@@ -115,4 +116,84 @@ func TestRestoreUndoesExpiryOfVersionThatWasUndeletedAfterAMissedWrite(t *testin
 	s.expireAt(1, 1, 0, undeleted, "expiry")
 	s.restoreTrash(1)
 	s.waitForVersions(1, undeleted)
+}
+
+// expireMissedWrite has site 0, which must be cut off, overwrite replaced and expire that write. It returns the marker of that expiry.
+func (s historyScenario) expireMissedWrite(replaced object.VersionID) object.VersionID {
+	s.site.t.Helper()
+	s.site.setLegalHold(replaced, true)
+	missed := s.addVersion(0)
+	s.expireAt(0, 1, 0, replaced, missed, "expiry")
+	marker := s.listVersions(0, siteKey)[0].VersionID
+	s.expireAt(0, 0, 1, replaced, "expiry")
+	s.site.setLegalHold(replaced, false)
+	return marker
+}
+
+func TestFailbackReportsExpiryThatMayFollowAnUndelete(t *testing.T) {
+	for undeletingSite := range 2 {
+		t.Run(fmt.Sprint("undeleting_site=", undeletingSite), func(t *testing.T) {
+			s := newHistoryScenario(t)
+			undeleted := s.addVersion(0)
+			s.waitForSite(1)
+			s.failOver()
+			s.site.removeVersion(undeletingSite, s.expireMissedWrite(undeleted))
+			s.expireAt(0, 1, 1)
+			s.requireDeferredAdoption("a client may have undeleted it")
+			s.waitForVersions(1, undeleted)
+			s.site.removeVersion(1, undeleted)
+			s.failBack()
+			s.waitForBothSites()
+		})
+	}
+}
+
+func TestFailbackAppliesExpiryThatNoDeleteCanHaveUndone(t *testing.T) {
+	s := newHistoryScenario(t)
+	older, replaced := s.addVersion(0), s.addVersion(0)
+	s.waitForSite(1)
+	s.failOver()
+	s.site.removeVersion(0, older)
+	s.site.setLegalHold(replaced, true)
+	missed := s.addVersion(0)
+	s.site.removeVersion(0, s.addVersion(0))
+	s.site.removeVersion(1, s.addVersion(1))
+	s.waitForVersions(0, replaced, missed)
+	s.expireAt(0, 1, 1, replaced, "expiry")
+	s.site.setLegalHold(replaced, false)
+	s.expireAt(0, 1, 1)
+	s.site.removeVersion(0, s.addVersion(0))
+	s.failBack()
+	s.waitForBothSites()
+}
+
+// The undelete follows the new primary's read of the key, so only the commit of the expiry finds it.
+func TestUndeleteDuringAdoptionFencesExpiry(t *testing.T) {
+	s, isPermitRequested := newHistoryScenario(t), false
+	undeleted := s.addVersion(0)
+	s.waitForSite(1)
+	s.sites.isCut = true
+	marker := s.expireMissedWrite(undeleted)
+	s.sites.isCut = false
+	s.waitForVersions(1, undeleted, "expiry")
+	s.failOver()
+	s.expireAt(0, 1, 1)
+	s.network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (delay time.Duration, isDropped bool) {
+		if method.Name != "control.request_permit" || isPermitRequested {
+			return 0, false
+		}
+		isPermitRequested = true
+		return time.Second / 2, false
+	}
+	s.sites.isCut = true
+	s.changeMode(0, modeFenced)
+	s.changeMode(1, modeAdopting)
+	s.sites.isCut = false
+	if !s.world.RunUntil(time.Minute, func() bool { return isPermitRequested }) {
+		t.Fatal("the new primary has requested no permit")
+	}
+	s.site.removeVersion(1, marker)
+	s.world.RunFor(time.Minute)
+	s.failBack()
+	s.waitForBothSites(undeleted)
 }

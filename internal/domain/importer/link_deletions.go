@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -59,7 +60,8 @@ type keyDeletions struct {
 	*keyTransfer
 	pending []Deletion
 	// expiredWrite and unreplacedWrite are those of the KeyChanges.
-	expiredWrite, unreplacedWrite uint64
+	expiredWrite    machine.LatestWrite
+	unreplacedWrite uint64
 	// isInQueueOrder means that the Sender sends no later change until these are applied, so none may wait for a later one.
 	isInQueueOrder bool
 }
@@ -67,7 +69,8 @@ type keyDeletions struct {
 // newKeyDeletions orders the deletions by ID. Those of this store then remove a version before the delete marker that hides it.
 func newKeyDeletions(t *keyTransfer, changes *KeyChanges) *keyDeletions {
 	pending := slices.SortedStableFunc(slices.Values(changes.Deleted), func(a, b Deletion) int { return cmp.Compare(a.ID, b.ID) })
-	return &keyDeletions{keyTransfer: t, pending: pending, expiredWrite: changes.ExpiredWrite, unreplacedWrite: changes.UnreplacedWrite}
+	write := machine.LatestWrite{Digest: changes.ExpiredWrite, ModifiedAt: changes.ExpiredWriteModifiedAt, UndeletedAt: changes.UndeletedAt}
+	return &keyDeletions{keyTransfer: t, pending: pending, expiredWrite: write, unreplacedWrite: changes.UnreplacedWrite}
 }
 
 // classifyDeletion returns the zero value if deletion removes nothing. d.key must not be nil.
@@ -96,7 +99,7 @@ func (d *keyDeletions) checkDeletion(deletion Deletion) error {
 
 // checkMissedWrite defers all deletions, and the key with keyIndex in its message, if object.KeyImport.CheckMissedWrite fails.
 func (d *keyDeletions) checkMissedWrite(keyIndex int) {
-	if d.expiredWrite == 0 || d.bucket.Import.IsReplica() {
+	if d.expiredWrite.Digest == 0 || d.bucket.Import.IsReplica() {
 		return
 	}
 	var deletions []object.SiteDeletion

@@ -119,7 +119,9 @@ func (s *Sender) DeliverEvents(m *catalog.Map, events []event.Event) error {
 		})
 		if bucket.Import.IsOpen() {
 			// Otherwise the bucket is being purged, and the other site can fetch nothing.
-			keys[index].Versions, keys[index].ExpiredWrite = histories[index].Versions, histories[index].ExpiredWrite
+			write := histories[index].ExpiredWrite
+			keys[index].Versions, keys[index].ExpiredWrite = histories[index].Versions, write.Digest
+			keys[index].ExpiredWriteModifiedAt, keys[index].UndeletedAt = write.ModifiedAt, write.UndeletedAt
 			keys[index].UnreplacedWrite = histories[index].UnreplacedWrite
 			keys[index].PendingEdits, keys[index].RetaggedExpiries = histories[index].PendingEdits, histories[index].RetaggedExpiries
 		}

@@ -69,7 +69,7 @@ type KeyChanges struct {
 	// Edited names the versions whose tags or lock have changed.
 	Edited  []machine.VersionID
 	Deleted []Deletion
-	// ExpiredWrite is object.History.ExpiredWrite.
+	// ExpiredWrite is the Digest of object.History.ExpiredWrite.
 	ExpiredWrite uint64
 	// PendingEdits is object.History.PendingEdits, and adds to Edited.
 	PendingEdits []machine.PendingEdit
@@ -80,6 +80,8 @@ type KeyChanges struct {
 	LaterWrite []machine.SourceVersion
 	// UnreplacedWrite is object.History.UnreplacedWrite.
 	UnreplacedWrite uint64
+	// ExpiredWriteModifiedAt and UndeletedAt are the other fields of object.History.ExpiredWrite.
+	ExpiredWriteModifiedAt, UndeletedAt int64
 }
 
 // Deletion is the removal of one version by a client or a lifecycle rule.

@@ -409,8 +409,8 @@ func (z *Finding) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *KeyChanges) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendBytes(o, z.Sequencer)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
@@ -455,6 +455,8 @@ func (z *KeyChanges) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.UnreplacedWrite)
+	o = msgp.AppendInt64(o, z.ExpiredWriteModifiedAt)
+	o = msgp.AppendInt64(o, z.UndeletedAt)
 	return
 }
 
@@ -707,6 +709,22 @@ func (z *KeyChanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ExpiredWriteModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpiredWriteModifiedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UndeletedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UndeletedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -741,7 +759,7 @@ func (z *KeyChanges) Msgsize() (s int) {
 	for za0006 := range z.LaterWrite {
 		s += z.LaterWrite[za0006].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

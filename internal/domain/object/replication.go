@@ -12,9 +12,9 @@ import (
 type History struct {
 	// Versions is ordered oldest first.
 	Versions []SourceVersion
-	// ExpiredWrite is the source digest of the key's latest PUT or DELETE if a lifecycle rule has removed that, and otherwise 0.
-	ExpiredWrite uint64
-	// UnreplacedWrite is ExpiredWrite, or 0 if a later write may have existed and been deleted.
+	// ExpiredWrite is the key's latest PUT or DELETE if a lifecycle rule has removed that.
+	ExpiredWrite machine.LatestWrite
+	// UnreplacedWrite is the Digest of ExpiredWrite, or 0 if a later write may have existed and been deleted.
 	UnreplacedWrite uint64
 	// PendingEdits holds the changes of tags and locks that the other site has not confirmed, oldest first.
 	PendingEdits []machine.PendingEdit
@@ -46,11 +46,11 @@ func (s *Service) ReadHistory(key catalog.Key) (history History, _ error) {
 	}
 	for _, write := range value.ListExpiredWrites() {
 		if write.Timestamp > writtenAt {
-			history.ExpiredWrite, writtenAt = write.Digest, write.Timestamp
+			history.ExpiredWrite, writtenAt = value.DescribeLatestWrite(write), write.Timestamp
 		}
 	}
 	if value.HasOnlyLocalExpiries() {
-		history.UnreplacedWrite = history.ExpiredWrite
+		history.UnreplacedWrite = history.ExpiredWrite.Digest
 	}
 	for index := range slices.Backward(versions) {
 		version := &versions[index]
@@ -126,9 +126,9 @@ type SiteDeletion struct {
 
 // IgnoresDeletion reports whether deletion is an expiry that does not apply here, because the rules of this primary decide what
 // is due in its history. expiredWrite is the History.ExpiredWrite of the other site. If that write has never arrived, the expiries
-// apply, because they are all that remains of its effect.
-func (k *KeyImport) IgnoresDeletion(deletion SiteDeletion, expiredWrite uint64) bool {
-	return deletion.IsExpiry && !k.request.bucket.Import.IsReplica() && !k.hasMissedWrite(expiredWrite, deletion.Time)
+// apply, because they are all that remains of its effect, or CheckMissedWrite reports a conflict.
+func (k *KeyImport) IgnoresDeletion(deletion SiteDeletion, expiredWrite machine.LatestWrite) bool {
+	return deletion.IsExpiry && !k.request.bucket.Import.IsReplica() && !k.hasMissedWrite(expiredWrite)
 }
 
 // CheckDeletionOrder refuses a deletion at a replica that must wait for another change of its key. history is that of the primary.

@@ -2,6 +2,7 @@ package object
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -168,26 +169,39 @@ func TestReplicaReleasesHoldOnlyForUnconfirmedEdit(t *testing.T) {
 	})
 }
 
-func TestWriteStaysMissedAfterItsExpiryUntilAnUndelete(t *testing.T) {
+func TestWriteStaysMissedAfterItsExpiry(t *testing.T) {
 	runWithImport(t, VersioningEnabled, func(f *fixture) {
 		f.setImport(catalog.Import{Run: importRun, Link: &catalog.Link{IsPrimary: true}})
 		replaced := makeSourceVersion(machine.FormatVersionID(sourceDate*1000, 1), sourceDate)
 		missed := SourceVersion{ID: machine.FormatVersionID((sourceDate+1)*1000, 1)}
 		f.importHistory("", replaced)
-		expiredWrite, expiry := new(missed.MakeDescriptor()).ComputeSourceDigest(), SiteDeletion{ID: replaced.ID, Time: sourceDate + 4, IsExpiry: true}
-		checkCode(t, f.openImport().MirrorDeletion(SiteDeletion{ID: missed.ID, Time: sourceDate + 3, IsExpiry: true}, 0, nil), "")
-		temporary := SiteDeletion{ID: machine.FormatVersionID((sourceDate+6)*1000, 1), Time: sourceDate + 7}
-		checkCode(t, f.openImport().MirrorDeletion(temporary, 0, nil), "")
-		lateExpiry := SiteDeletion{ID: replaced.ID, Time: sourceDate + 8, IsExpiry: true}
-		checkEqual(t, "is_ignored", f.openImport().IgnoresDeletion(lateExpiry, expiredWrite), false)
-		marker := SiteDeletion{ID: machine.FormatVersionID((sourceDate+2)*1000, 1), Time: sourceDate + 5}
-		checkCode(t, f.openImport().MirrorDeletion(marker, 0, nil), "")
-		checkEqual(t, "is_ignored before the undelete", f.openImport().IgnoresDeletion(expiry, expiredWrite), false)
-		checkEqual(t, "is_ignored after the undelete", f.openImport().IgnoresDeletion(lateExpiry, expiredWrite), true)
+		write := machine.LatestWrite{Digest: new(missed.MakeDescriptor()).ComputeSourceDigest(), ModifiedAt: sourceDate + 1, UndeletedAt: sourceDate + 5}
+		for _, deletion := range []SiteDeletion{
+			{ID: missed.ID, Time: sourceDate + 3, IsExpiry: true},
+			{ID: machine.FormatVersionID((sourceDate+6)*1000, 1), Time: sourceDate + 7},
+			{ID: machine.FormatVersionID((sourceDate+2)*1000, 1), Time: write.UndeletedAt},
+		} {
+			checkCode(t, f.openImport().MirrorDeletion(deletion, 0, nil), "")
+			for offset, expected := range []Code{"", CodeImportConflict} {
+				expiry := SiteDeletion{ID: replaced.ID, Time: write.UndeletedAt - 1 + int64(offset), IsExpiry: true}
+				checkEqual(t, "is_ignored", f.openImport().IgnoresDeletion(expiry, write), false)
+				_, err := f.openImport().CheckMissedWrite(write, nil, []SiteDeletion{expiry})
+				checkCode(t, err, expected)
+			}
+			value := f.openImport().value
+			checkEqual(t, "has_never_held before the undelete", value.HasNeverHeld(write.Digest, sourceDate+4), true)
+			checkEqual(t, "has_never_held after it", value.HasNeverHeld(write.Digest, sourceDate+8), deletion.Time != write.UndeletedAt)
+		}
 	})
 }
 
 func TestOnlyImportedMarkerEndsMissedWriteAtThisSite(t *testing.T) {
+	for _, hasExpiryArrived := range []bool{true, false} {
+		t.Run(fmt.Sprint("has_expiry_arrived=", hasExpiryArrived), func(t *testing.T) { testLocalUndelete(t, hasExpiryArrived) })
+	}
+}
+
+func testLocalUndelete(t *testing.T, hasExpiryArrived bool) {
 	runWithImport(t, VersioningEnabled, func(f *fixture) {
 		f.setImport(catalog.Import{Run: importRun, Link: &catalog.Link{IsPrimary: true}})
 		writtenAt := f.node.ReadClock().ClusterTime - time.Hour.Milliseconds()
@@ -197,12 +211,20 @@ func TestOnlyImportedMarkerEndsMissedWriteAtThisSite(t *testing.T) {
 		f.importHistory("", replaced, marker)
 		// The other site's clock is an hour ahead at the expiry of the write.
 		expiredAt := writtenAt + 2*time.Hour.Milliseconds()
-		checkCode(t, f.openImport().MirrorDeletion(SiteDeletion{ID: missed.ID, Time: expiredAt, IsExpiry: true}, 0, nil), "")
-		expiredWrite, expiry := new(missed.MakeDescriptor()).ComputeSourceDigest(), SiteDeletion{ID: replaced.ID, Time: expiredAt, IsExpiry: true}
+		if hasExpiryArrived {
+			checkCode(t, f.openImport().MirrorDeletion(SiteDeletion{ID: missed.ID, Time: expiredAt, IsExpiry: true}, 0, nil), "")
+		}
+		expiredWrite := machine.LatestWrite{Digest: new(missed.MakeDescriptor()).ComputeSourceDigest(), ModifiedAt: writtenAt + 1}
+		expiry := SiteDeletion{ID: replaced.ID, Time: expiredAt, IsExpiry: true}
 		temporary := testutil.MustSucceed(f.gateway.Delete(DeleteInput{Target: f.target})).VersionID
 		for _, id := range []VersionID{temporary, marker.ID} {
 			testutil.MustSucceed(f.gateway.Delete(DeleteInput{Target: f.target, VersionID: id}))
 			checkEqual(t, "is_ignored", f.openImport().IgnoresDeletion(expiry, expiredWrite), id == marker.ID)
+			_, err := f.openImport().CheckMissedWrite(expiredWrite, nil, []SiteDeletion{expiry})
+			checkCode(t, err, "")
+			if hasExpiryArrived {
+				checkEqual(t, "has_never_held", f.openImport().value.HasNeverHeld(expiredWrite.Digest, expiredAt), id != marker.ID)
+			}
 		}
 	})
 }

@@ -62,7 +62,7 @@ func (u *update) noteAbsentDeletion(request *DeleteCommand) {
 	mark := u.openImportMark()
 	version, isDated := u.describeAbsentVersion(request)
 	removed := describeRemoved(version, u.input.ReferenceTime.UnixMilli())
-	removed.Cause = removedByClient
+	removed.Cause, removed.WasAbsent = removedByClient, true
 	if earlier := mark.findRemoved(removed.Digest); earlier != nil {
 		removed.ModifiedAt, isDated = earlier.ModifiedAt, true
 	}

@@ -109,7 +109,7 @@ type removedSource struct {
 	Cause removalCause
 	// IsNull means that the version had the null ID, and IsMirrored that the other site has removed it. Earlier releases set neither.
 	IsNull, IsMirrored bool
-	// WasAbsent means that the other site's expiry is all that this one has seen of the version.
+	// WasAbsent means that the key lacked the version at the other site's expiry, or at the DELETE of a client here.
 	WasAbsent bool
 	// WasImported means that the version came from the other site or store. It has no meaning with IsMirrored.
 	WasImported bool
@@ -380,6 +380,10 @@ func (u *update) noteRemovedSource(version *Descriptor) {
 			removed.Cause = removedByClient
 		}
 		u.openImportMark().addRemoved(removed)
+		if u.bucket.Import.IsAdopting() && removed.WasImported {
+			// An issuer that has read the key must evaluate IsWriteMissed again.
+			u.value.ImportMark.Sequence++
+		}
 	}
 }
 

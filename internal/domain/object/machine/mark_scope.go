@@ -70,17 +70,16 @@ func (v *Value) HasMirroredExpiry(digest uint64) bool {
 // HasNeverHeld reports whether the mark of v knows the absent version with digest from nothing but its expiry at the other site, and
 // no client or restore has since removed a version that hid it then. A removal there counts only before until, a time of that site in
 // Unix milliseconds. So the answer depends neither on the order in which changes arrive, nor on the clock of this site.
+// The mark must list digest.
 func (v *Value) HasNeverHeld(digest uint64, until int64) bool {
-	mark := cmp.Or(v.ImportMark, &ImportMark{})
-	expiry := mark.findRemoved(digest)
-	return expiry == nil || !slices.ContainsFunc(mark.Removed, func(removed removedSource) bool {
-		isUndone := removed.Cause == removedByClient || removed.Cause == removedByRestore
+	expiry := v.ImportMark.findRemoved(digest)
+	return !slices.ContainsFunc(v.ImportMark.Removed, func(removed removedSource) bool {
 		wasAbove := expiry.ModifiedAt < removed.ModifiedAt && removed.ModifiedAt <= expiry.DeletedAt
 		isUndelete := removed.WasImported
 		if removed.IsMirrored {
 			isUndelete = expiry.DeletedAt < removed.DeletedAt && removed.DeletedAt < until
 		}
-		return removed.Digest == digest && !removed.WasAbsent || isUndone && wasAbove && isUndelete
+		return removed.Digest == digest && !removed.isAbsentExpiry() || removed.isByClientOrRestore() && wasAbove && isUndelete
 	})
 }
 
@@ -125,6 +124,8 @@ type ExpiredWrite struct {
 	Timestamp int64
 	// IsLocal means that the client has written it at this site.
 	IsLocal bool
+	// modifiedAt and expiredAt are in Unix milliseconds.
+	modifiedAt, expiredAt int64
 }
 
 // HasOnlyLocalExpiries reports whether the mark of v proves that only the rules of this site have removed versions of the key.
@@ -138,7 +139,7 @@ func (v *Value) ListExpiredWrites() (writes []ExpiredWrite) {
 	mark := cmp.Or(v.ImportMark, &ImportMark{})
 	for _, removed := range mark.Removed {
 		if isLocal := removed.Expiry == expiredLocalWrite; (isLocal || removed.Expiry == expiredImportedWrite) && !mark.hasDeleted(removed.Digest) {
-			writes = append(writes, ExpiredWrite{removed.Digest, removed.Timestamp, isLocal})
+			writes = append(writes, ExpiredWrite{removed.Digest, removed.Timestamp, isLocal, removed.ModifiedAt, removed.DeletedAt})
 		}
 	}
 	return writes
