@@ -27,7 +27,7 @@ var siteHistoryGroups = []mutationGroup{
 		{"mark-is-void-under-another-link", "domain/object/machine", "DropVoidMark", "mark.MarkID != link.MarkID", "false"},
 		{"replica-can-undo-expiry", "domain/object/machine", "recordImportedMarkerOrigin", "u.addToTrash(entry)", ""},
 		{"undone-marker-stays-removed", "domain/object/machine", "noteRestore", "mark.addRemoved(marker)", "_ = marker"},
-		{"restore-skips-mirrored-delete", "domain/object/machine", "planBelow", "!p.UndoesMirroredDeletes", "false"},
+		{"restore-skips-mirrored-delete", "domain/object/machine", "planBelow", "version.TrashedBy == MirrorDelete", "false"},
 		{"restore-skips-earlier-copy", "domain/object/machine", "noteImportedVersion", "condition.TrashedTimestamp != 0", "false"},
 		{"restore-doubles-no-version", "domain/object/machine", "planBelow", "case isOutdated[index]:", "case isOutdated[index] && false:"},
 		{"restore-skips-unordered-trash", "domain/object/machine", "planBelow", " || p.Link.IsTrashUnordered(version.TrashedAt)", ""},

@@ -252,26 +252,29 @@ func TestMarksOfEarlierLinkAreVoid(t *testing.T) {
 	s.waitForBothSites(id)
 }
 
-func TestRestoreUndoesMirroredDeletesOnlyAfterTripAndFailover(t *testing.T) {
+func TestRestoreLeavesMirroredDeletesAndKnowsFailoverDuringTrip(t *testing.T) {
 	s := newHistoryScenario(t)
 	ids := s.site.replicateVersions(1, 2)
+	restoreInMode := func(mode controlapi.LinkMode, expectsAnswerToTrip bool) {
+		t.Helper()
+		s.changeMode(1, mode)
+		s.restoreTrash(1)
+		s.waitForVersions(1, ids[1])
+		if m := s.getMap(); m.HasFailedOverDuringTrip(m.FindBucket(s.sites.buckets[1])) != expectsAnswerToTrip {
+			t.Fatalf("mode=%+v has failed_over_during_trip=%t, expected %t", mode, !expectsAnswerToTrip, expectsAnswerToTrip)
+		}
+	}
 	s.site.removeVersion(0, ids[0])
 	s.site.requireReplicaTrash(1, false)
-	s.changeMode(1, modePrimary)
-	s.restoreTrash(1)
+	restoreInMode(modePrimary, false)
 	s.changeMode(1, modeReplica)
 	s.site.removeVersion(0, ids[1])
 	s.site.requireReplicaTrash(1, true)
-	s.restoreTrash(1)
-	s.waitForVersions(1, ids[1])
+	restoreInMode(modeReplica, false)
 	// A planned switch is no answer to the trip.
-	s.changeMode(1, modePrimary)
-	s.restoreTrash(1)
-	s.waitForVersions(1, ids[1])
+	restoreInMode(modePrimary, false)
 	s.changeMode(1, modeReplica)
-	s.changeMode(1, controlapi.LinkMode{IsPrimary: true, IsPaused: true, IsFailover: true})
-	s.restoreTrash(1)
-	s.waitForVersions(1, ids...)
+	restoreInMode(controlapi.LinkMode{IsPrimary: true, IsPaused: true, IsFailover: true}, true)
 }
 
 func TestRestoreKeepsMirroredDeletesIfRemovalsStopAfterSwitch(t *testing.T) {

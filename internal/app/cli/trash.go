@@ -90,6 +90,10 @@ func restoreTrash(in *invocation, selector admin.TrashSelector) error {
 		return err
 	}
 	err = errors.Join(err, describeUnverified(result))
+	if result.MayLeaveUnintendedDeletes {
+		err = errors.Join(err, fmt.Errorf("%d versions stay in the trash, and the failover has followed a tripped breaker; if the deletes "+
+			"at the other site were unintended, pass --undelete before you reset the breaker", result.SkippedCount))
+	}
 	switch {
 	case result.FailedKeyCount > 0:
 		err = errors.Join(err, fmt.Errorf("failed_keys=%d; run the command again to continue", result.FailedKeyCount))

@@ -59,7 +59,7 @@ type Link struct {
 	TrippedAt int64 `msg:",omitempty"`
 }
 
-// HasFailedOverDuringTrip reports whether bucket has become the primary while a breaker was tripped that still is. That is
+// HasFailedOverDuringTrip reports whether bucket has become the primary while a breaker was tripped that still is. That may be
 // the operator's answer to unintended deletes at the other site.
 func (m *Map) HasFailedOverDuringTrip(bucket *Bucket) bool {
 	link := bucket.Import.FindLink()

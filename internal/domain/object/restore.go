@@ -86,7 +86,7 @@ func (h *objectRequest) attemptRestore(undeletes bool, condition RestoreConditio
 		FindDueRule: func(version *machine.Descriptor, newerCount int, isOnlyVersion bool) (string, bool) {
 			return h.findDueRule(&value, version, newerCount, isOnlyVersion)
 		},
-		Link: h.configuration.Link, UndoesMirroredDeletes: h.maps.Current().HasFailedOverDuringTrip(h.bucket),
+		Link: h.configuration.Link,
 	}
 	var trashErr error
 	planner.Versions, err = h.readAllVersions(value.Versions, value.Pages)

@@ -66,6 +66,8 @@ type Restoration struct {
 	// UnverifiedKeys holds the first keys of both kinds.
 	UnverifiedMarkerCount int      `json:"unverified_delete_markers"`
 	UnverifiedKeys        []string `json:"unverified_keys,omitempty"`
+	// MayLeaveUnintendedDeletes means that SkippedCount may include the deletes of the other site which a failover has answered.
+	MayLeaveUnintendedDeletes bool `json:"may_leave_unintended_deletes,omitempty"`
 	// Errors holds the first failures.
 	Errors []string `json:"errors"`
 }
@@ -205,7 +207,7 @@ func (c *Client) RestoreTrash(
 		return nil, rpc.Errorf(rpc.CodeConflict, "bucket=%q is %v; only an active bucket can be restored, so cancel its purge first",
 			s.bucket.Name, s.bucket.State)
 	}
-	total := &Restoration{Errors: []string{}}
+	total, followsTrip := &Restoration{Errors: []string{}}, s.Environment.Maps.Current().HasFailedOverDuringTrip(s.bucket)
 	s.visitUnverifiedMarker = func(key catalog.Key) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -222,6 +224,7 @@ func (c *Client) RestoreTrash(
 		if err == nil {
 			total.RestoredCount, total.SkippedCount = total.RestoredCount+result.RestoredCount, total.SkippedCount+result.SkippedCount
 			total.DueCount, total.DueRuleID = total.DueCount+result.DueCount, cmp.Or(total.DueRuleID, result.DueRuleID)
+			total.MayLeaveUnintendedDeletes = followsTrip && !undeletes && total.SkippedCount > 0
 			if result.UnverifiedCount > 0 {
 				total.UnverifiedCount += result.UnverifiedCount
 				total.addUnverifiedKey(key)

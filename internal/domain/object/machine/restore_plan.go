@@ -14,8 +14,6 @@ type RestorePlanner struct {
 	// Versions and trash are complete, and ordered newest first.
 	Versions, Trash []Descriptor
 	Undeletes       bool
-	// UndoesMirroredDeletes is Undeletes for only what the clients of the other site have deleted.
-	UndoesMirroredDeletes bool
 	// Link is that of the bucket, or nil.
 	Link *catalog.Link
 	// UnverifiedThrough is the result of objectValue.getUnverifiedThrough.
@@ -92,7 +90,7 @@ func (p *RestorePlanner) planBelow(upperBound int64) (plan *RestorePlan, exclude
 		isTrashed := version.TrashedBy != 0
 		rangeIndex, isCovered := p.Value.FindDeletedRange(version.Timestamp)
 		isDeleted := isCovered && p.Value.DeletedRanges[rangeIndex].Oldest != 0
-		isDeleted = isDeleted || version.TrashedBy == MirrorDelete && !p.UndoesMirroredDeletes || p.Link.IsTrashUnordered(version.TrashedAt)
+		isDeleted = isDeleted || version.TrashedBy == MirrorDelete || p.Link.IsTrashUnordered(version.TrashedAt)
 		if version.IsNull {
 			isDeleted = isDeleted || version.Timestamp < nullReplacedAt
 		}

@@ -49,6 +49,8 @@ func (t *transaction) linkBucket(bucket *catalog.Bucket, change *controlapi.Impo
 	}
 	if existing.IsOpen() && existing.Link.ID == link.ID {
 		link.CreatedAt, link.MarkID, link.BeganAsReplica = existing.Link.CreatedAt, existing.Link.MarkID, existing.Link.BeganAsReplica
+	}
+	if existing.IsOpen() {
 		link.TrippedAt = existing.Link.TrippedAt
 	}
 	if queue != nil {
