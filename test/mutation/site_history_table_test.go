@@ -49,6 +49,8 @@ var siteHistoryGroups = []mutationGroup{
 		{"missed-write-exposes-no-older-version", "domain/object", "CheckMissedWrite", "current != nil && ", "false && "},
 		{"missed-write-anticipates-deletions", "domain/object", "CheckMissedWrite", "k.findCurrentAfter(deletions)", "k.findCurrentAfter(nil)"},
 		{"missed-write-expires-no-retagged-version", "domain/object", "CheckMissedWrite", "!target.IsDeleteMarker && ", "false && "},
+		{"expiry-marker-is-no-missed-write", "domain/object/machine", "mirrorDeletion", " && !mirror.IsExpiryMarker", ""},
+		{"restore-checks-later-missed-write", "domain/object/machine", "planTrash", "entry.TrashedBy == ExpireVersion", "false"},
 		{"missed-write-defers-deletions", "domain/importer", "checkMissedWrite", "d.deferDeletions(errEarlierMarkerWaits)", ""},
 		{"sender-states-possible-undelete", "domain/importer", "DeliverEvents", "write.ModifiedAt, write.UndeletedAt", "write.ModifiedAt, 0"},
 		{"absent-marker-may-be-an-undelete", "domain/object/machine", "noteAbsentDeletion", "removedByClient, true", "removedByClient, false"},

@@ -166,3 +166,39 @@ func TestDeferredExpiryLeavesItsTagEditUnconfirmed(t *testing.T) {
 	s.waitForSite(1)
 	s.waitForBothSites(current)
 }
+
+// expireDuringOutage has a rule of site 0 remove all versions, after write, while site 1 is cut off.
+func (s historyScenario) expireDuringOutage(write func()) {
+	s.site.t.Helper()
+	s.waitForSite(1)
+	s.sites.isCut = true
+	write()
+	s.expireAt(0, 1, 1)
+	s.sites.isCut = false
+	s.waitForSite(1)
+}
+
+func TestMissedMarkerOfAnExpiryBlocksNoLaterRestore(t *testing.T) {
+	s := newHistoryScenario(t)
+	id := s.addVersion(0)
+	s.expireDuringOutage(func() {})
+	s.restoreTrash(0)
+	s.restoreTrash(1)
+	s.switchRoles()
+	s.expireAt(1, 1, 0, id, "expiry")
+	s.restoreTrash(1)
+	s.waitForVersions(1, id)
+}
+
+func TestRestoreLeavesVersionThatALaterMissedWriteHasReplaced(t *testing.T) {
+	s := newHistoryScenario(t)
+	id := s.addVersion(0)
+	s.expireDuringOutage(func() {})
+	var marker object.VersionID
+	s.expireDuringOutage(func() { marker = s.addWrite(s.putMarker, 0, siteKey) })
+	s.restoreTrash(1)
+	s.waitForVersions(1)
+	s.restoreTrash(0)
+	s.changeMode(1, modeReplica)
+	s.waitForBothSites(id, marker)
+}

@@ -35,7 +35,8 @@ func TestDeletionsKeepTheirCauseAndLatestTime(t *testing.T) {
 		{Type: event.Deleted, Time: 3, Version: event.Version{ID: "first"}},
 		{Type: event.Expired, Time: 4, Version: event.Version{ID: "third"}},
 	})
-	if expected := []Deletion{{"first", 3, false}, {"second", 2, false}, {"third", 4, true}}; len(keys) != 1 || !slices.Equal(keys[0].Deleted, expected) {
+	expected := []Deletion{{ID: "first", Time: 3}, {ID: "second", Time: 2}, {ID: "third", Time: 4, IsExpiry: true}}
+	if len(keys) != 1 || !slices.Equal(keys[0].Deleted, expected) {
 		t.Errorf("keys=%+v, expected deletions=%+v", keys, expected)
 	}
 }

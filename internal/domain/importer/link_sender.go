@@ -94,9 +94,9 @@ func groupEvents(events []event.Event) (keys []KeyChanges) {
 			// A repeated DELETE has an event too, and must not count against the other site's breakers again.
 			if index := slices.IndexFunc(key.Deleted, func(deletion Deletion) bool { return deletion.ID == id }); index >= 0 {
 				earlier := key.Deleted[index]
-				key.Deleted[index] = Deletion{id, max(earlier.Time, e.Time), earlier.IsExpiry && e.Type == event.Expired}
+				key.Deleted[index] = Deletion{ID: id, Time: max(earlier.Time, e.Time), IsExpiry: earlier.IsExpiry && e.Type == event.Expired}
 			} else {
-				key.Deleted = append(key.Deleted, Deletion{id, e.Time, e.Type == event.Expired})
+				key.Deleted = append(key.Deleted, Deletion{ID: id, Time: e.Time, IsExpiry: e.Type == event.Expired})
 			}
 		case isEdit(e.Type):
 			key.Edited = append(key.Edited, id)
@@ -117,6 +117,9 @@ func (s *Sender) DeliverEvents(m *catalog.Map, events []event.Event) error {
 		keys[index].Deleted = slices.DeleteFunc(keys[index].Deleted, func(deletion Deletion) bool {
 			return slices.ContainsFunc(histories[index].Versions, func(version object.SourceVersion) bool { return version.ID == deletion.ID })
 		})
+		for position, deletion := range keys[index].Deleted {
+			keys[index].Deleted[position].IsExpiryMarker = histories[index].HasRemovedExpiryMarker(deletion.ID)
+		}
 		if bucket.Import.IsOpen() {
 			// Otherwise the bucket is being purged, and the other site can fetch nothing.
 			write := histories[index].ExpiredWrite

@@ -91,6 +91,8 @@ type Deletion struct {
 	Time int64
 	// IsExpiry means that a lifecycle rule has removed the version, and that no client has deleted it.
 	IsExpiry bool
+	// IsExpiryMarker means that a lifecycle rule had also added the version, so that it was no client's write.
+	IsExpiryMarker bool
 }
 
 // changesRequest starts the worker with ID unless it exists, and asks for its result.

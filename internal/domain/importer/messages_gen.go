@@ -270,13 +270,14 @@ func (z *Counts) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Deletion) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, string(z.ID))
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendBool(o, z.IsExpiry)
+	o = msgp.AppendBool(o, z.IsExpiryMarker)
 	return
 }
 
@@ -317,6 +318,14 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsExpiryMarker, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsExpiryMarker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -330,8 +339,8 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Deletion) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.ID)) + msgp.Int64Size + msgp.BoolSize
+func (z *Deletion) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(string(z.ID)) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -427,11 +436,11 @@ func (z *KeyChanges) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Deleted)))
 	for za0003 := range z.Deleted {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, string(z.Deleted[za0003].ID))
-		o = msgp.AppendInt64(o, z.Deleted[za0003].Time)
-		o = msgp.AppendBool(o, z.Deleted[za0003].IsExpiry)
+		o, err = z.Deleted[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Deleted", za0003)
+			return
+		}
 	}
 	o = msgp.AppendUint64(o, z.ExpiredWrite)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.PendingEdits)))
@@ -571,48 +580,10 @@ func (z *KeyChanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Deleted = make([]Deletion, zb0006)
 		}
 		for za0003 := range z.Deleted {
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Deleted[za0003].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Deleted", za0003)
 				return
-			}
-			for zb0007 > 0 {
-				{
-					var zb0008 string
-					zb0008, bts, err = msgp.ReadStringBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Deleted", za0003, "ID")
-						return
-					}
-					z.Deleted[za0003].ID = machine.VersionID(zb0008)
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				z.Deleted[za0003].Time, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Deleted", za0003, "Time")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				z.Deleted[za0003].IsExpiry, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Deleted", za0003, "IsExpiry")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				for ; zb0007 > 0; zb0007-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -626,20 +597,20 @@ func (z *KeyChanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "PendingEdits")
 			return
 		}
-		if zb0009 > z2c18a699limitArrays {
+		if zb0007 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.PendingEdits) >= int(zb0009) {
-			z.PendingEdits = (z.PendingEdits)[:zb0009]
+		if cap(z.PendingEdits) >= int(zb0007) {
+			z.PendingEdits = (z.PendingEdits)[:zb0007]
 		} else {
-			z.PendingEdits = make([]machine.PendingEdit, zb0009)
+			z.PendingEdits = make([]machine.PendingEdit, zb0007)
 		}
 		for za0004 := range z.PendingEdits {
 			bts, err = z.PendingEdits[za0004].UnmarshalMsg(bts)
@@ -651,20 +622,20 @@ func (z *KeyChanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "RetaggedExpiries")
 			return
 		}
-		if zb0010 > z2c18a699limitArrays {
+		if zb0008 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.RetaggedExpiries) >= int(zb0010) {
-			z.RetaggedExpiries = (z.RetaggedExpiries)[:zb0010]
+		if cap(z.RetaggedExpiries) >= int(zb0008) {
+			z.RetaggedExpiries = (z.RetaggedExpiries)[:zb0008]
 		} else {
-			z.RetaggedExpiries = make([]uint64, zb0010)
+			z.RetaggedExpiries = make([]uint64, zb0008)
 		}
 		for za0005 := range z.RetaggedExpiries {
 			z.RetaggedExpiries[za0005], bts, err = msgp.ReadUint64Bytes(bts)
@@ -676,20 +647,20 @@ func (z *KeyChanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "LaterWrite")
 			return
 		}
-		if zb0011 > z2c18a699limitArrays {
+		if zb0009 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.LaterWrite) >= int(zb0011) {
-			z.LaterWrite = (z.LaterWrite)[:zb0011]
+		if cap(z.LaterWrite) >= int(zb0009) {
+			z.LaterWrite = (z.LaterWrite)[:zb0009]
 		} else {
-			z.LaterWrite = make([]machine.SourceVersion, zb0011)
+			z.LaterWrite = make([]machine.SourceVersion, zb0009)
 		}
 		for za0006 := range z.LaterWrite {
 			bts, err = z.LaterWrite[za0006].UnmarshalMsg(bts)
@@ -749,7 +720,7 @@ func (z *KeyChanges) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Deleted {
-		s += 1 + msgp.StringPrefixSize + len(string(z.Deleted[za0003].ID)) + msgp.Int64Size + msgp.BoolSize
+		s += z.Deleted[za0003].Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0004 := range z.PendingEdits {

@@ -25,6 +25,11 @@ type History struct {
 	mark   *machine.ImportMark
 }
 
+// HasRemovedExpiryMarker reports whether a lifecycle rule has removed the version id, and that was the marker of an expiry.
+func (h *History) HasRemovedExpiryMarker(id VersionID) bool {
+	return h.mark.HasRemovedExpiryMarker(new(SourceVersion{ID: id}.MakeDescriptor()).ComputeSourceDigest())
+}
+
 // ReadHistory reads the object key from a quorum. Only a node may call it.
 func (s *Service) ReadHistory(key catalog.Key) (history History, _ error) {
 	h, err := s.openKey(key)
@@ -120,8 +125,8 @@ func (k *KeyImport) FindDeletionTarget(id VersionID, deletedAt int64) *Info {
 type SiteDeletion struct {
 	ID VersionID
 	// Time is in Unix milliseconds.
-	Time     int64
-	IsExpiry bool
+	Time                     int64
+	IsExpiry, IsExpiryMarker bool
 }
 
 // IgnoresDeletion reports whether deletion is an expiry that does not apply here, because the rules of this primary decide what
@@ -160,7 +165,7 @@ func (k *KeyImport) CheckDeletionOrder(deletion SiteDeletion, history []SourceVe
 func (k *KeyImport) MirrorDeletion(deletion SiteDeletion, unreplacedWrite uint64, permit *Permit) error {
 	h, stored := k.request, k.findDeletedVersion(deletion.ID)
 	mirror := machine.MakeMirroredDeletion(k.condition, deletion.ID, deletion.Time, stored)
-	mirror.IsExpiry, mirror.Permit = deletion.IsExpiry, permit
+	mirror.IsExpiry, mirror.IsExpiryMarker, mirror.Permit = deletion.IsExpiry, deletion.IsExpiryMarker, permit
 	mirror.WasLatestWrite = mirror.Removed.Digest == unreplacedWrite
 	request := &machine.DeleteCommand{Selector: absentSelector, Mirror: mirror}
 	if stored != nil {

@@ -110,6 +110,7 @@ type removedSource struct {
 	// IsNull means that the version had the null ID, and IsMirrored that the other site has removed it. Earlier releases set neither.
 	IsNull, IsMirrored bool
 	// WasAbsent means that the key lacked the version at the other site's expiry, or at the DELETE of a client here.
+	// The mirrored expiry of an expiry's marker does not set it.
 	WasAbsent bool
 	// WasImported means that the version came from the other site or store. It has no meaning with IsMirrored.
 	WasImported bool
@@ -146,6 +147,8 @@ type MirroredDeletion struct {
 	DeclinedID VersionID
 	// WasLatestWrite means that only the markers of expiries have followed the version at the other site.
 	WasLatestWrite bool
+	// IsExpiryMarker means that the version was no client's write.
+	IsExpiryMarker bool
 }
 
 // ImportCondition makes a Put or an Edit part of an import.

@@ -411,8 +411,8 @@ func (z *ImportMark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MirroredDeletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Condition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Condition")
@@ -436,6 +436,7 @@ func (z *MirroredDeletion) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, string(z.DeclinedID))
 	o = msgp.AppendBool(o, z.WasLatestWrite)
+	o = msgp.AppendBool(o, z.IsExpiryMarker)
 	return
 }
 
@@ -519,6 +520,14 @@ func (z *MirroredDeletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsExpiryMarker, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsExpiryMarker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -539,7 +548,7 @@ func (z *MirroredDeletion) Msgsize() (s int) {
 	} else {
 		s += z.Permit.Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(string(z.DeclinedID)) + msgp.BoolSize
+	s += msgp.StringPrefixSize + len(string(z.DeclinedID)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

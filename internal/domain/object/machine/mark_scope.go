@@ -113,6 +113,13 @@ func classifyExpired(version *Descriptor) expiryKind {
 	return expiredLocalWrite
 }
 
+// HasRemovedExpiryMarker reports whether a rule of this site has removed an expiry's marker with digest. It accepts a nil mark.
+func (mark *ImportMark) HasRemovedExpiryMarker(digest uint64) bool {
+	return mark != nil && slices.ContainsFunc(mark.Removed, func(removed removedSource) bool {
+		return removed.Digest == digest && removed.Expiry == expiredExpiryMarker
+	})
+}
+
 // HasRemovedDigest reports whether the mark of v lists the version with the source digest digest.
 func (v *Value) HasRemovedDigest(digest uint64) bool {
 	return v.ImportMark != nil && v.ImportMark.hasRemoved(digest)

@@ -67,7 +67,7 @@ func (u *update) mirrorDeletion() error {
 	entry := mirror.Removed
 	entry.IsMirrored = true
 	if mirror.IsExpiry {
-		entry.Cause, entry.WasAbsent = removedByOtherSiteExpiry, request.Selector == AbsentSelector
+		entry.Cause, entry.WasAbsent = removedByOtherSiteExpiry, request.Selector == AbsentSelector && !mirror.IsExpiryMarker
 	} else if m.ClusterVersion.Permits(rpc.GateSiteHistories) {
 		// An issuer of an earlier release sets no IsExpiry.
 		entry.Cause = removedByClient

@@ -47,7 +47,12 @@ func (p *RestorePlanner) planTrash() *RestorePlan {
 		return plan
 	}
 	next := &plan.Versions[0]
-	wasCurrent := next.NoncurrentSince == 0 || plan.undoneMarkers[next.NoncurrentSince] && !p.Value.hasMissedSuccessor(next, next.NoncurrentSince)
+	// An expired version has no NoncurrentSince if the marker that hid it has never arrived.
+	wasHidden := next.NoncurrentSince != 0 || !next.IsDeleteMarker && slices.ContainsFunc(plan.Restored, func(entry Descriptor) bool {
+		return entry.Timestamp == next.Timestamp && entry.TrashedBy == ExpireVersion
+	})
+	isExposed := next.NoncurrentSince == 0 || plan.undoneMarkers[next.NoncurrentSince]
+	wasCurrent := !wasHidden || isExposed && !p.Value.hasMissedSuccessor(next, next.NoncurrentSince)
 	next.NoncurrentSince = 0
 	ruleID, isDue := p.FindDueRule(next, 0, len(plan.Versions) == 1)
 	if len(plan.Versions) > 1 && plan.Versions[1].Timestamp > currentTimestamp {
