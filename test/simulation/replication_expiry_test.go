@@ -396,3 +396,19 @@ func TestAdoptionMakesNoLockedOverwrittenVersionCurrent(t *testing.T) {
 	}
 	s.waitForVersions(1)
 }
+
+func TestNoncurrentAgeStartsAfterUndeleteAtFormerPrimary(t *testing.T) {
+	const dayCount = 30
+	s := newHistoryScenario(t)
+	first, marker := s.addVersion(0), s.addWrite(s.putMarker, 0, siteKey)
+	s.waitForSite(1)
+	s.failOver()
+	s.deleteWrite(0, siteKey, marker)
+	s.world.RunFor(20 * siteLifecycleDay)
+	dueAt, second := s.world.Now().Add(dayCount*siteLifecycleDay), s.addVersion(1)
+	s.failBack()
+	s.setRule(1, 0, dayCount)
+	s.world.RunFor(dueAt.Sub(s.world.Now()))
+	s.waitForBothSites(first, second)
+	s.waitForBothSites(second)
+}

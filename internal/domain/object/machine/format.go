@@ -40,7 +40,8 @@ type Value struct {
 	UploadPages []UploadPageRef
 	// ImportMark is nil unless an import has been open since the previous update, or has relocated a version.
 	ImportMark *ImportMark
-	// NoncurrentBound is nil unless a version has arrived with ImportCondition.FollowsUnlisted. It needs rpc.GateSiteHistories.
+	// NoncurrentBound is nil unless a version has arrived with ImportCondition.FollowsUnlisted, or a failback has
+	// mirrored the DELETE of a noncurrent version. It needs rpc.GateSiteHistories.
 	NoncurrentBound *NoncurrentBound
 
 	// RecordVersion is that of the record from which the value was decoded.

@@ -329,9 +329,8 @@ func (u *update) importVersion() error {
 	} else if current := value.FindCurrent(); current != nil {
 		current.NoncurrentSince, current.AgeOffset = version.Timestamp, max(current.AgeOffset, version.AgeOffset)
 	}
-	if u.command.Put.Import.FollowsUnlisted && u.input.Map.ClusterVersion.Permits(rpc.GateSiteHistories) {
-		earlier := cmp.Or(value.NoncurrentBound, &NoncurrentBound{})
-		value.NoncurrentBound = &NoncurrentBound{Below: max(earlier.Below, version.Timestamp), Since: max(earlier.Since, u.projectedTime.UnixMicro())}
+	if u.command.Put.Import.FollowsUnlisted {
+		u.restartNoncurrentAges(version.Timestamp)
 	}
 	if version.IsDeleteMarker {
 		if err := u.recordImportedMarkerOrigin(&version); err != nil {
@@ -349,6 +348,14 @@ func (u *update) importVersion() error {
 		u.result.VersionID = version.FormatID()
 	}
 	return nil
+}
+
+// restartNoncurrentAges records that the versions below timestamp may have been current at their source until now.
+func (u *update) restartNoncurrentAges(timestamp int64) {
+	if u.input.Map.ClusterVersion.Permits(rpc.GateSiteHistories) {
+		earlier := cmp.Or(u.value.NoncurrentBound, &NoncurrentBound{})
+		u.value.NoncurrentBound = &NoncurrentBound{Below: max(earlier.Below, timestamp), Since: max(earlier.Since, u.projectedTime.UnixMicro())}
+	}
 }
 
 // findSuccessorBound returns at least the Timestamp of the version after timestamp, which lies below v.Versions[index-1].

@@ -106,6 +106,10 @@ func (u *update) mirrorDeletion() error {
 		target.version.NoncurrentSince = mirror.Removed.DeletedAt * 1000
 	}
 	removed := *target.version
+	if !mirror.IsExpiry && u.bucket.Import.IsAdopting() && removed.NoncurrentSince != 0 {
+		// The other site may lack all newer versions, so that this DELETE has made an older one current there.
+		u.restartNoncurrentAges(removed.Timestamp)
+	}
 	if err := u.removeVersion(target, false); err != nil {
 		return err
 	}
