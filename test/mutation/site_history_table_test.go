@@ -52,6 +52,7 @@ var siteHistoryGroups = []mutationGroup{
 		{"expiry-marker-is-no-missed-write", "domain/object/machine", "mirrorDeletion", " && !mirror.IsExpiryMarker", ""},
 		{"restore-checks-later-missed-write", "domain/object/machine", "planTrash", "entry.TrashedBy == ExpireVersion", "false"},
 		{"adopted-undelete-restarts-noncurrent-age", "domain/object/machine", "mirrorDeletion", "u.restartNoncurrentAges(removed.Timestamp)", ""},
+		{"expiry-exposes-no-removed-version", "domain/object", "CheckDeletionOrder", "(target.IsDeleteMarker || deletion.IsExpiry)", "target.IsDeleteMarker"},
 		{"missed-write-defers-deletions", "domain/importer", "checkMissedWrite", "d.deferDeletions(errEarlierMarkerWaits)", ""},
 		{"sender-states-possible-undelete", "domain/importer", "DeliverEvents", "write.ModifiedAt, write.UndeletedAt", "write.ModifiedAt, 0"},
 		{"absent-marker-may-be-an-undelete", "domain/object/machine", "noteAbsentDeletion", "removedByClient, true", "removedByClient, false"},

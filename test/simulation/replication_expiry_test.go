@@ -412,3 +412,18 @@ func TestNoncurrentAgeStartsAfterUndeleteAtFormerPrimary(t *testing.T) {
 	s.waitForBothSites(first, second)
 	s.waitForBothSites(second)
 }
+
+func TestReplicaKeepsExpiredVersionAboveLockedOne(t *testing.T) {
+	s := newHistoryScenario(t)
+	held, current := s.addVersion(0), s.addVersion(0)
+	s.site.setLegalHold(held, true)
+	s.waitForSite(1)
+	s.sites.isCut = true
+	s.site.setLegalHold(held, false)
+	s.expireAt(0, 1, 1)
+	s.sites.isCut = false
+	s.world.RunFor(time.Minute)
+	s.waitForVersions(1, held, current)
+	s.runRequest(func() error { return s.objects.PutLegalHold(s.makeTarget(1, siteKey), held, false) })
+	s.waitForVersions(1)
+}

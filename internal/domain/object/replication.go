@@ -142,13 +142,13 @@ func (k *KeyImport) CheckDeletionOrder(deletion SiteDeletion, history []SourceVe
 	if !k.request.bucket.Import.IsReplica() || k.FindDeletionTarget(deletion.ID, deletion.Time) == nil || target != k.versions[count-1] {
 		return nil
 	}
-	if target.IsDeleteMarker && count > 1 {
+	if (target.IsDeleteMarker || deletion.IsExpiry) && count > 1 {
 		exposedID := k.versions[count-2].FormatID()
 		switch index := slices.IndexFunc(history, func(version SourceVersion) bool { return version.ID == exposedID }); {
 		case index < 0:
-			return machine.NewError(CodeImportConflict, "the delete marker hides version_id=%s, which the primary has removed", exposedID)
+			return machine.NewError(CodeImportConflict, "it hides version_id=%s, which the primary has removed", exposedID)
 		case index < len(history)-1 && k.findDescriptor(history[len(history)-1]) == nil:
-			return machine.NewError(CodeImportConflict, "the delete marker hides version_id=%s until a newer one has arrived", exposedID)
+			return machine.NewError(CodeImportConflict, "it hides version_id=%s until a newer one has arrived", exposedID)
 		}
 	}
 	if deletion.IsExpiry && !target.IsDeleteMarker && len(history) > 0 {
