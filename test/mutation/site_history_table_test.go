@@ -88,6 +88,7 @@ var siteHistoryGroups = []mutationGroup{
 		{"absent-null-expiry-covers-its-version", "domain/object/machine", "FindMarkDigest", "return removed.Digest", "return digest"},
 	}},
 	{[]string{"internal/domain/object/machine"}, []mutation{
+		{"fetched-null-version-replaces-its-copy", "domain/object/machine", "findOutdatedEntries", " || version.Attributes.Source != nil", ""},
 		{"deleted-earlier-expiry-stays-unknown", "domain/object/machine", "ClassifyExpiries", " && !mayBeDeleted", ""},
 		{"only-primary-proves-expiry", "domain/object/machine", "ExplainAbsence", " && link.IsPrimary", ""},
 	}},

@@ -44,3 +44,18 @@ func TestAbsenceProvesExpiryOnlyAtPrimary(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreReturnsNullVersionThatWasFetchedAgain(t *testing.T) {
+	current := Descriptor{Timestamp: 9_000_000}
+	written := Descriptor{Timestamp: 1_000_500, IsNull: true, NoncurrentSince: current.Timestamp, TrashedBy: ExpireVersion, TrashedAt: 1}
+	fetched := written
+	fetched.Timestamp, fetched.TrashedAt, fetched.Attributes.Source = 1_000_000, 2, &Source{ModifiedAt: 1000, IsReplica: true}
+	value := &Value{Versions: []Descriptor{current}, Trash: []Descriptor{written, fetched}}
+	value.AddDeletedTimestamp(written.Timestamp)
+	planner := RestorePlanner{
+		Value: value, Versions: value.Versions, Trash: value.Trash, FindDueRule: func(*Descriptor, int, bool) (string, bool) { return "", false },
+	}
+	if plan := planner.PlanRestore(); len(plan.Restored) != 1 || plan.Restored[0].Timestamp != fetched.Timestamp {
+		t.Errorf("restored=%+v, expected only the entry with timestamp=%d", plan.Restored, fetched.Timestamp)
+	}
+}

@@ -128,11 +128,11 @@ func (p *RestorePlanner) findOutdatedEntries() map[int]bool {
 	isOutdated, usedIDs, usedTimestamps := map[int]bool{}, map[uint64]bool{}, map[int64]bool{}
 	useVersion := func(version *Descriptor) (isUsed bool) {
 		digest := version.ComputeSourceDigest()
-		// The digests of null versions that clients have written need not differ.
-		if usedTimestamps[version.Timestamp] || usedIDs[digest] && !version.IsNull {
+		if usedTimestamps[version.Timestamp] || usedIDs[digest] {
 			return true
 		}
-		usedTimestamps[version.Timestamp], usedIDs[digest] = true, true
+		// The digests of null versions that clients have written need not differ.
+		usedTimestamps[version.Timestamp], usedIDs[digest] = true, !version.IsNull || version.Attributes.Source != nil
 		return false
 	}
 	for index := range p.Versions {
