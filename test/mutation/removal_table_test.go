@@ -70,7 +70,7 @@ var removalGroups = []mutationGroup{
 		{"restore-of-unchanged-key", "domain/object/machine", "restoreVersions", "request.Digest != value.ComputeRestoreDigest()", "false"},
 		{"restore-respects-client-delete", "domain/object/machine", "planBelow", "isDeleted && !p.Undeletes", "isDeleted && false"},
 		{"restore-keeps-null-version", "domain/object/machine", "planBelow", "version.IsNull && hasNullVersion", "false"},
-		{"restore-exposes-no-old-version", "domain/object/machine", "planTrash", "wasCurrent := !wasHidden", "wasCurrent := true"},
+		{"restore-exposes-no-old-version", "domain/object/machine", "planTrash", "wasCurrent := !wasHidden", "wasCurrent := true || !wasHidden"},
 		{"paged-version-removed-once", "domain/object/machine", "locateVersion",
 			"case u.value.Pages[pageIndex].IsRemoved(paged.Index):", "case false:"},
 		{"batch-authorizes-each-delete", "domain/object", "deletePagedVersions", "h.authorizer = batch", "h.authorizer = batch[:1]"},
