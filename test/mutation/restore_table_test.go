@@ -38,6 +38,8 @@ var restoreGroups = []mutationGroup{
 		{"leader-ends-restored-orders", "service/controller", "runActivation", " || l.endRestoredOrders() != nil", ""},
 	}},
 	{[]string{"internal/service/controller/state"}, []mutation{
+		{"recovered-bucket-has-versioning", "service/controller/state", "recoverBucket", "t.current.FindDroppedVersioning(bucket.ID)", "nil"},
+		{"returned-bucket-has-versioning", "service/controller/state", "addDroppedBuckets", "newest.FindDroppedVersioning(bucket.ID)", "nil"},
 		{"restore-forgets-replaced-disks", "service/controller/state", "discardOutdatedGrants", "l.ReplacedDisks = nil", ""},
 		{"activation-records-earlier-restore", "service/controller/state", "activateVersion", "t.recordEarlierRestore()", ""},
 		{"later-order-stays-open", "service/controller/state", "PlanOrderCancellations", "order.Epoch < restoreEpoch", "0 < restoreEpoch"},

@@ -73,6 +73,10 @@ func (m *Map) applyProperties(delta *Delta) {
 		m.FinishedDroppedBuckets = slices.Concat(m.FinishedDroppedBuckets, delta.FinishedDroppedBuckets)
 		slices.Sort(m.FinishedDroppedBuckets)
 	}
+	if len(delta.DroppedVersionings) > 0 {
+		m.DroppedVersionings = slices.Concat(m.DroppedVersionings, delta.DroppedVersionings)
+		slices.SortFunc(m.DroppedVersionings, compareDroppedVersionings)
+	}
 	if delta.Lineage != nil {
 		m.Lineage = *delta.Lineage
 	}

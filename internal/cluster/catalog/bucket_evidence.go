@@ -1,7 +1,7 @@
 package catalog
 
 //go:generate go tool msgp -file bucket_evidence.go -io=false -tests=false
-//msgp:vartuple BucketEvidence
+//msgp:vartuple BucketEvidence DroppedVersioning
 
 // BucketEvidence is a change of a bucket that no command undoes. The devices store it, so it outlasts a restore of an older
 // catalog. It needs rpc.GateBucketEvidence.
@@ -13,6 +13,12 @@ type BucketEvidence struct {
 	ImportState      ImportState
 	// IsFinished means that copies were removed because the bucket was deleted or purged.
 	IsFinished bool
+}
+
+// DroppedVersioning is the VersioningDocument with which a dropped bucket returns to the catalog. It needs rpc.GateBucketEvidence.
+type DroppedVersioning struct {
+	Bucket   BucketID
+	Document []byte
 }
 
 // DescribeImport requires b.Import. A link that a purge order has aborted passes its ID to the next one, but not its MarkID.
@@ -34,6 +40,9 @@ func (e BucketEvidence) IsObsolete(m *Map) bool {
 func (e BucketEvidence) IsMissingFromMap(m *Map) bool {
 	if e.IsFinished {
 		return m.IsBucketDropped(e.Bucket) && !m.IsDroppedBucketFinished(e.Bucket)
+	}
+	if e.ImportID == 0 && m.IsBucketDropped(e.Bucket) {
+		return m.FindDroppedVersioning(e.Bucket) == nil
 	}
 	return e.IsMissingFrom(m.FindBucket(e.Bucket))
 }

@@ -101,3 +101,60 @@ func (z *BucketEvidence) Msgsize() (s int) {
 	s = 1 + z.Bucket.Msgsize() + z.ImportID.Msgsize() + z.MarkID.Msgsize() + z.ImportState.Msgsize() + msgp.BoolSize
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *DroppedVersioning) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Bucket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Bucket")
+		return
+	}
+	o = msgp.AppendBytes(o, z.Document)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DroppedVersioning) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Bucket.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bucket")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Document, bts, err = msgp.ReadBytesBytes(bts, z.Document)
+		if err != nil {
+			err = msgp.WrapError(err, "Document")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DroppedVersioning) Msgsize() (s int) {
+	s = 1 + z.Bucket.Msgsize() + msgp.BytesPrefixSize + len(z.Document)
+	return
+}

@@ -57,6 +57,8 @@ type Delta struct {
 	LastDroppedBucket uint64 `msg:",omitempty"`
 	// FinishedDroppedBuckets adds IDs to those of the Map.
 	FinishedDroppedBuckets []BucketID `msg:",omitempty"`
+	// DroppedVersionings adds entries to those of the Map.
+	DroppedVersionings []DroppedVersioning `msg:",omitempty"`
 	// NodeIDFloor is a ring.NodeID, or 0 if it does not change.
 	NodeIDFloor uint32 `msg:",omitempty"`
 	// SkippedEpochs adds ranges to those of the Map.
@@ -189,6 +191,7 @@ func (m *Map) Snapshot() *Delta {
 		RevokedIdentities: m.listRevokedIdentities(),
 
 		FinishedDroppedBuckets: m.FinishedDroppedBuckets,
+		DroppedVersionings:     m.DroppedVersionings,
 	}
 }
 

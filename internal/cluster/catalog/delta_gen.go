@@ -109,8 +109,8 @@ func (z *CommitAnnouncement) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(29)
-	var zb0001Mask uint32 /* 29 bits */
+	zb0001Len := uint32(30)
+	var zb0001Mask uint32 /* 30 bits */
 	_ = zb0001Mask
 	if z.Hashes == nil {
 		zb0001Len--
@@ -200,25 +200,29 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.NodeIDFloor == 0 {
+	if z.DroppedVersionings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.SkippedEpochs == nil {
+	if z.NodeIDFloor == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Lineage == nil {
+	if z.SkippedEpochs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Announcement == nil {
+	if z.Lineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.RevokedIdentities == nil {
+	if z.Announcement == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
+	}
+	if z.RevokedIdentities == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -513,33 +517,45 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
-			// string "NodeIDFloor"
-			o = append(o, 0xab, 0x4e, 0x6f, 0x64, 0x65, 0x49, 0x44, 0x46, 0x6c, 0x6f, 0x6f, 0x72)
-			o = msgp.AppendUint32(o, z.NodeIDFloor)
-		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
-			// string "SkippedEpochs"
-			o = append(o, 0xad, 0x53, 0x6b, 0x69, 0x70, 0x70, 0x65, 0x64, 0x45, 0x70, 0x6f, 0x63, 0x68, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedEpochs)))
-			for za0016 := range z.SkippedEpochs {
-				// map header, size 2
-				// string "After"
-				o = append(o, 0x82, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
-				o, err = z.SkippedEpochs[za0016].After.MarshalMsg(o)
+			// string "DroppedVersionings"
+			o = append(o, 0xb2, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x69, 0x6e, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DroppedVersionings)))
+			for za0016 := range z.DroppedVersionings {
+				o, err = z.DroppedVersionings[za0016].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "SkippedEpochs", za0016, "After")
-					return
-				}
-				// string "Before"
-				o = append(o, 0xa6, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
-				o, err = z.SkippedEpochs[za0016].Before.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "SkippedEpochs", za0016, "Before")
+					err = msgp.WrapError(err, "DroppedVersionings", za0016)
 					return
 				}
 			}
 		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "NodeIDFloor"
+			o = append(o, 0xab, 0x4e, 0x6f, 0x64, 0x65, 0x49, 0x44, 0x46, 0x6c, 0x6f, 0x6f, 0x72)
+			o = msgp.AppendUint32(o, z.NodeIDFloor)
+		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "SkippedEpochs"
+			o = append(o, 0xad, 0x53, 0x6b, 0x69, 0x70, 0x70, 0x65, 0x64, 0x45, 0x70, 0x6f, 0x63, 0x68, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.SkippedEpochs)))
+			for za0017 := range z.SkippedEpochs {
+				// map header, size 2
+				// string "After"
+				o = append(o, 0x82, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+				o, err = z.SkippedEpochs[za0017].After.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "SkippedEpochs", za0017, "After")
+					return
+				}
+				// string "Before"
+				o = append(o, 0xa6, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
+				o, err = z.SkippedEpochs[za0017].Before.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "SkippedEpochs", za0017, "Before")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Lineage"
 			o = append(o, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
 			if z.Lineage == nil {
@@ -558,7 +574,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Announcement"
 			o = append(o, 0xac, 0x41, 0x6e, 0x6e, 0x6f, 0x75, 0x6e, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74)
 			if z.Announcement == nil {
@@ -575,21 +591,21 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Partitions"
 				o = append(o, 0xaa, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Announcement.Partitions)))
-				for za0017 := range z.Announcement.Partitions {
-					o, err = z.Announcement.Partitions[za0017].MarshalMsg(o)
+				for za0018 := range z.Announcement.Partitions {
+					o, err = z.Announcement.Partitions[za0018].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Announcement", "Partitions", za0017)
+						err = msgp.WrapError(err, "Announcement", "Partitions", za0018)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "RevokedIdentities"
 			o = append(o, 0xb1, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64, 0x49, 0x64, 0x65, 0x6e, 0x74, 0x69, 0x74, 0x69, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedIdentities)))
-			for za0018 := range z.RevokedIdentities {
-				o = msgp.AppendString(o, z.RevokedIdentities[za0018])
+			for za0019 := range z.RevokedIdentities {
+				o = msgp.AppendString(o, z.RevokedIdentities[za0019])
 			}
 		}
 	}
@@ -1174,6 +1190,29 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "DroppedVersionings":
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DroppedVersionings")
+				return
+			}
+			if zb0018 > z84f24992limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.DroppedVersionings) >= int(zb0018) {
+				z.DroppedVersionings = (z.DroppedVersionings)[:zb0018]
+			} else {
+				z.DroppedVersionings = make([]DroppedVersioning, zb0018)
+			}
+			for za0016 := range z.DroppedVersionings {
+				bts, err = z.DroppedVersionings[za0016].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DroppedVersionings", za0016)
+					return
+				}
+			}
 		case "NodeIDFloor":
 			z.NodeIDFloor, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
@@ -1181,52 +1220,52 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "SkippedEpochs":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SkippedEpochs")
 				return
 			}
-			if zb0018 > z84f24992limitArrays {
+			if zb0019 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SkippedEpochs) >= int(zb0018) {
-				z.SkippedEpochs = (z.SkippedEpochs)[:zb0018]
+			if cap(z.SkippedEpochs) >= int(zb0019) {
+				z.SkippedEpochs = (z.SkippedEpochs)[:zb0019]
 			} else {
-				z.SkippedEpochs = make([]EpochRange, zb0018)
+				z.SkippedEpochs = make([]EpochRange, zb0019)
 			}
-			for za0016 := range z.SkippedEpochs {
-				var zb0019 uint32
-				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0017 := range z.SkippedEpochs {
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "SkippedEpochs", za0016)
+					err = msgp.WrapError(err, "SkippedEpochs", za0017)
 					return
 				}
-				for zb0019 > 0 {
-					zb0019--
+				for zb0020 > 0 {
+					zb0020--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "SkippedEpochs", za0016)
+						err = msgp.WrapError(err, "SkippedEpochs", za0017)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "After":
-						bts, err = z.SkippedEpochs[za0016].After.UnmarshalMsg(bts)
+						bts, err = z.SkippedEpochs[za0017].After.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "SkippedEpochs", za0016, "After")
+							err = msgp.WrapError(err, "SkippedEpochs", za0017, "After")
 							return
 						}
 					case "Before":
-						bts, err = z.SkippedEpochs[za0016].Before.UnmarshalMsg(bts)
+						bts, err = z.SkippedEpochs[za0017].Before.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "SkippedEpochs", za0016, "Before")
+							err = msgp.WrapError(err, "SkippedEpochs", za0017, "Before")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "SkippedEpochs", za0016)
+							err = msgp.WrapError(err, "SkippedEpochs", za0017)
 							return
 						}
 					}
@@ -1243,14 +1282,14 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Lineage == nil {
 					z.Lineage = new(Lineage)
 				}
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Lineage")
 					return
 				}
-				for zb0020 > 0 {
-					zb0020--
+				for zb0021 > 0 {
+					zb0021--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Lineage")
@@ -1289,14 +1328,14 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Announcement == nil {
 					z.Announcement = new(CommitAnnouncement)
 				}
-				var zb0021 uint32
-				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0022 uint32
+				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Announcement")
 					return
 				}
-				for zb0021 > 0 {
-					zb0021--
+				for zb0022 > 0 {
+					zb0022--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Announcement")
@@ -1310,25 +1349,25 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					case "Partitions":
-						var zb0022 uint32
-						zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0023 uint32
+						zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Announcement", "Partitions")
 							return
 						}
-						if zb0022 > z84f24992limitArrays {
+						if zb0023 > z84f24992limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Announcement.Partitions) >= int(zb0022) {
-							z.Announcement.Partitions = (z.Announcement.Partitions)[:zb0022]
+						if cap(z.Announcement.Partitions) >= int(zb0023) {
+							z.Announcement.Partitions = (z.Announcement.Partitions)[:zb0023]
 						} else {
-							z.Announcement.Partitions = make([]ring.PartitionID, zb0022)
+							z.Announcement.Partitions = make([]ring.PartitionID, zb0023)
 						}
-						for za0017 := range z.Announcement.Partitions {
-							bts, err = z.Announcement.Partitions[za0017].UnmarshalMsg(bts)
+						for za0018 := range z.Announcement.Partitions {
+							bts, err = z.Announcement.Partitions[za0018].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Announcement", "Partitions", za0017)
+								err = msgp.WrapError(err, "Announcement", "Partitions", za0018)
 								return
 							}
 						}
@@ -1342,25 +1381,25 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "RevokedIdentities":
-			var zb0023 uint32
-			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RevokedIdentities")
 				return
 			}
-			if zb0023 > z84f24992limitArrays {
+			if zb0024 > z84f24992limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokedIdentities) >= int(zb0023) {
-				z.RevokedIdentities = (z.RevokedIdentities)[:zb0023]
+			if cap(z.RevokedIdentities) >= int(zb0024) {
+				z.RevokedIdentities = (z.RevokedIdentities)[:zb0024]
 			} else {
-				z.RevokedIdentities = make([]string, zb0023)
+				z.RevokedIdentities = make([]string, zb0024)
 			}
-			for za0018 := range z.RevokedIdentities {
-				z.RevokedIdentities[za0018], bts, err = msgp.ReadStringBytes(bts)
+			for za0019 := range z.RevokedIdentities {
+				z.RevokedIdentities[za0019], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RevokedIdentities", za0018)
+					err = msgp.WrapError(err, "RevokedIdentities", za0019)
 					return
 				}
 			}
@@ -1489,9 +1528,13 @@ func (z *Delta) Msgsize() (s int) {
 	for za0015 := range z.FinishedDroppedBuckets {
 		s += z.FinishedDroppedBuckets[za0015].Msgsize()
 	}
+	s += 19 + msgp.ArrayHeaderSize
+	for za0016 := range z.DroppedVersionings {
+		s += z.DroppedVersionings[za0016].Msgsize()
+	}
 	s += 12 + msgp.Uint32Size + 14 + msgp.ArrayHeaderSize
-	for za0016 := range z.SkippedEpochs {
-		s += 1 + 6 + z.SkippedEpochs[za0016].After.Msgsize() + 7 + z.SkippedEpochs[za0016].Before.Msgsize()
+	for za0017 := range z.SkippedEpochs {
+		s += 1 + 6 + z.SkippedEpochs[za0017].After.Msgsize() + 7 + z.SkippedEpochs[za0017].Before.Msgsize()
 	}
 	s += 8
 	if z.Lineage == nil {
@@ -1504,13 +1547,13 @@ func (z *Delta) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + z.Announcement.Epoch.Msgsize() + 11 + msgp.ArrayHeaderSize
-		for za0017 := range z.Announcement.Partitions {
-			s += z.Announcement.Partitions[za0017].Msgsize()
+		for za0018 := range z.Announcement.Partitions {
+			s += z.Announcement.Partitions[za0018].Msgsize()
 		}
 	}
 	s += 18 + msgp.ArrayHeaderSize
-	for za0018 := range z.RevokedIdentities {
-		s += msgp.StringPrefixSize + len(z.RevokedIdentities[za0018])
+	for za0019 := range z.RevokedIdentities {
+		s += msgp.StringPrefixSize + len(z.RevokedIdentities[za0019])
 	}
 	return
 }

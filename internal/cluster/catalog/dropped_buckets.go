@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"ringstore/internal/cluster/ring"
@@ -24,6 +25,17 @@ func (m *Map) IsDroppedBucketFinished(id BucketID) bool {
 	_, found := slices.BinarySearch(m.FinishedDroppedBuckets, id)
 	return found && m.IsBucketDropped(id)
 }
+
+// FindDroppedVersioning returns the VersioningDocument that the devices have proved while id was dropped, or nil.
+func (m *Map) FindDroppedVersioning(id BucketID) []byte {
+	index, found := slices.BinarySearchFunc(m.DroppedVersionings, DroppedVersioning{Bucket: id}, compareDroppedVersionings)
+	if !found {
+		return nil
+	}
+	return m.DroppedVersionings[index].Document
+}
+
+func compareDroppedVersionings(a, b DroppedVersioning) int { return cmp.Compare(a.Bucket, b.Bucket) }
 
 // CheckStoredKey is CheckKey for the replication of existing records. Without access, it also accepts a key of a dropped bucket.
 func (m *Map) CheckStoredKey(route Route, key Key, access Access) error {

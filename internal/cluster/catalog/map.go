@@ -51,6 +51,8 @@ type Map struct {
 	LastDroppedBucket BucketID
 	// FinishedDroppedBuckets is ordered, and holds the candidates for IsDroppedBucketFinished. It needs rpc.GateBucketEvidence.
 	FinishedDroppedBuckets []BucketID
+	// DroppedVersionings is ordered by bucket ID.
+	DroppedVersionings []DroppedVersioning
 	// NodeIDFloor is above the IDs of the nodes that a forced restore may have dropped, from rpc.ClusterVersion3.
 	NodeIDFloor ring.NodeID
 	// SkippedEpochs holds the ring epochs that each restore has skipped, from rpc.ClusterVersion3.

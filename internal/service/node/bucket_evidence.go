@@ -43,7 +43,12 @@ func listEvidence(m *catalog.Map) (listed []catalog.BucketEvidence) {
 			listed = append(listed, bucket.DescribeImport())
 		}
 	}
-	// The devices that have removed the copies may be replaced before the next restore.
+	// The devices that have reported the evidence of dropped buckets may be replaced before the next restore.
+	for _, versioning := range m.DroppedVersionings {
+		if m.IsBucketDropped(versioning.Bucket) {
+			listed = append(listed, catalog.BucketEvidence{Bucket: versioning.Bucket})
+		}
+	}
 	for _, id := range m.FinishedDroppedBuckets {
 		if m.IsDroppedBucketFinished(id) {
 			listed = append(listed, catalog.BucketEvidence{Bucket: id, IsFinished: true})

@@ -23,6 +23,18 @@ func (s *State) selectMissingEvidence(report *controlapi.EvidenceReport) *contro
 	return &controlapi.EvidenceReport{Evidence: missing, VersioningDocument: report.VersioningDocument}
 }
 
+// addVersioning returns bucket with document, which may be nil, unless it has a catalog.VersioningDocument.
+func addVersioning(bucket *catalog.Bucket, document []byte) *catalog.Bucket {
+	if document == nil {
+		return bucket
+	}
+	documents := map[string][]byte{catalog.VersioningDocument: document}
+	maps.Copy(documents, bucket.Configurations)
+	bucket = new(*bucket)
+	bucket.Configurations = documents
+	return bucket
+}
+
 // adoptEvidence repeats the changes that a restore has lost.
 func (t *transaction) adoptEvidence(report *controlapi.EvidenceReport) {
 	updated := map[catalog.BucketID]*catalog.Bucket{}
@@ -30,6 +42,11 @@ func (t *transaction) adoptEvidence(report *controlapi.EvidenceReport) {
 		if evidence.IsFinished && evidence.IsMissingFromMap(t.current) {
 			delta := t.editCatalog()
 			delta.FinishedDroppedBuckets = append(delta.FinishedDroppedBuckets, evidence.Bucket)
+		}
+		if evidence.ImportID == 0 && !evidence.IsFinished && t.current.IsBucketDropped(evidence.Bucket) && evidence.IsMissingFromMap(t.current) {
+			delta := t.editCatalog()
+			versioning := catalog.DroppedVersioning{Bucket: evidence.Bucket, Document: report.VersioningDocument}
+			delta.DroppedVersionings = append(delta.DroppedVersionings, versioning)
 		}
 		bucket, found := updated[evidence.Bucket]
 		if !found {
@@ -39,10 +56,7 @@ func (t *transaction) adoptEvidence(report *controlapi.EvidenceReport) {
 		case !evidence.IsMissingFrom(bucket):
 			continue
 		case evidence.ImportID == 0:
-			bucket = new(*bucket)
-			documents := map[string][]byte{catalog.VersioningDocument: report.VersioningDocument}
-			maps.Copy(documents, bucket.Configurations)
-			bucket.Configurations = documents
+			bucket = addVersioning(bucket, report.VersioningDocument)
 		default:
 			bucket = endImport(bucket, min(evidence.ImportState, catalog.ImportFinished))
 			if bucket.Import.State == catalog.ImportFinished {

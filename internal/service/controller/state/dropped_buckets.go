@@ -30,7 +30,7 @@ func (t *transaction) recoverBucket(recovery *controlapi.BucketRecovery) error {
 	if err := t.checkCatalogLimits(bucket); err != nil {
 		return err
 	}
-	t.putBucket(bucket)
+	t.putBucket(addVersioning(bucket, t.current.FindDroppedVersioning(bucket.ID)))
 	// The surveys have omitted its copies.
 	t.persistent.Surveys, t.result.IsRestricting = t.persistent.Surveys.RetainComparisonTimes(t.current, t.persistent.ClusterTime), true
 	return nil
@@ -71,6 +71,6 @@ func (s *State) addDroppedBuckets(snapshot *catalog.Delta, newest *catalog.Map) 
 			recovered = endImport(recovered, catalog.ImportFinished)
 			dropSupersededOrders(recovered, recovered)
 		}
-		snapshot.Buckets = append(snapshot.Buckets, recovered)
+		snapshot.Buckets = append(snapshot.Buckets, addVersioning(recovered, newest.FindDroppedVersioning(bucket.ID)))
 	}
 }

@@ -1,9 +1,11 @@
 package state_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/service/controller/state/statetest"
@@ -51,5 +53,31 @@ func TestOnlyDroppedBucketIsRecovered(t *testing.T) {
 	d.Administer(controlapi.AdminChange{RecoverBucket: &recovery}, 0)
 	if bucket := d.Map().FindBucketByName("recovered"); bucket.ID != recovery.Bucket || d.CreateBucket(1, "later") <= d.Map().LastDroppedBucket {
 		t.Errorf("bucket=%+v, expected bucket_id=%d, and later IDs above all dropped ones", bucket, recovery.Bucket)
+	}
+}
+
+func TestDroppedBucketReturnsWithItsVersioning(t *testing.T) {
+	for _, usesBackup := range []bool{false, true} {
+		d := statetest.NewDriver(t, 5, 4)
+		older := d.Snapshot().Encode()
+		buckets := []catalog.BucketID{d.CreateBucket(1, "bucket-0"), d.CreateBucket(1, "bucket-1"), d.CreateBucket(1, "bucket-2")}
+		newer := d.Snapshot().Encode()
+		restoreUnconfirmed(d, older, time.Hour)
+		evidence := []catalog.BucketEvidence{{Bucket: buckets[2]}, {Bucket: buckets[0]}}
+		if !reportEvidence(d, "enabled", evidence...) || reportEvidence(d, "other", evidence...) {
+			t.Fatal("the evidence of dropped buckets must change the catalog exactly once")
+		}
+		if usesBackup {
+			restoreConfirmed(d, newer)
+		}
+		for index, expected := range []string{"enabled", "", "enabled"} {
+			if !usesBackup {
+				recovery := &controlapi.BucketRecovery{Bucket: buckets[index], Name: fmt.Sprint("bucket-", index), Tenant: 1}
+				d.Administer(controlapi.AdminChange{RecoverBucket: recovery}, 0)
+			}
+			if document := d.Map().FindBucket(buckets[index]).Configurations[catalog.VersioningDocument]; string(document) != expected {
+				t.Errorf("uses_backup=%t index=%d: versioning=%q, expected %q", usesBackup, index, document, expected)
+			}
+		}
 	}
 }
