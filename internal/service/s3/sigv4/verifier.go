@@ -28,6 +28,9 @@ func (v *Verifier) Verify(signature *Signature, request *Request, secret string)
 	case HeaderV4, PresignedV4:
 		return v.verifyWithKey(signature, secret, func() bool { return signature.matchesV4(request) || signature.matchesV4WithoutTabs(request) })
 	case HeaderV2, PresignedV2:
+		if slices.ContainsFunc(request.Query, isAmbiguousV2) {
+			return newError("SignatureDoesNotMatch", "The value of a query parameter contains & and the name of another. Use Signature Version 4.")
+		}
 		if signature.matchesV2(request, secret) {
 			return nil
 		}

@@ -3,7 +3,9 @@ package sigv4
 import (
 	"bytes"
 	"crypto/hmac"
+	"crypto/sha1"
 	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"net/http"
 	"net/url"
@@ -172,6 +174,29 @@ func TestVersion2Examples(t *testing.T) {
 		testCase.request.Method, testCase.request.Path = "GET", testCase.request.RawPath
 		if _, err := verifyRequest(&testCase.request, now.Add(testCase.age)); getCode(err) != testCase.expectedCode {
 			t.Errorf("%+v: err=%v", testCase, err)
+		}
+	}
+}
+
+func TestVersion2ParameterCannotMoveIntoValue(t *testing.T) {
+	const disposition = "response-content-disposition"
+	for _, testCase := range []struct {
+		signedText   string
+		query        Fields
+		expectedCode string
+	}{
+		{disposition + "=inline&versionId=1", Fields{{disposition, "inline"}, {"versionId", "1"}}, ""},
+		{disposition + "=inline&versionId=1", Fields{{disposition, "inline&versionId=1"}}, "SignatureDoesNotMatch"},
+		{disposition + "=inline&tagging", Fields{{disposition, "inline&tagging"}}, "SignatureDoesNotMatch"},
+		{"partNumber=1&uploadId=2", Fields{{"partNumber", "1&uploadId=2"}}, "SignatureDoesNotMatch"},
+		{disposition + "=R&D&acl", Fields{{disposition, "R&D&acl"}, {"prefix", "a&versionId=1"}}, ""},
+	} {
+		signature := hmac.New(sha1.New, []byte(exampleSecret))
+		signature.Write([]byte("GET\n\n\n1\n/bucket/key?" + testCase.signedText))
+		credentials := Fields{{"AWSAccessKeyId", exampleKeyID}, {"Signature", base64.StdEncoding.EncodeToString(signature.Sum(nil))}, {"Expires", "1"}}
+		request := &Request{Method: "GET", Path: "/bucket/key", RawPath: "/bucket/key", Query: append(credentials, testCase.query...)}
+		if _, err := verifyRequest(request, time.Unix(0, 0)); getCode(err) != testCase.expectedCode {
+			t.Errorf("query=%v: error=%v, expected code=%q", testCase.query, err, testCase.expectedCode)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha1"
 	"encoding/base64"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -46,6 +47,16 @@ func (s *Signature) parsePresignedV2(query Fields, now time.Time) error {
 		return errExpired
 	}
 	return nil
+}
+
+// isAmbiguousV2 reports whether the value of a signed parameter contains a later one. The string to sign holds decoded values, so the
+// holder of a presigned URL could remove that later parameter, such as versionId, by moving it there.
+func isAmbiguousV2(parameter Field) bool {
+	index, isSigned := slices.BinarySearch(signedParametersV2, parameter.Name)
+	return isSigned && slices.ContainsFunc(strings.Split(parameter.Value, "&")[1:], func(part string) bool {
+		name, _, _ := strings.Cut(part, "=")
+		return slices.Contains(signedParametersV2[index+1:], name)
+	})
 }
 
 func (s *Signature) matchesV2(request *Request, secret string) bool {
