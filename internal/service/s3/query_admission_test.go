@@ -44,17 +44,21 @@ func testSilentProvider(f *fixture) {
 		return f.withKey(catalog.AccessKey{}).callService("sts", "AssumeRoleWithWebIdentity", "RoleArn="+formatRoleARN(&role), "WebIdentityToken=x")
 	}
 
-	// The calls for a tenant's role use the share of its unsigned requests, and of no others.
-	var permits [16]admission.Permit
-	admittedCount := 0
-	for f.handler.admission.Admit(&permits[admittedCount], admission.MakeUnsignedID(f.key.Tenant), nil, time.Now()) {
-		admittedCount++
+	// The calls for a tenant's roles have a share of their own.
+	checkWithFullShare := func(account catalog.TenantID, expected string) {
+		var permits [16]admission.Permit
+		admittedCount := 0
+		for f.handler.admission.Admit(&permits[admittedCount], account, nil, time.Now()) {
+			admittedCount++
+		}
+		assumeRole(silent).expect(expected)
+		assumeRole(other).expect("400 IDPCommunicationError")
+		for index := range admittedCount {
+			permits[index].Release()
+		}
 	}
-	assumeRole(silent).expect("503 SlowDown")
-	assumeRole(other).expect("400 IDPCommunicationError")
-	for index := range admittedCount {
-		permits[index].Release()
-	}
+	checkWithFullShare(admission.MakeWebIdentityID(f.key.Tenant), "503 SlowDown")
+	checkWithFullShare(admission.MakeUnsignedID(f.key.Tenant), "400 IDPCommunicationError")
 
 	// The other calls that wait for the provider are only counted.
 	waiterCount := new(atomic.Int64)

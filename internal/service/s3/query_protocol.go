@@ -104,7 +104,7 @@ func (c *call) runQueryCall() error {
 	var account catalog.TenantID
 	if action.isUnsigned {
 		err = c.requester.findRole(parameters.Get("RoleArn"))
-		account = admission.MakeUnsignedID(dereference(c.requester.credential).Tenant)
+		account = admission.MakeWebIdentityID(dereference(c.requester.credential).Tenant)
 	} else if err = c.request.signature.ParseForService(action.service, &c.request.Request, c.request.document, c.request.startedAt); err == nil {
 		err = c.requester.findCredential()
 		account = dereference(c.requester.credential).Tenant

@@ -95,6 +95,9 @@ func NewController(limits Limits) *Controller {
 // MakeUnsignedID returns the ID under which the unsigned requests to the buckets of owner are admitted. Other unsigned requests use 0.
 func MakeUnsignedID(owner catalog.TenantID) catalog.TenantID { return ^owner }
 
+// MakeWebIdentityID returns the ID under which the unsigned calls for the roles of owner are admitted. No TenantID reaches 1<<62.
+func MakeWebIdentityID(owner catalog.TenantID) catalog.TenantID { return MakeUnsignedID(owner | 1<<62) }
+
 func (c *Controller) newTenant(id catalog.TenantID) *Tenant {
 	t, isUnsigned := &Tenant{controller: c}, id == 0 || id > math.MaxInt64
 	t.requests.isUnsigned = isUnsigned
