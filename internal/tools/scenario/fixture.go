@@ -55,6 +55,8 @@ type fixture struct {
 	buckets  []string
 	prefix   string
 	objects  []fixtureObject
+	// isUnconditional omits the If-None-Match that makes a repeated PUT have no effect.
+	isUnconditional bool
 }
 
 // writeFixture divides count objects among buckets. Unless primary is 0, it is a record primary of each.
@@ -97,9 +99,11 @@ func (r *run) planFixture(
 
 func (f *fixture) putObjects() error {
 	return f.sendRequests(func(ctx context.Context, client *s3.Client, o fixtureObject) error {
-		_, err := client.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: &o.bucket, Key: &o.name, Body: bytes.NewReader(o.makeBody()), IfNoneMatch: new("*"),
-		})
+		input := &s3.PutObjectInput{Bucket: &o.bucket, Key: &o.name, Body: bytes.NewReader(o.makeBody())}
+		if !f.isUnconditional {
+			input.IfNoneMatch = new("*")
+		}
+		_, err := client.PutObject(ctx, input)
 		if history.GetErrorCode(err) == "PreconditionFailed" {
 			// An earlier attempt has taken effect.
 			return nil

@@ -21,6 +21,7 @@ func (o *operator) recoverLostQuorum() error {
 	for _, device := range placement.Current[:ring.Hot.VoterCount()] {
 		voters = append(voters, hosts[m.FindDevice(device).Node-1].node)
 	}
+	primaries := slices.Clone(voters[:len(placement.Primaries())])
 	o.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	erased, silent := voters[:ring.Hot.QuorumSize()], voters[ring.Hot.QuorumSize():]
 
@@ -32,6 +33,8 @@ func (o *operator) recoverLostQuorum() error {
 	if err != nil {
 		return err
 	}
+	// A conditional write needs two running primaries.
+	created.isUnconditional = slices.Contains(primaries, silent[0]) && slices.Contains(primaries, silent[1])
 	// Restarts raise the ballot counters, as in any cluster that has been upgraded.
 	for _, p := range voters {
 		if err := o.runSteps(p.Restart, o.waitUntilReady, deleted.deleteObjects, deleted.putObjects); err != nil {
