@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"sync/atomic"
 
 	"ringstore/internal/cluster/catalog"
@@ -150,6 +151,14 @@ func (r *requester) checkCredential(m *catalog.Map) error {
 		return errUnknownAccessKey
 	}
 	return err
+}
+
+// checkRevocation fails once the current catalog has revoked the credential or suspended its tenant.
+func (r *requester) checkRevocation() error {
+	if err := r.checkCredential(r.handler.catalog.Current()); errors.Is(err, errUnknownAccessKey) || errors.Is(err, errTenantSuspended) {
+		return err
+	}
+	return nil
 }
 
 // selectAccount returns the ID under which admission control counts a request of tenant. The unsigned requests to each owner's

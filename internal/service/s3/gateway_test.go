@@ -64,6 +64,8 @@ func TestGateway(t *testing.T) {
 		"denying-log-target": testDenyingLogTarget, "computed-session": testComputedSession, "stopped-clocks": testDenialAfterStoppedClocks,
 		"denied-query-rate": testDeniedQueryCallsTakeNoTokens, "silent-provider": testSilentProvider,
 		"unauthenticated-session": testUnauthenticatedSessionIsNotLogged, "replication-actions": testReplicationActions,
+		"revoked-download": testRevocationDuringDownload, "denied-usage": testTenantUsageOmitsDeniedBuckets,
+		"key-labels": testKeyLabelsAreValidXML, "session-denials": testSessionDenialMustApply, "provider-keys": testUnavailableSigningKeys,
 		"web-identity": testWebIdentity, "tenant-keys": testTenantKeys,
 		"query-encodings": testQueryEncodings, "copy-sources": testCopySources, "part-lists": testPartListForms,
 		"condition-precedence": testConditionPrecedence,

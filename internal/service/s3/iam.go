@@ -1,7 +1,9 @@
 package s3
 
 import (
+	"strings"
 	"time"
+	"unicode"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
@@ -50,7 +52,13 @@ func addKeyMetadata(result *s3xml.Writer, key *catalog.AccessKey, now time.Time)
 	if key.HasExpired(now) {
 		status = "Expired"
 	}
-	result.AddText("UserName", key.Label)
+	// An operator or an earlier release can have stored a label that XML cannot hold.
+	result.AddText("UserName", strings.Map(func(character rune) rune {
+		if strings.ContainsRune(nonXMLCharacters, character) {
+			return unicode.ReplacementChar
+		}
+		return character
+	}, key.Label))
 	result.AddText("AccessKeyId", key.ID)
 	result.AddText("Status", status)
 	if key.CreatedAt != 0 {
@@ -77,6 +85,9 @@ func (c *call) listAccessKeys(parameters sigv4.Fields, result *s3xml.Writer) err
 }
 
 func (c *call) createAccessKey(parameters sigv4.Fields, result *s3xml.Writer) error {
+	if label := parameters.Get("UserName"); strings.ContainsAny(label, nonXMLCharacters) {
+		return newError(codeValidationError, "UserName=%+.140q has a character that XML cannot hold.", label)
+	}
 	if err := c.requester.refreshKeys(); err != nil {
 		return err
 	}

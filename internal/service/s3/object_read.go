@@ -91,7 +91,7 @@ func (h readHandler) getObject() error {
 	if data, isInMemory := output.Body.Bytes(); isInMemory {
 		return h.response.send(status, data)
 	}
-	return h.response.streamBody(status, output.Body)
+	return h.response.streamBody(status, output.Body, h.requester)
 }
 
 func (h readHandler) readObject(input object.GetInput) (object.GetOutput, error) {

@@ -8,6 +8,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/listing"
+	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/s3xml"
 )
 
@@ -194,7 +195,15 @@ func (h bucketHandler) getBucketUsage() error {
 }
 
 func (h bucketHandler) getTenantUsage() error {
-	buckets := h.requester.listVisibleBuckets()
+	var buckets []*catalog.Bucket
+	for _, bucket := range h.requester.listVisibleBuckets() {
+		reader := authorizer{requester: h.requester, action: "GetBucketUsage", bucket: bucket}
+		if err := reader.start(); err == nil {
+			buckets = append(buckets, bucket)
+		} else if code := object.GetCode(err); code != object.CodeAccessDenied && code != object.CodeNoSuchBucket {
+			return err
+		}
+	}
 	usages, total, err := h.usages.fetchUsages(buckets)
 	if err != nil {
 		return err

@@ -142,9 +142,14 @@ type responseStream struct {
 	response      *response
 	status        int
 	hasSendFailed bool
+	requester     *requester
 }
 
 func (s *responseStream) Write(data []byte) (int, error) {
+	if err := s.requester.checkRevocation(); err != nil {
+		s.hasSendFailed = true
+		return 0, err
+	}
 	if !s.response.hasResponded {
 		s.response.hasResponded, s.response.status = true, s.status
 		s.response.exchange.StartResponse(s.status, s.response.headers)
@@ -154,8 +159,8 @@ func (s *responseStream) Write(data []byte) (int, error) {
 	return byteCount, err
 }
 
-func (r *response) streamBody(status int, body *object.Body) error {
-	stream := &responseStream{response: r, status: status}
+func (r *response) streamBody(status int, body *object.Body, requester *requester) error {
+	stream := &responseStream{response: r, status: status, requester: requester}
 	_, err := body.WriteTo(stream)
 	if err != nil && r.hasResponded && !stream.hasSendFailed {
 		r.logFailure(err)

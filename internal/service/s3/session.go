@@ -82,9 +82,13 @@ func parseSessionPolicy(text string) (*access.SessionPolicy, error) {
 		return isConditionKey(name) && (strings.HasPrefix(name, "aws:") || slices.Contains(sessionConditionKeys, name))
 	})
 	if err != nil {
-		return nil, newError("MalformedPolicyDocument", "The session policy is invalid: %v", err)
+		return nil, newSessionPolicyError(err)
 	}
 	return policy, nil
+}
+
+func newSessionPolicyError(cause error) error {
+	return newError("MalformedPolicyDocument", "The session policy is invalid: %v", cause)
 }
 
 func (r *request) getSessionToken() string {

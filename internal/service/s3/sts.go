@@ -88,8 +88,12 @@ func (c *call) issueRoleSession(parameters sigv4.Fields, subject string, result 
 	}
 	policy, hasPolicy := parameters.Find("Policy")
 	if hasPolicy {
-		if _, err := parseSessionPolicy(policy); err != nil {
+		parsed, err := parseSessionPolicy(policy)
+		if err != nil {
 			return err
+		}
+		if err := parsed.ValidateDenials(); err != nil {
+			return newSessionPolicyError(err)
 		}
 	}
 	duration, err := parseSessionDuration(parameters, defaultRoleDuration, maxRoleDuration)

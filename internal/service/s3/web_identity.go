@@ -38,7 +38,10 @@ const (
 	nonXMLCharacters = "\ufffe\uffff"
 )
 
-var errUntrustedIdentity = newError(object.CodeAccessDenied, "The role does not exist, or does not trust this web identity.")
+var (
+	errUntrustedIdentity   = newError(object.CodeAccessDenied, "The role does not exist, or does not trust this web identity.")
+	errProviderUnreachable = newError("IDPCommunicationError", "The identity provider cannot be reached.")
+)
 
 // providerCache holds the OpenID Connect providers that access keys name. The zero value is ready for concurrent use.
 type providerCache struct {
@@ -122,7 +125,7 @@ func (c *call) verifyWebIdentity(encodedToken string) error {
 	provider, err := c.handler.providers.fetchProvider(trusted.Issuer)
 	if err != nil {
 		c.response.logFailure(fmt.Errorf("discover issuer=%q: %w", trusted.Issuer, err))
-		return newError("IDPCommunicationError", "The identity provider cannot be reached.")
+		return errProviderUnreachable
 	}
 	token, err := verifyIDToken(provider, encodedToken, trusted.Audience)
 	if errors.Is(err, jwt.ErrExpired) {
@@ -130,6 +133,10 @@ func (c *call) verifyWebIdentity(encodedToken string) error {
 	}
 	if err != nil {
 		c.response.logFailure(fmt.Errorf("verify an ID token of issuer=%q: %w", trusted.Issuer, err))
+		// The oidc package keeps only the text of this error.
+		if strings.HasPrefix(err.Error(), "failed to verify signature: fetching keys") {
+			return errProviderUnreachable
+		}
 		return newError("InvalidIdentityToken", "The signature, issuer or audience of the ID token cannot be verified.")
 	}
 	if subject := token.Subject; subject == "" || len(subject) > maxSubjectLength || strings.Contains(subject, tokenSeparator) ||

@@ -3,7 +3,11 @@ package access
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
+
+	"ringstore/internal/cluster/catalog"
 )
 
 // MaxSessionPolicySize is the limit of a session policy's text in bytes.
@@ -32,6 +36,31 @@ func ParseSessionPolicy(text []byte, isKnownKey func(name string) bool) (*Sessio
 		return nil, errors.New("policy variables are not implemented")
 	}
 	return &SessionPolicy{policy}, nil
+}
+
+// ValidateDenials refuses a Deny of an action of bucket policies that can never apply. An Allow of that kind only grants nothing.
+// Sessions that were issued without this check stay valid.
+func (p *SessionPolicy) ValidateDenials() error {
+	for index, s := range p.policy.statements {
+		if !s.isDenial {
+			continue
+		}
+		s.actions.patterns = slices.DeleteFunc(slices.Clone(s.actions.patterns), func(pattern string) bool {
+			return MatchWildcard(pattern, "createbucket") || MatchWildcard(pattern, "listallmybuckets") ||
+				!slices.ContainsFunc(bucketPolicyActions, func(name string) bool { return MatchWildcard(pattern, name) })
+		})
+		bucketName := "BUCKET"
+		for _, resource := range s.resources.patterns {
+			if !strings.Contains(resource, "/") {
+				// A wildcard can match a bucket and an object, as a negation does.
+				bucketName, s.resources.isNegated = resource, s.resources.isNegated || strings.ContainsAny(resource, "*?")
+			}
+		}
+		if err := s.validate(bucketName, func(catalog.TenantID, string) bool { return true }); err != nil {
+			return fmt.Errorf("statement_index=%d: %w", index, err)
+		}
+	}
+	return nil
 }
 
 // Allows reports whether a statement allows request, and none denies it. A nil receiver allows everything.
