@@ -79,12 +79,36 @@ func (c *connection) waitDuringShutdown(waitErr error) error {
 		c.readAhead(pipelineTimeout)
 		c.endOutput()
 	}
-	return c.peekInput(c.server.getFinalInputTimeout())
+	return c.waitForFinalInput()
 }
 
-// endInputIfRequested precedes each read of the socket, and runs step 4.
+// waitForFinalInput keeps c open while another persistent connection is active. The DASH muxer has a connection for its manifest,
+// which is idle during each segment and while the client waits for the backlog of another one. It ignores a loss of the final manifest.
+func (c *connection) waitForFinalInput() error {
+	for {
+		err := c.peekInput(c.server.getFinalInputTimeout())
+		c.isInactive.Store(err != nil)
+		if !errors.Is(err, os.ErrDeadlineExceeded) || !c.server.hasActivePersistentConnection() {
+			return err
+		}
+	}
+}
+
+func (s *Server) hasActivePersistentConnection() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for c := range s.connections {
+		if c.isPersistent.Load() && !c.isInactive.Load() {
+			return true
+		}
+	}
+	return false
+}
+
+// endInputIfRequested precedes each read of the socket, and runs step 4. It skips an inactive connection, because the HLS muxer
+// reconnects after a close, and fails after a reset.
 func (c *connection) endInputIfRequested() {
-	if c.shouldEndInput.Load() {
+	if c.shouldEndInput.Load() && !c.isInactive.Load() {
 		c.endInput(c.server.getFinalInputTimeout())
 	}
 }

@@ -218,3 +218,80 @@ func TestWaitBehindPipelinedUploadsExpiresNoUpload(t *testing.T) {
 		t.Errorf("error=%v after a pause, expected %v", err, ErrRequestExpired)
 	}
 }
+
+// dashClient has the connections of the DASH muxer, which sends the head of each segment at its start, and the body at its end.
+type dashClient struct {
+	segments, manifests *net.TCPConn
+	// manifestConnection is the server's end of manifests.
+	manifestConnection *connection
+}
+
+func splitPersistentUpload(size int) (head, body string) {
+	head, body, _ = strings.Cut(formatPersistentUpload(size), "\r\n\r\n")
+	return head + "\r\n\r\n", body
+}
+
+// startDASHStream returns once the server has stored a manifest of size 1, and waits for the body of a segment.
+func (s *backlogServer) startDASHStream() dashClient {
+	s.finalInputTimeout = shortTimeout
+	dial := startServer(s.t, s.Server)
+	client := dashClient{segments: dial(), manifests: dial()}
+	head, _ := splitPersistentUpload(0)
+	testutil.MustSucceed(io.WriteString(client.segments, head))
+	testutil.WaitUntil(s.t, testTimeout, "the segment has begun", s.hasActivePersistentConnection)
+	testutil.MustSucceed(io.WriteString(client.manifests, formatPersistentUpload(1)))
+	client.manifestConnection = s.receiveRequest(1).connection
+	s.finishRequest()
+	return client
+}
+
+func TestShutdownKeepsIdleConnectionDuringUploadOnAnother(t *testing.T) {
+	t.Parallel()
+	server := newBacklogServer(t)
+	client := server.startDASHStream()
+	waitForShutdown := server.startShutdown()
+	testutil.WaitUntil(t, testTimeout, "the wait for a manifest has timed out", client.manifestConnection.isInactive.Load)
+	time.Sleep(2 * shortTimeout)
+	testutil.MustSucceed(io.WriteString(client.manifests, formatPersistentUpload(2)))
+	server.receiveRequest(2)
+	_, body := splitPersistentUpload(3)
+	testutil.MustSucceed(io.WriteString(client.segments, body))
+	server.receiveRequest(3)
+	// The connections stay open, and must not keep each other.
+	testutil.RequireNoError(t, waitForShutdown())
+}
+
+// The HLS muxer reconnects only if the head of its next upload has met no reset.
+func TestEndOfShutdownResetsNoInactiveConnection(t *testing.T) {
+	t.Parallel()
+	server := newBacklogServer(t)
+	client := server.startDASHStream()
+	server.expireShutdown()
+	testutil.WaitUntil(t, testTimeout, "the wait for a manifest has timed out", client.manifestConnection.isInactive.Load)
+	result := make(chan error, 1)
+	go func() { result <- server.FinishBacklogs(t.Context()) }()
+	testutil.WaitUntil(t, testTimeout, "FinishBacklogs has begun", client.manifestConnection.shouldEndInput.Load)
+	time.Sleep(2 * shortTimeout)
+	testutil.RequireNoError(t, client.segments.Close())
+	testutil.RequireNoError(t, <-result)
+	testutil.MustSucceed(io.WriteString(client.manifests, putHead))
+}
+
+// The DASH muxer notices only a failure to write the head of a segment, or that of a manifest before the final one.
+func TestLastSegmentThatOutlastsTheStop(t *testing.T) {
+	t.Parallel()
+	server := newBacklogServer(t)
+	client := server.startDASHStream()
+	head, body := splitPersistentUpload(2)
+	testutil.MustSucceed(io.WriteString(client.segments, body+head))
+	connection := server.receiveRequest(2).connection
+	server.expireShutdown()
+	result := make(chan error, 1)
+	go func() { result <- server.FinishBacklogs(t.Context()) }()
+	testutil.WaitUntil(t, testTimeout, "FinishBacklogs has begun", connection.shouldEndInput.Load)
+	server.finishRequest()
+	testutil.RequireNoError(t, <-result)
+	waitUntilReset(t, client.segments)
+	_, err := io.WriteString(client.segments, body)
+	testutil.ExpectFailure(t, "a stop loses a last segment whose head the client has written without an error", err != nil)
+}

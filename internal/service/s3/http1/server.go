@@ -177,6 +177,8 @@ type connection struct {
 	// isPersistent is the mayWithholdResponse of the latest request. shouldEndInput is set by FinishBacklogs.
 	isPersistent, shouldEndInput atomic.Bool
 	hasEndedOutput               bool
+	// isInactive means that waitForFinalInput has timed out, and no request has begun since.
+	isInactive atomic.Bool
 	// previousReceivedAt is the estimateReceiptTime of the last finished request with mayWithholdResponse.
 	previousReceivedAt time.Time
 	// isBusy is set during a request.
