@@ -19,4 +19,4 @@ The request number keeps a delayed attempt of an earlier upload from replacing i
 
 - After a takeover, the error of the conversion still counts against a backlog if another connection wrote the key last.
 - During one stop, 4 of 15 live DASH streams lost their final manifest and exited with 0. That is [fixed, except in the last segment](stop-closed-connection-of-dash-manifest.md).
-- Very slow nodes froze a DASH manifest. That case was not repeated with this fix, and its cause is unconfirmed.
+- Very slow nodes froze a DASH manifest. That had [another cause](closed-window-discarded-dash-manifests.md).

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 )
 
@@ -28,7 +27,6 @@ const (
 	// A client that sends maxReadAheadBytes in one read-ahead is still running. maxTotalReadAheadBytes bounds all those of a Server.
 	maxReadAheadBytes      = 2 * pathBufferSize
 	maxTotalReadAheadBytes = 512 << 20
-	readAheadChunkSize     = 64 << 10
 )
 
 // FinishBacklogs follows a Shutdown that has timed out. It closes all connections, but first serves the requests
@@ -76,7 +74,7 @@ func (c *connection) waitDuringShutdown(waitErr error) error {
 		c.endInput(pipelineTimeout)
 	} else if !c.hasEndedOutput {
 		// A proxy that ends TLS passes the end on as data, after which a client that has exited discards its send buffer.
-		c.readAhead(pipelineTimeout)
+		c.readAhead(pipelineTimeout, maxReadAheadBytes)
 		c.endOutput()
 	}
 	return c.waitForFinalInput()
@@ -115,7 +113,7 @@ func (c *connection) endInputIfRequested() {
 
 // endInput resets the connection, so that the next write of the client fails. Reads still return what it has sent before.
 func (c *connection) endInput(timeout time.Duration) {
-	if c.socket.hasEndedInput || !c.readAhead(timeout) {
+	if c.socket.hasEndedInput || !c.readAhead(timeout, maxReadAheadBytes) {
 		return
 	}
 	c.socket.hasEndedInput = true
@@ -125,25 +123,25 @@ func (c *connection) endInput(timeout time.Duration) {
 	_ = c.socket.Close()
 }
 
-// readAhead moves input to socket.unreadInput until it ends, or the waits for it add up to timeout.
+// readAhead moves input to socket.unreadInput until it ends, reaches maxBytes, or the waits for it add up to timeout.
 // It returns false if maxTotalReadAheadBytes has stopped it.
-func (c *connection) readAhead(timeout time.Duration) bool {
+func (c *connection) readAhead(timeout time.Duration, maxBytes int) bool {
 	s := c.socket
-	budget, renewal := s.input.budget, s.input.renewal
-	defer func() { s.input.budget, s.input.renewal = budget, renewal }()
+	budget, renewal, timestamp := s.input.budget, s.input.renewal, s.timestamp
+	defer func() { s.input.budget, s.input.renewal, s.timestamp = budget, renewal, timestamp }()
 	s.limitReads(timeout, false)
-	for totalBytes := 0; totalBytes < maxReadAheadBytes; {
+	// A larger chunk would date its first requests by the receipt of later ones.
+	chunk := make([]byte, readBufferSize)
+	for totalBytes := 0; totalBytes < maxBytes; {
 		if c.server.readAheadBytes.Load() >= maxTotalReadAheadBytes {
 			return false
 		}
-		s.unreadInput = slices.Grow(s.unreadInput, readAheadChunkSize)
-		size := len(s.unreadInput)
-		byteCount, err := s.readFromKernel(s.unreadInput[size : size+readAheadChunkSize])
+		byteCount, err := s.readFromKernel(chunk)
 		if err != nil {
 			break
 		}
-		s.unreadInput, totalBytes = s.unreadInput[:size+byteCount], totalBytes+byteCount
-		c.server.readAheadBytes.Add(int64(byteCount))
+		s.unreadInput.addChunk(chunk[:byteCount], s.timestamp)
+		totalBytes += byteCount
 	}
 	return true
 }

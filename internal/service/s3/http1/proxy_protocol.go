@@ -2,7 +2,6 @@ package http1
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 
 	"github.com/pires/go-proxyproto"
@@ -31,7 +30,7 @@ func (c *connection) openReader() error {
 	if c.server.TLSConfig != nil {
 		// Peeking at buffered bytes cannot fail.
 		buffered, _ := c.reader.Peek(c.reader.Buffered())
-		c.socket.unreadInput = bytes.Clone(buffered)
+		c.socket.unreadInput.addChunk(buffered, c.socket.timestamp)
 		c.reader.Reset(c.stream)
 	}
 	return nil

@@ -124,10 +124,7 @@ func TestDelayBetweenRequestsDoesNotAgeTheNextOne(t *testing.T) {
 }
 
 func waitUntilReadable(t *testing.T, s *socket) {
-	testutil.WaitUntil(t, testTimeout, "the socket has input", func() (hasInput bool) {
-		testutil.RequireNoError(t, s.credit.raw.Control(func(descriptor uintptr) { hasInput = isReadable(descriptor) }))
-		return hasInput
-	})
+	testutil.WaitUntil(t, testTimeout, "the socket has input", s.hasKernelInput)
 }
 
 // The first read of a request can open the receive window, after which the kernel shows only the receipt of the rest.

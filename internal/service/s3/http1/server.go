@@ -54,6 +54,8 @@ type Server struct {
 	readAheadBytes    atomic.Int64
 	// finalInputTimeout defaults to defaultFinalInputTimeout.
 	finalInputTimeout time.Duration
+	// maxClosedWindowDuration defaults to defaultMaxClosedWindowDuration.
+	maxClosedWindowDuration time.Duration
 	// isClosing is set under mutex.
 	isClosing   atomic.Bool
 	mutex       sync.Mutex
@@ -100,6 +102,7 @@ func (s *Server) startConnection(accepted net.Conn) error {
 		return errors.Join(err, accepted.Close())
 	}
 	s.acceptedCount++
+	socket.unreadInput.totalBytes = &s.readAheadBytes
 	c := &connection{server: s, number: s.acceptedCount, socket: socket, stream: socket, remoteAddress: accepted.RemoteAddr().String()}
 	if s.TLSConfig != nil {
 		c.stream = tls.Server(socket, s.TLSConfig)
@@ -216,6 +219,7 @@ func (c *connection) run() {
 		_ = c.sendWithheldResponses() // The connection ends in any case.
 		c.socket.credit.waitUntilSent(s.StallTimeout)
 		_ = c.stream.Close()
+		c.socket.unreadInput.discardChunks()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.connections, c)
@@ -248,6 +252,7 @@ func (c *connection) run() {
 			c.socket.clock.idleSince = startedAt
 		}
 		c.detectPipelining()
+		c.reopenReceiveWindow()
 		c.isBusy.Store(false)
 	}
 }

@@ -30,7 +30,7 @@ type socket struct {
 	// timestamp is the receipt of the input that was last read, in Unix nanoseconds, or 0.
 	timestamp int64
 	// unreadInput precedes the input that the kernel holds.
-	unreadInput []byte
+	unreadInput inputQueue
 	// hasEndedInput means that no input follows unreadInput.
 	hasEndedInput bool
 	// onRead, if not nil, precedes each Read.
@@ -108,9 +108,9 @@ func (s *socket) Read(destination []byte) (int, error) {
 	if s.onRead != nil {
 		s.onRead()
 	}
-	if len(s.unreadInput) > 0 {
-		byteCount := copy(destination, s.unreadInput)
-		s.unreadInput = s.unreadInput[byteCount:]
+	if len(s.unreadInput.chunks) > 0 {
+		var byteCount int
+		byteCount, s.timestamp = s.unreadInput.readChunk(destination)
 		return byteCount, nil
 	}
 	if s.hasEndedInput {
