@@ -10,7 +10,7 @@ That took about 330 s here, and `TcpExtTCPAbortOnTimeout` rose by 2. The window 
 Without a stop, slow requests can also take that long to free enough of a large receive buffer. One such run with buffers of 128 KiB lost nothing.
 
 **Fix.** Between two pipelined requests, the gateway reads up to 1 MiB ahead if the socket has input and has received none for a minute.
-Each chunk in memory keeps its time of receipt, so that its uploads undo no later write. RERUN
+Each chunk in memory keeps its time of receipt, so that its uploads undo no later write. The same run now stores all three final manifests.
 
 **Cost.** Up to 256 MiB beyond `max_buffered_bytes`, out of the 512 MiB of a stop. A running ffmpeg gets up to 1 MiB further ahead in each such minute.
 

@@ -10,7 +10,7 @@ Model testers left these suspicions. None was reproduced, unless its row says so
 | Restore of the trash | A `failover` while another bucket has tripped the breaker still lets a plain restore undo mirrored deletes. A `link` to an empty bucket before that restore has the opposite effect. |
 | Links | After an overload on busy keys, one link took almost five minutes to drain. Its two queues appeared to conflict. |
 | Gateway | With TLS, a pause between a response and the next read made a large, late PUT look new. Reproduced and [fixed](../gateway/pause-after-response-hid-late-write.md). |
-| Gateway | A read-ahead of 32 MiB of tiny segments may outlast the 10 minutes of a stop. |
+| Gateway | A read-ahead of tiny segments outlasted the 10 minutes of a stop. Reproduced and [fixed](../s3/backlog-outlasted-the-stop.md). |
 | Voters | `register.fetch` runs at most 64 handlers and sheds only above 64, so fetches alone now queue. A hung read can occupy all 64. |
 | Repair | `CodeOverloaded` from a slow holder does not shorten the retry delay. Late synchronizations of moves bypass the pacer. |
 | Full disks | Continuous deletes may renew one partition's `headroomLease` forever. Two runs were inconclusive. |

@@ -147,6 +147,7 @@ var gatewayGroups = []mutationGroup{
 		{"stop-resets-deletions", "service/s3/http1", "waitDuringShutdown", "c.endInput(pipelineTimeout)", "c.endOutput()"},
 		{"stop-keeps-backlog", "service/s3/http1", "FinishBacklogs", "c.isPersistent.Load()", "false"},
 		{"reset-follows-read-ahead", "service/s3/http1", "endInput", "!c.readAhead(timeout, maxReadAheadBytes)", "false"},
+		{"only-finite-backlog-prolongs-stop", "service/s3/http1", "recordBacklogResult", "c.socket.hasEndedInput && ", ""},
 		{"slow-backlog-reopens-window", "service/s3/http1", "run", "c.reopenReceiveWindow()", ""},
 		{"read-ahead-keeps-receipts", "service/s3/http1", "readAhead", "chunk[:byteCount], s.timestamp", "chunk[:byteCount], timestamp"},
 		{"read-ahead-dates-no-buffered-request", "service/s3/http1", "readAhead", "= budget, renewal, timestamp",
@@ -157,6 +158,9 @@ var gatewayGroups = []mutationGroup{
 		{"backlog-does-not-expire", "service/s3/http1", "recordStart", "c.withheld.isPipelining", "false"},
 		{"receipts-ascend", "service/s3/http1", "estimateReceiptTime", "c.previousReceivedAt.Sub(receivedAt)", "0"},
 		{"arrival-of-ffmpeg-is-certain", "service/s3/http1", "MeasureAge", "e.IsResponseOptional", "false"},
+	}},
+	{[]string{"internal/service/node"}, []mutation{
+		{"stored-backlog-prolongs-stop", "service/node", "makeBacklogContext", "count == previousCount", "count >= previousCount"},
 	}},
 	{[]string{"internal/service/s3"}, []mutation{
 		{"arrival-orders-bucket-changes", "service/s3", "checkArrivalOrder", "changedAt > t.initialRevision", "changedAt < 0"},

@@ -30,7 +30,7 @@ import (
 // firstRequestDelay is the time in which the last connections of a stopping gateway can begin their request.
 const firstRequestDelay = 500 * time.Millisecond
 
-// backlogTimeout follows shutdown_timeout, and bounds the time to store the uploads that ffmpeg has sent and cannot repeat.
+// backlogTimeout follows shutdown_timeout, and bounds the time without progress on the uploads that ffmpeg has sent and cannot repeat.
 const backlogTimeout = 10 * time.Minute
 
 // clients is the client side of a node or gateway.
@@ -143,7 +143,7 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 	if err := server.Shutdown(shutdownContext); !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
-	backlogContext, cancelBacklogs := context.WithTimeout(context.WithoutCancel(ctx), backlogTimeout)
+	backlogContext, cancelBacklogs := makeBacklogContext(context.WithoutCancel(ctx), server.CountStoredBacklog, extendStopTimeout)
 	defer cancelBacklogs()
 	return server.FinishBacklogs(backlogContext)
 }

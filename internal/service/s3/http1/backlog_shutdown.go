@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"time"
 )
@@ -43,6 +44,15 @@ func (s *Server) FinishBacklogs(ctx context.Context) error {
 		return errors.Join(fmt.Errorf("the stop has discarded uploads that ffmpeg had sent: %w", err), s.Close())
 	}
 	return nil
+}
+
+// CountStoredBacklog returns the number of requests that have succeeded after the reset of their connection. No client can add such requests.
+func (s *Server) CountStoredBacklog() uint64 { return s.storedBacklogCount.Load() }
+
+func (c *connection) recordBacklogResult(status int) {
+	if c.socket.hasEndedInput && status < http.StatusMultipleChoices {
+		c.server.storedBacklogCount.Add(1)
+	}
 }
 
 func (s *Server) getFinalInputTimeout() time.Duration {

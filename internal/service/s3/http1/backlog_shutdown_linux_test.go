@@ -178,6 +178,22 @@ func TestEndOfShutdownServesUploadsThatTheClientHasSent(t *testing.T) {
 	testutil.RequireNoError(t, <-result)
 }
 
+// Other requests could prolong a stop forever.
+func TestStoredBacklogCountsOnlySuccessesAfterTheReset(t *testing.T) {
+	for _, testCase := range []struct {
+		hasEndedInput bool
+		status        int
+		expectedCount uint64
+	}{{true, 200, 1}, {true, 204, 1}, {true, 503, 0}, {false, 200, 0}} {
+		server := &Server{}
+		e := &Exchange{connection: &connection{server: server, socket: &socket{hasEndedInput: testCase.hasEndedInput}}}
+		e.StartResponse(testCase.status, nil)
+		if count := server.CountStoredBacklog(); count != testCase.expectedCount {
+			t.Errorf("test_case=%+v: count=%d", testCase, count)
+		}
+	}
+}
+
 func TestBacklogThatOutlastsTheStopIsReported(t *testing.T) {
 	server := newBacklogServer(t)
 	testutil.MustSucceed(io.WriteString(startServer(t, server.Server)(), formatPersistentUpload(1)))

@@ -44,6 +44,7 @@ type response struct {
 // Fields that HTTP cannot carry are omitted.
 func (e *Exchange) StartResponse(status int, headers sigv4.Fields) {
 	e.hasStarted, e.unsentStatus, e.unsentHeaders = true, status, headers
+	e.connection.recordBacklogResult(status)
 	e.isLast = e.isLast || !e.canDiscardBody()
 	e.isLast = e.isLast || e.connection.server.isDraining.Load() && !e.mayWithholdResponse()
 	if e.Method != http.MethodHead && status != http.StatusNoContent && status != http.StatusNotModified {

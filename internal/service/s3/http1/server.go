@@ -50,8 +50,9 @@ type Server struct {
 	isDraining atomic.Bool
 	isRefusing atomic.Bool
 	// shutdownStartedAt is nil before Shutdown.
-	shutdownStartedAt atomic.Pointer[time.Time]
-	readAheadBytes    atomic.Int64
+	shutdownStartedAt  atomic.Pointer[time.Time]
+	readAheadBytes     atomic.Int64
+	storedBacklogCount atomic.Uint64
 	// finalInputTimeout defaults to defaultFinalInputTimeout.
 	finalInputTimeout time.Duration
 	// maxClosedWindowDuration defaults to defaultMaxClosedWindowDuration.
