@@ -15,6 +15,6 @@ A voter with an emptied disk [gives no vote](discarded-disk-losses.md). On real 
 
 **Cost.** Every partition of the ring needs a rebuild, even an unused one. In a cluster that was ever restored, a device that is down delays the cold ring until it returns or is removed.
 
-**Open.** A rebuild reads only the new voters. It loses the records of a cold bucket that only other devices hold, as `after_move` says: 10 of 32 in the rerun. To recover them, the ring would have to be derived from the disks. That was not attempted. The first test below expects this failure.
+**Later.** The rebuild read only the new voters, and lost 10 of 32 objects in the rerun. It now [reads all devices](rebuild-omitted-discarded-records.md).
 
 **Tests.** `TestPlacementOfASkippedEpochServesOnlyAfterARebuildOrder`, `TestReplacementRingMovesOnlyAfterARebuildOrder` and `TestNewRingWaitsForReportsAfterARestore`.

@@ -56,3 +56,37 @@ func TestIntactQuorumRecoversAfterARestoreHasEndedItsOrder(t *testing.T) {
 		s.requireETag(s.key, etag)
 	})
 }
+
+func TestRestoreThatEndsTheOrderOfADiscardedPlacementNeedsAnotherOrder(t *testing.T) {
+	s := newScenario(t, ring.Hot)
+	s.putCheckpointedObject()
+	takeBackup := func() *state.State {
+		return testutil.MustSucceed(state.Decode(s.cluster.controllers.state.Snapshot().Encode()))
+	}
+	backup, former := takeBackup(), testutil.MustSucceed(s.getMap().Locate(s.key))
+	var spares ring.List
+	for device := range s.getMap().AllDevices() {
+		if !slices.Contains(former.Current, device.ID) {
+			spares = append(spares, device.ID)
+		}
+	}
+	// All primaries of the later list are spares or handoffs of the restored one.
+	later := append(spares, former.Current[4], former.Current[3], former.Current[2])
+	s.waitForList(s.startListChange(func(list ring.List) { copy(list, later) }).Next)
+	var put *operation
+	s.runTask(func() { put = s.putObject(s.key, 100, object.PutInput{}) })
+	s.world.RunFor(30 * time.Second)
+	s.restoreWithoutNodeCatalogs(backup)
+	s.world.RunFor(10 * time.Second)
+	for _, h := range s.hosts {
+		h.cutPower()
+	}
+	s.orderKeyRebuild()
+	s.restoreWithoutNodeCatalogs(takeBackup())
+	s.world.RunFor(30 * time.Second)
+	s.runTask(func() { s.requireCode(s.putObject(s.key, 100, object.PutInput{}), "SlowDown") })
+
+	s.orderKeyRebuild()
+	s.world.RunFor(30 * time.Second)
+	s.requireETag(s.key, put.added.etag)
+}

@@ -71,7 +71,7 @@ func (in *invocation) selectRebuilds() (partitions []admin.Partition, err error)
 			return nil, fmt.Errorf("partition=%s has no running quorum of voters; start their nodes first, if necessary with empty disks", name)
 		}
 	}
-	return partitions, nil
+	return partitions, admin.CheckRebuildHolders(partitions)
 }
 
 func writeRebuildPlan(writer io.Writer, partitions []admin.Partition) {
@@ -99,7 +99,7 @@ missing, have older content, or exist again. A silent voter that returns afterwa
   any_record (%d partitions): any object, because no intact voter holds that checkpoint
 `, lossCounts[register.LossRecentChanges], lossCounts[register.LossAnyRecord])
 	if count := lossCounts[register.LossAfterMove]; count > 0 {
-		fmt.Fprintf(writer, "  after_move (%d partitions): any object, if its ring or a completed move is newer than the backup\n", count)
+		fmt.Fprintf(writer, "  after_move (%d partitions): only records on nodes or disks that are newer than the backup, silent or lost\n", count)
 	}
 }
 

@@ -40,10 +40,19 @@ func (c *coordinator) installPrimaries(surveyed survey, candidates quorum.Votes[
 	if targets == nil {
 		return nil
 	}
+	return c.installPages(surveyed, targets, func(lower catalog.Key, reclaimed *record.Markers) ([]Entry, catalog.Key, error) {
+		return c.readInstallPage(surveyed, lower, reclaimed)
+	})
+}
+
+// installPages makes targets complete through surveyed.checkpoint. readPage has the contract of readInstallPage.
+func (c *coordinator) installPages(
+	surveyed survey, targets ring.List, readPage func(lower catalog.Key, reclaimed *record.Markers) ([]Entry, catalog.Key, error),
+) error {
 	installID := c.server.environment.Runtime.Uint64()
 	var reclaimed record.Markers
 	for lower := catalog.Key(""); ; {
-		entries, upper, err := c.readInstallPage(surveyed, lower, &reclaimed)
+		entries, upper, err := readPage(lower, &reclaimed)
 		if err != nil {
 			return err
 		}

@@ -45,6 +45,8 @@ type QuorumState struct {
 	PossibleLoss                        LossExtent
 	// AwaitedDevices holds the voters that are marked down and must answer, or be declared lost, before the partition recovers.
 	AwaitedDevices ring.List
+	// AbsentHolders holds the other devices that are down, and without which no rebuild proceeds after a restore.
+	AbsentHolders ring.List
 }
 
 // InspectQuorum asks every voter of placement. The caller is a node or an administrator.
@@ -70,6 +72,7 @@ func InspectQuorum(environment catalog.Environment, m *catalog.Map, placement ri
 	if outcome, awaited := evaluateRecovery(m, placement, statuses); outcome == rules.RecoveryAwaitsDown {
 		state.AwaitedDevices = awaited
 	}
+	_, state.AbsentHolders = listPossibleHolders(m, placement, statuses)
 	if len(statuses) == 0 {
 		return state
 	}

@@ -60,6 +60,10 @@ func (c *coordinator) isRebuilding() bool {
 // rebuildPartition declares the records of the most complete primary, and the later changes of all participants, to be
 // the whole partition. It returns the statuses that follow. A repetition under a higher ballot is harmless.
 func (c *coordinator) rebuildPartition(promises quorum.Votes[*statusReply]) (quorum.Votes[*statusReply], error) {
+	promises, err := c.importDiscardedRecords(promises)
+	if err != nil {
+		return nil, err
+	}
 	surveyed, floorErr := makeSurvey(promises)
 	if floorErr != nil && surveyed.floor.Ballot.Epoch == c.ballot.Epoch {
 		// Clients may have seen the result of an earlier attempt, whose loss needs another order.
@@ -81,7 +85,7 @@ func (c *coordinator) rebuildPartition(promises quorum.Votes[*statusReply]) (quo
 	makeRequest := func(h header) *checkpointRequest { return &checkpointRequest{Header: h, Through: checkpoint} }
 	// The changes stay above the checkpoint, where the listing feed and the repair of blobs find them.
 	surveyed.checkpoint = version.Max(surveyed.checkpoint, surveyed.floor)
-	err := c.scanChanges(surveyed, surveyed.checkpoint, checkpoint, func(page []heldChange) error {
+	err = c.scanChanges(surveyed, surveyed.checkpoint, checkpoint, func(page []heldChange) error {
 		return forEachBatch(c, stripHolders(keepLatestChanges(page)), c.proposeSurvivors)
 	})
 	if err != nil {

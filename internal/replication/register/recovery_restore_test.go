@@ -8,7 +8,6 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
-	"ringstore/internal/testing/testutil"
 )
 
 // eraseFormerPrimaries writes firstKey, and empties the disks of its primaries after the partition has left them.
@@ -95,7 +94,8 @@ func TestPlacementOfASkippedEpochServesOnlyAfterARebuildOrder(t *testing.T) {
 	c.writeValue(firstKey, 1)
 	// The voters of a replacement ring have no promise.
 	m := catalogtest.SetPlacement(c.Map(), hotPartition, ring.List{6, 7, 8, 9, 10}, nil)
-	skipped := catalog.EpochRange{After: m.Epoch - 1, Before: m.Epoch + 1}
+	// The restore also skips the epoch of the lost ring.
+	skipped := catalog.EpochRange{After: m.Epoch - 2, Before: m.Epoch + 1}
 	c.publishMapTo(m)
 	c.Publisher.MaxDelay = time.Millisecond
 	c.Publisher.Publish(catalogtest.Apply(m, catalog.Delta{Epoch: skipped.Before, SkippedEpochs: []catalog.EpochRange{skipped}}))
@@ -107,7 +107,7 @@ func TestPlacementOfASkippedEpochServesOnlyAfterARebuildOrder(t *testing.T) {
 	c.Publisher.Publish(catalogtest.OrderRebuild(c.Map(), hotPartition))
 	c.World.RunFor(10 * time.Second)
 	c.requireNoLostQuorum()
-	testutil.ExpectFailure(t, "the rebuild omits the intact records of devices outside the new list", c.readValue(firstKey) == 0)
+	c.requireValue(firstKey, 1)
 	c.writeValue(firstKey, 2)
 	c.requireValue(firstKey, 2)
 }

@@ -31,6 +31,7 @@ func (s *Server) registerAcceptor(mux *rpc.Mux) {
 	})
 	fetchMethod.Handle(mux, s.handleFetch)
 	scanMethod.Handle(mux, s.handleScan)
+	discardedScanMethod.Handle(mux, s.handleScanDiscarded)
 	changesMethod.Handle(mux, s.handleChanges)
 	copyMethod.Handle(mux, s.handleCopy)
 	sealMethod.Handle(mux, s.handleSeal)

@@ -24,6 +24,9 @@ type Partition struct {
 	Next []Position `json:"next,omitempty"`
 	// PossibleLoss is what a rebuild from the voters that answer would lose.
 	PossibleLoss register.LossExtent `json:"possible_loss,omitempty"`
+	// AbsentHolders, of the form NODE/DEVICE, are down and may hold records that a rebuild after a restore must read.
+	AbsentHolders []string `json:"absent_holders,omitempty"`
+	isRebuildOpen bool
 }
 
 // Position is one entry of a partition's device list.
@@ -77,7 +80,13 @@ func findPlacement(m *catalog.Map, name string) (ring.Placement, error) {
 
 func inspectPartition(environment catalog.Environment, m *catalog.Map, placement ring.Placement) Partition {
 	id, quorum := placement.Partition, register.InspectQuorum(environment, m, placement)
+	var absentHolders []string
+	for _, id := range quorum.AbsentHolders {
+		device := m.FindDevice(id)
+		absentHolders = append(absentHolders, m.FindNode(device.Node).Name+"/"+device.Name)
+	}
 	return Partition{
+		AbsentHolders: absentHolders, isRebuildOpen: m.FindRebuildOrder(placement) != nil,
 		ID: id, Name: id.String(), Epoch: placement.Epoch, HasQuorum: quorum.HasAnsweringQuorum, PossibleLoss: quorum.PossibleLoss,
 		Current: describePositions(m, id.Policy(), placement.Current, quorum), Next: describePositions(m, id.Policy(), placement.Next, quorum),
 	}

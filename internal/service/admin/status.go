@@ -111,6 +111,7 @@ func BuildReport(environment catalog.Environment, status *controlapi.Status) *Re
 	report := Assess(status, environment.Maps.Current())
 	partitions := inspectDoubtfulQuorums(environment, status)
 	report.addAwaitedVoters(partitions)
+	report.addWaitingRebuilds(partitions)
 	report.addLostQuorums(KeepLostQuorums(partitions))
 	report.addUndecidedKeys(environment)
 	report.addTargets(inspectTargets(environment))

@@ -167,6 +167,9 @@ const (
 	// GateConditionalChange makes the change of a quota or a target fail if another command has replaced the value that it edits.
 	GateConditionalChange = Gate(ClusterVersion5)
 
+	// GateDiscardedRecords makes a rebuild read the records of a discarded placement from all devices.
+	GateDiscardedRecords = Gate(ClusterVersion5)
+
 	// GateHeadroomFile lets a device allocate the headroom of its index in a file, whose space an earlier release cannot use.
 	GateHeadroomFile = Gate(ClusterVersion5)
 

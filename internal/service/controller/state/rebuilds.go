@@ -75,6 +75,26 @@ func cancelOpenOrders(m *catalog.Map) (orders []*catalog.RebuildOrder) {
 	return orders
 }
 
+// discardOrderedPlacements gives a skipped epoch to each placement of snapshot whose open order follows an earlier restore. That order
+// may be for a discarded placement, whose voters would count as intact once it has ended, although they may lack all records.
+func discardOrderedPlacements(snapshot *catalog.Delta, newest *catalog.Map) (err error) {
+	if newest.GetRestoreEpoch() == 0 {
+		return nil
+	}
+	for index, policyRing := range snapshot.NewRings {
+		var changes []ring.Change
+		for placement := range policyRing.Placements() {
+			if newest.FindRebuildOrder(placement) != nil {
+				changes = append(changes, ring.Change{Index: placement.Partition.Index(), Current: placement.Current, Next: placement.Next})
+			}
+		}
+		if snapshot.NewRings[index], err = policyRing.Apply(snapshot.Epoch-1, changes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // PlanOrderCancellations returns the commands that end the open orders from before findUnrecordedRestore, which the lost
 // controllers may have finished. They are reports of primaries, so that controllers of earlier releases apply them too.
 func (s *State) PlanOrderCancellations() (commands []Command) {

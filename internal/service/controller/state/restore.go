@@ -33,6 +33,11 @@ func PrepareRestore(backup *State, newest *catalog.Map, branches ...*catalog.Map
 	backup.addMissingGap(snapshot)
 	snapshot.Epoch = backup.selectRestoreEpoch(newest.Epoch)
 	snapshot.SkippedEpochs = append(slices.Clip(snapshot.SkippedEpochs), catalog.EpochRange{After: newest.Epoch, Before: snapshot.Epoch})
+	if backup.isUnconfirmed || newest.ClusterVersion.Permits(rpc.GateDiscardedRecords) {
+		if err := discardOrderedPlacements(snapshot, newest); err != nil {
+			return nil, err
+		}
+	}
 	if !backup.isUnconfirmed {
 		if err := renewUncommittedMoves(snapshot, newest); err != nil {
 			return nil, err

@@ -10,8 +10,9 @@ import (
 //
 // It normally depends only on the clock, which advances faster than the scheduler. So it passes the epochs that have followed
 // any earlier restore, and no later restore stays below it. A clock that has not passed catalogEpoch bounds nothing.
+// At least one epoch is skipped, which marks the placements that need a rebuild order.
 func (s *State) selectRestoreEpoch(catalogEpoch ring.Epoch) ring.Epoch {
-	if epoch := s.clockEpoch + epochGap; s.clockEpoch > 0 && epoch > catalogEpoch {
+	if epoch := s.clockEpoch + epochGap; s.clockEpoch > 0 && epoch > catalogEpoch+1 {
 		return epoch
 	}
 	return max(catalogEpoch, s.skippedEpoch, s.clockEpoch) + epochGap

@@ -1,0 +1,123 @@
+package register_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/register"
+)
+
+// replaceRing gives the partition list, as the replacement of a lost ring does. All earlier epochs are skipped.
+func (c *scriptedCluster) replaceRing(list ring.List) {
+	m := catalogtest.SetPlacement(c.Map(), hotPartition, list, nil)
+	c.publishMapTo(m)
+	c.Publisher.MaxDelay = time.Millisecond
+	c.Publisher.Publish(catalogtest.Apply(m, catalog.Delta{Epoch: m.Epoch + 1, SkippedEpochs: []catalog.EpochRange{{Before: m.Epoch + 1}}}))
+	c.World.RunFor(10 * time.Second)
+}
+
+func (c *scriptedCluster) listAbsentHolders() (absent ring.List) {
+	inspector := c.Node(6)
+	c.requireNoError(c.runTask(&inspector.Client, func() error {
+		absent = register.InspectQuorum(inspector.Environment, c.Map(), catalogtest.GetPlacement(c.Map(), hotPartition)).AbsentHolders
+		return nil
+	}))
+	return absent
+}
+
+func TestRebuildReadsTheRecordsOfADiscardedPlacement(t *testing.T) {
+	// The number of keys exceeds one page.
+	const keyCount = 300
+	makeKey := func(index int) catalog.Key {
+		return catalog.MakeObjectKey(catalogtest.HotBucket, fmt.Sprint("key-", index))
+	}
+	for _, list := range []ring.List{{6, 7, 8, 9, 10}, {4, 5, 6, 7, 8}, {6, 7, 8, 1, 4}, {3, 6, 7, 8, 9}} {
+		t.Run(fmt.Sprint(list), func(t *testing.T) {
+			c := newScriptedCluster(t, swapMachine{})
+			for index := range keyCount {
+				c.writeValue(makeKey(index), 1)
+			}
+			c.requireNoError(c.takeCheckpoint())
+			c.dropRequests("register.accept", 2, 3)
+			for index := 1; index < keyCount; index += 2 {
+				c.writeValue(makeKey(index), 2)
+			}
+			c.writeValue(firstKey, 3)
+			c.dropRequests("register.seal", 1, 2, 3)
+			c.replaceRing(list)
+			c.dropRequests("")
+			c.completeRebuild()
+			for index := range keyCount {
+				c.requireValue(makeKey(index), uint64(1+index%2))
+			}
+			c.requireValue(firstKey, 3)
+		})
+	}
+}
+
+func TestRebuildCopiesChangesThatTheMostCompleteHolderLacks(t *testing.T) {
+	c := newCheckpointedCluster(t)
+	c.omitNodes(1)
+	c.writeValue(secondKey, 2)
+	c.Kill(2)
+	c.Kill(3)
+	c.replaceRing(ring.List{6, 7, 8, 9, 10})
+	c.eraseNodes(2, 3)
+	c.restartNodes(1)
+	c.SetDown(1, false)
+	c.completeRebuild()
+	c.requireValue(firstKey, 1)
+	c.requireValue(secondKey, 2)
+}
+
+func TestRebuildWaitsForDevicesThatMayHoldADiscardedPlacement(t *testing.T) {
+	c := newCheckpointedCluster(t)
+	c.replaceRing(ring.List{6, 7, 8, 9, 10})
+	c.omitNodes(1, 2, 3)
+	c.orderRebuild()
+	c.requireUnavailable(firstKey)
+	if absent := c.listAbsentHolders(); !slices.Equal(absent, ring.List{1, 2, 3}) {
+		t.Errorf("absent_holders=%v, expected 1, 2 and 3", absent)
+	}
+	c.Publisher.Publish(catalogtest.UpdateDevice(c.Map(), 1, func(device *catalog.Device) { device.IsRemoved = true }))
+	c.Publisher.Publish(catalogtest.UpdateDevice(c.Map(), 2, func(device *catalog.Device) { device.IsDeclaredLost = true }))
+	c.restartNodes(3)
+	c.SetDown(3, false)
+	c.World.RunFor(10 * time.Second)
+	c.requireValue(firstKey, 1)
+
+	c.omitNodes(4)
+	if absent := c.listAbsentHolders(); len(absent) > 0 {
+		t.Errorf("absent_holders=%v after the rebuild, expected none", absent)
+	}
+}
+
+func TestRebuildWaitsForASilentHolderOfADiscardedPlacement(t *testing.T) {
+	c := newCheckpointedCluster(t)
+	c.replaceRing(ring.List{6, 7, 8, 9, 10})
+	c.dropRequests("register.scan_discarded", 1, 2, 3)
+	c.orderRebuild()
+	c.requireUnavailable(firstKey)
+	c.dropRequests("")
+	c.requireActive()
+	c.requireValue(firstKey, 1)
+}
+
+func TestRebuildRevivesNoRecordThatADiscardedCheckpointHasVoided(t *testing.T) {
+	// The handoffs keep the value 1.
+	c := newCheckpointedCluster(t)
+	c.writeValue(firstKey, 0)
+	c.requireNoError(c.takeCheckpoint())
+	c.World.RunFor(time.Minute)
+	for id := ring.NodeID(1); id <= 3; id++ {
+		c.removeRecords(id)
+	}
+	c.replaceRing(ring.List{6, 7, 8, 9, 10})
+	c.completeRebuild()
+	c.requireValue(firstKey, 0)
+}
