@@ -10,6 +10,6 @@ Also, the read of a cold-class object failed locally on a catalog without the ri
 **Cost.** Each follower receives the ring in one poll reply. A delta above 4 MiB still needs a snapshot, like any other of that size. So does the first ring,
 because a new follower would otherwise replay the catalog from its first revision.
 
-**Open.** Another tester showed that an upload does not fetch the ring, so a cold-class part gets 503 meanwhile. The second test below expects that. No fix was tried.
+**Later.** [Writes fetch the ring too](cold-class-write-at-stale-gateway.md).
 
 **Tests.** `TestColdRingReachesFollowersAsADelta` and `TestReadOfAnAnchoredBlobFetchesTheColdRing`.

@@ -3,6 +3,11 @@ package mutation_test
 // storageClassGroups holds the rules that keep an anchor as long as its references, and replicas until their fragments are verified.
 // It also holds those that keep each ring on the devices of its class.
 var storageClassGroups = []mutationGroup{
+	{[]string{"internal/domain/object"}, []mutation{
+		{"node-reveals-cold-ring", "replication/blob", "handleConfirmNoColdRing", "m.HasRing(ring.Cold)", "m.HasRing(ring.Cold) && false"},
+		{"part-fetches-cold-ring", "domain/object", "readUploadForPart", "h.blobs.WaitForColdRing(h.key)", ""},
+		{"completion-fetches-cold-ring", "replication/blob", "refreshBothRings", "c.WaitForColdRing(set.Owner)", ""},
+	}},
 	{[]string{"internal/domain/removal"}, []mutation{
 		{"anchor-release-needs-garbage", "domain/removal", "releaseAnchors", "i.selectCandidates(findingRemove)", "i.candidates"},
 		{"lost-anchor-keeps-fragments", "domain/object", "ListRetainedBlobs", "case isReferenced:", "case isReferenced && false:"},

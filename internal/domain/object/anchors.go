@@ -29,6 +29,18 @@ func (s *Service) ResolveStorageClass(name string) lifecycle.StorageClass {
 	return lifecycle.ParseStorageClass(name)
 }
 
+// DiscoverStorageClass is ResolveStorageClass for a write to target by a process that may have missed the creation of the cold ring.
+func (s *Service) DiscoverStorageClass(target Target, name string) (lifecycle.StorageClass, error) {
+	if name == "" || !lifecycle.ParseStorageClass(name).IsCold() {
+		return lifecycle.Standard, nil
+	}
+	h, err := s.openTarget(target)
+	if err == nil {
+		err = convertError(s.blobs.DiscoverColdRing(h.key), CodeSlowDown)
+	}
+	return s.ResolveStorageClass(name), err
+}
+
 // GetContentPolicy returns the policy that stores the bytes of a version of class in bucket.
 func GetContentPolicy(bucket *catalog.Bucket, class lifecycle.StorageClass) ring.Policy {
 	if class.IsCold() {

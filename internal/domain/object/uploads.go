@@ -101,7 +101,11 @@ func (s *Service) readUploadForPart(target Target, uploadID string, onAnchoredPa
 	if authorizer, found := h.authorizer.(UploadAuthorizer); found && err == nil {
 		err = authorizer.AuthorizePart(&upload.Attributes)
 	}
-	if err == nil && onAnchoredPart != nil && upload.Attributes.HasAnchoredBlobs(h.bucket) {
+	if err != nil || !upload.Attributes.HasAnchoredBlobs(h.bucket) {
+		return h, upload, err
+	}
+	h.blobs.WaitForColdRing(h.key)
+	if onAnchoredPart != nil {
 		err = onAnchoredPart()
 	}
 	return h, upload, err

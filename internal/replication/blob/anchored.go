@@ -23,31 +23,6 @@ func (r *Ref) ResolveOwner(referrer catalog.Key) catalog.Key {
 
 func isAnchored(ref Ref) bool { return ref.IsAnchored }
 
-// coldRingTimeout bounds waitForColdRing.
-const coldRingTimeout = 2 * time.Second
-
-// waitForColdRing fetches a Map with the cold ring, unless the current one has it. The record of owner holds an anchored Ref, so
-// its primaries have such a Map, even while this process cannot reach the controllers.
-func (c *Client) waitForColdRing(owner catalog.Key) {
-	source := c.environment.Maps
-	if source.Current().HasRing(ring.Cold) {
-		return
-	}
-	deadline := c.environment.Runtime.Now().Add(coldRingTimeout)
-	for retryCount := 0; ; retryCount++ {
-		m := source.Current()
-		placement, err := m.Locate(owner.ObjectKey())
-		if err != nil || m.HasRing(ring.Cold) {
-			return
-		}
-		primaries := placement.Primaries()
-		source.RequestRevision(m.Revision+1, m.DevicePeer(primaries[retryCount%len(primaries)]))
-		if !c.waitBeforeRetry(retryCount, deadline) {
-			return
-		}
-	}
-}
-
 // surveyBothRings is Survey for a hot placement whose references include anchored ones.
 func (c *Client) surveyBothRings(hot ring.Placement, references []Reference, options SurveyOptions) []*Status {
 	m, statuses := c.environment.Maps.Current(), make([]*Status, len(references))
@@ -93,6 +68,7 @@ func (s *ReceiptSet) separateAnchored() {
 
 // refreshBothRings succeeds only if the receipts in neither ring have aged while copies were added in the other.
 func (c *Client) refreshBothRings(set *ReceiptSet, deadline time.Time) error {
+	c.WaitForColdRing(set.Owner)
 	runtime := c.environment.Runtime
 	for timeout := ensurePageTimeout; ; timeout *= 2 {
 		if err := c.refreshPartition(set.anchored, deadline); err != nil {

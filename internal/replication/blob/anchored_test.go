@@ -10,7 +10,6 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/testing/sim"
-	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -36,17 +35,24 @@ func TestReadOfAnAnchoredBlobFetchesTheColdRing(t *testing.T) {
 		upload, err = c.client.UploadBytes(catalog.MakeAnchorKey(c.owner, id), id, Origin{}, contents)
 		return err
 	})
-	var staleErr error
-	c.requireSuccess(func() error {
-		_, staleErr = NewClient(environment).UploadBytes(catalog.MakeAnchorKey(c.owner, id), id, Origin{}, contents)
-		return nil
-	})
-	testutil.ExpectFailure(t, "an upload does not fetch the cold ring", staleErr != nil)
 	ref := upload.Ref
 	ref.IsAnchored = true
 	var actual bytes.Buffer
 	c.requireSuccess(func() error { return NewClient(environment).ReadRange(&actual, c.owner, []Ref{ref}, 0, ref.Size, nil) })
 	if !slices.Equal(actual.Bytes(), contents) {
 		t.Errorf("read byte_count=%d, which differ from the %d uploaded bytes", actual.Len(), len(contents))
+	}
+}
+
+func TestDiscoveryOfAnAbsentColdRingNeedsOnlyAQuorum(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot, 5)
+	for _, device := range c.placement.Current[:2] {
+		c.processes[device].Kill()
+	}
+	discoverRing := func() error { return c.client.DiscoverColdRing(c.owner) }
+	c.requireSuccess(discoverRing)
+	c.processes[c.placement.Current[2]].Kill()
+	if err := c.runTask(discoverRing); rpc.GetCode(err) != rpc.CodeUnavailable {
+		t.Errorf("error=%v without a quorum, expected code=%v", err, rpc.CodeUnavailable)
 	}
 }

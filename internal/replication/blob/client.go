@@ -35,6 +35,7 @@ type Client struct {
 	putHedges, readHedges hedgeSet
 	backgroundHedges      hedgeSet
 	inventoryHedge        quorum.Hedge
+	coldRingHedge         quorum.Hedge
 	inventoryBackoffs     inventoryBackoffs
 	slowPuts              quorum.SlowRequestCounts
 	cache                 readCache

@@ -49,7 +49,7 @@ func (c *Client) readSpans(writer io.Writer, owner catalog.Key, refs []Ref, offs
 	// The blobs with bytes share one partition.
 	first := slices.IndexFunc(refs, func(ref Ref) bool { return ref.Size > 0 })
 	if refs[first].IsAnchored {
-		c.waitForColdRing(owner)
+		c.WaitForColdRing(owner)
 	}
 	placement, err := c.locateOwner(refs[first].ResolveOwner(owner))
 	if err != nil {

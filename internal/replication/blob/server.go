@@ -49,6 +49,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	putCopiesMethod.Handle(mux, s.handlePutCopies)
 	offerMethod.HandleAsync(mux, s.handleOffer)
 	inventoryMethod.Handle(mux, s.handleInventory)
+	noColdRingMethod.HandleAsync(mux, s.handleConfirmNoColdRing)
 	corruptionMethod.Handle(mux, s.handleListCorruption)
 }
 

@@ -42,7 +42,10 @@ func (u uploader) parseAttributes() (attributes object.Attributes, err error) {
 	if class := u.request.header(storageClassHeader); class != "" && !slices.Contains(acceptedStorageClasses, class) {
 		return attributes, newError("InvalidStorageClass", "%s is %.64q, expected one of %v.", storageClassHeader, class, acceptedStorageClasses)
 	}
-	attributes.StorageClass = u.resolveStorageClass()
+	attributes.StorageClass, err = u.objects.DiscoverStorageClass(u.target.authorizer.makeTarget(), u.request.header(storageClassHeader))
+	if err != nil {
+		return attributes, err
+	}
 	attributes.Headers, attributes.Tags, attributes.Lock = collectStoredHeaders(u.request.Headers), u.request.tags, u.request.lock
 	for _, action := range listAttributeActions(&attributes) {
 		if err := u.target.authorizer.requireAction(action); err != nil {

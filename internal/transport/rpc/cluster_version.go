@@ -170,6 +170,9 @@ const (
 	// GateDiscardedRecords makes a rebuild read the records of a discarded placement from all devices.
 	GateDiscardedRecords = Gate(ClusterVersion5)
 
+	// GateColdRingQuery makes a gateway without the cold ring ask the nodes for it, before it stores a cold class as the standard one.
+	GateColdRingQuery = Gate(ClusterVersion5)
+
 	// GateHeadroomFile lets a device allocate the headroom of its index in a file, whose space an earlier release cannot use.
 	GateHeadroomFile = Gate(ClusterVersion5)
 
