@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/service/admin"
+	"ringstore/internal/transport/rpc"
 )
 
 const maxListedRebuildCount = 40
@@ -116,11 +117,19 @@ func orderRebuilds(in *invocation) error {
 	if err := in.requireConfirmation("rebuild", writePlan); err != nil {
 		return err
 	}
+	connection, err := in.client.Connect(in.Context())
+	if err != nil {
+		return err
+	}
+	marksDiscarded := connection.Environment.Maps.Current().ClusterVersion.Permits(rpc.GateDiscardedRecords)
 	var result changeResult
 	for start := 0; start < len(partitions); start += controlapi.MaxRebuildPartitionCount {
 		request := controlapi.RebuildRequest{Reason: reason}
 		for _, partition := range partitions[start:min(start+controlapi.MaxRebuildPartitionCount, len(partitions))] {
 			request.Partitions = append(request.Partitions, controlapi.PartitionEpoch{Partition: partition.ID, Epoch: partition.Epoch})
+			if marksDiscarded && partition.PossibleLoss == register.LossAfterMove {
+				request.DiscardedPartitions = append(request.DiscardedPartitions, partition.ID)
+			}
 		}
 		if result, err = in.commitChange(controlapi.AdminChange{OrderRebuild: &request}); err != nil {
 			return fmt.Errorf("after ordered_count=%d of %d: %w", start, len(partitions), err)

@@ -276,6 +276,9 @@ type RebuildOrder struct {
 	// LastBucket is the highest bucket ID at the time of the order, or 0 before rpc.ClusterVersion3.
 	// The listing indexes of the buckets through it need a rebuild.
 	LastBucket BucketID `msg:",omitempty"`
+	// IsAfterDiscard means that a restore has discarded a placement of Partition, so the rebuild waits for every device that may hold
+	// its records. It needs rpc.GateDiscardedRecords.
+	IsAfterDiscard bool `msg:",omitempty"`
 }
 
 // Identity holds the properties of a cluster that never change.

@@ -1461,12 +1461,16 @@ func (z *Quota) Msgsize() (s int) {
 func (z *RebuildOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.LastBucket == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.IsAfterDiscard == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1503,6 +1507,11 @@ func (z *RebuildOrder) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "LastBucket"
 			o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			o = msgp.AppendUint64(o, uint64(z.LastBucket))
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "IsAfterDiscard"
+			o = append(o, 0xae, 0x49, 0x73, 0x41, 0x66, 0x74, 0x65, 0x72, 0x44, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64)
+			o = msgp.AppendBool(o, z.IsAfterDiscard)
 		}
 	}
 	return
@@ -1576,6 +1585,12 @@ func (z *RebuildOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.LastBucket = BucketID(zb0003)
 			}
+		case "IsAfterDiscard":
+			z.IsAfterDiscard, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsAfterDiscard")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1590,7 +1605,7 @@ func (z *RebuildOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RebuildOrder) Msgsize() (s int) {
-	s = 1 + 9 + msgp.Uint64Size + 10 + z.Partition.Msgsize() + 6 + z.Epoch.Msgsize() + 10 + msgp.Int64Size + 7 + msgp.StringPrefixSize + len(z.Reason) + 11 + msgp.BoolSize + 11 + msgp.Uint64Size
+	s = 1 + 9 + msgp.Uint64Size + 10 + z.Partition.Msgsize() + 6 + z.Epoch.Msgsize() + 10 + msgp.Int64Size + 7 + msgp.StringPrefixSize + len(z.Reason) + 11 + msgp.BoolSize + 11 + msgp.Uint64Size + 15 + msgp.BoolSize
 	return
 }
 

@@ -274,6 +274,8 @@ type RebuildRequest struct {
 	Partitions []PartitionEpoch
 	// Reason is required. It is kept in the catalog.
 	Reason string
+	// DiscardedPartitions holds those of Partitions whose voters know a discarded placement. It needs rpc.GateDiscardedRecords.
+	DiscardedPartitions []ring.PartitionID `msg:",omitempty"`
 }
 
 // LossDeclaration sets catalog.Device.IsDeclaredLost for all of Devices, or for none.

@@ -400,20 +400,11 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.OrderRebuild == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 2
-				// string "Partitions"
-				o = append(o, 0x82, 0xaa, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.OrderRebuild.Partitions)))
-				for za0003 := range z.OrderRebuild.Partitions {
-					o, err = z.OrderRebuild.Partitions[za0003].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "OrderRebuild", "Partitions", za0003)
-						return
-					}
+				o, err = z.OrderRebuild.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "OrderRebuild")
+					return
 				}
-				// string "Reason"
-				o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
-				o = msgp.AppendString(o, z.OrderRebuild.Reason)
 			}
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
@@ -426,10 +417,10 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Devices"
 				o = append(o, 0x82, 0xa7, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.DeclareLost.Devices)))
-				for za0004 := range z.DeclareLost.Devices {
-					o, err = z.DeclareLost.Devices[za0004].MarshalMsg(o)
+				for za0003 := range z.DeclareLost.Devices {
+					o, err = z.DeclareLost.Devices[za0003].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "DeclareLost", "Devices", za0004)
+						err = msgp.WrapError(err, "DeclareLost", "Devices", za0003)
 						return
 					}
 				}
@@ -499,10 +490,10 @@ func (z *AdminChange) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "ConfirmBuckets"
 			o = append(o, 0xae, 0x43, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ConfirmBuckets)))
-			for za0005 := range z.ConfirmBuckets {
-				o, err = z.ConfirmBuckets[za0005].MarshalMsg(o)
+			for za0004 := range z.ConfirmBuckets {
+				o, err = z.ConfirmBuckets[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "ConfirmBuckets", za0005)
+					err = msgp.WrapError(err, "ConfirmBuckets", za0004)
 					return
 				}
 			}
@@ -1054,60 +1045,10 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.OrderRebuild == nil {
 					z.OrderRebuild = new(RebuildRequest)
 				}
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.OrderRebuild.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "OrderRebuild")
 					return
-				}
-				if zb0011 > z10c84a7elimitMaps {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				for zb0011 > 0 {
-					zb0011--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "OrderRebuild")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Partitions":
-						var zb0012 uint32
-						zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "OrderRebuild", "Partitions")
-							return
-						}
-						if zb0012 > z10c84a7elimitArrays {
-							err = msgp.ErrLimitExceeded
-							return
-						}
-						if cap(z.OrderRebuild.Partitions) >= int(zb0012) {
-							z.OrderRebuild.Partitions = (z.OrderRebuild.Partitions)[:zb0012]
-						} else {
-							z.OrderRebuild.Partitions = make([]PartitionEpoch, zb0012)
-						}
-						for za0003 := range z.OrderRebuild.Partitions {
-							bts, err = z.OrderRebuild.Partitions[za0003].UnmarshalMsg(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "OrderRebuild", "Partitions", za0003)
-								return
-							}
-						}
-					case "Reason":
-						z.OrderRebuild.Reason, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "OrderRebuild", "Reason")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "OrderRebuild")
-							return
-						}
-					}
 				}
 			}
 		case "DeclareLost":
@@ -1121,18 +1062,18 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.DeclareLost == nil {
 					z.DeclareLost = new(LossDeclaration)
 				}
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "DeclareLost")
 					return
 				}
-				if zb0013 > z10c84a7elimitMaps {
+				if zb0011 > z10c84a7elimitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0013 > 0 {
-					zb0013--
+				for zb0011 > 0 {
+					zb0011--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "DeclareLost")
@@ -1140,25 +1081,25 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Devices":
-						var zb0014 uint32
-						zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0012 uint32
+						zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "DeclareLost", "Devices")
 							return
 						}
-						if zb0014 > z10c84a7elimitArrays {
+						if zb0012 > z10c84a7elimitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.DeclareLost.Devices) >= int(zb0014) {
-							z.DeclareLost.Devices = (z.DeclareLost.Devices)[:zb0014]
+						if cap(z.DeclareLost.Devices) >= int(zb0012) {
+							z.DeclareLost.Devices = (z.DeclareLost.Devices)[:zb0012]
 						} else {
-							z.DeclareLost.Devices = make([]ring.DeviceID, zb0014)
+							z.DeclareLost.Devices = make([]ring.DeviceID, zb0012)
 						}
-						for za0004 := range z.DeclareLost.Devices {
-							bts, err = z.DeclareLost.Devices[za0004].UnmarshalMsg(bts)
+						for za0003 := range z.DeclareLost.Devices {
+							bts, err = z.DeclareLost.Devices[za0003].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "DeclareLost", "Devices", za0004)
+								err = msgp.WrapError(err, "DeclareLost", "Devices", za0003)
 								return
 							}
 						}
@@ -1252,25 +1193,25 @@ func (z *AdminChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ConfirmBuckets":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ConfirmBuckets")
 				return
 			}
-			if zb0015 > z10c84a7elimitArrays {
+			if zb0013 > z10c84a7elimitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.ConfirmBuckets) >= int(zb0015) {
-				z.ConfirmBuckets = (z.ConfirmBuckets)[:zb0015]
+			if cap(z.ConfirmBuckets) >= int(zb0013) {
+				z.ConfirmBuckets = (z.ConfirmBuckets)[:zb0013]
 			} else {
-				z.ConfirmBuckets = make([]catalog.BucketID, zb0015)
+				z.ConfirmBuckets = make([]catalog.BucketID, zb0013)
 			}
-			for za0005 := range z.ConfirmBuckets {
-				bts, err = z.ConfirmBuckets[za0005].UnmarshalMsg(bts)
+			for za0004 := range z.ConfirmBuckets {
+				bts, err = z.ConfirmBuckets[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ConfirmBuckets", za0005)
+					err = msgp.WrapError(err, "ConfirmBuckets", za0004)
 					return
 				}
 			}
@@ -1370,19 +1311,15 @@ func (z *AdminChange) Msgsize() (s int) {
 	if z.OrderRebuild == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 11 + msgp.ArrayHeaderSize
-		for za0003 := range z.OrderRebuild.Partitions {
-			s += z.OrderRebuild.Partitions[za0003].Msgsize()
-		}
-		s += 7 + msgp.StringPrefixSize + len(z.OrderRebuild.Reason)
+		s += z.OrderRebuild.Msgsize()
 	}
 	s += 12
 	if z.DeclareLost == nil {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 8 + msgp.ArrayHeaderSize
-		for za0004 := range z.DeclareLost.Devices {
-			s += z.DeclareLost.Devices[za0004].Msgsize()
+		for za0003 := range z.DeclareLost.Devices {
+			s += z.DeclareLost.Devices[za0003].Msgsize()
 		}
 		s += 19 + msgp.Uint64Size
 	}
@@ -1411,8 +1348,8 @@ func (z *AdminChange) Msgsize() (s int) {
 		s += z.ChangeImport.Msgsize()
 	}
 	s += 15 + msgp.ArrayHeaderSize
-	for za0005 := range z.ConfirmBuckets {
-		s += z.ConfirmBuckets[za0005].Msgsize()
+	for za0004 := range z.ConfirmBuckets {
+		s += z.ConfirmBuckets[za0004].Msgsize()
 	}
 	s += 14
 	if z.RecoverBucket == nil {
@@ -3987,20 +3924,45 @@ func (z *QuotaChange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RebuildRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Partitions"
-	o = append(o, 0x82, 0xaa, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Partitions)))
-	for za0001 := range z.Partitions {
-		o, err = z.Partitions[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Partitions", za0001)
-			return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.DiscardedPartitions == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Partitions"
+		o = append(o, 0xaa, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Partitions)))
+		for za0001 := range z.Partitions {
+			o, err = z.Partitions[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Partitions", za0001)
+				return
+			}
+		}
+		// string "Reason"
+		o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
+		o = msgp.AppendString(o, z.Reason)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "DiscardedPartitions"
+			o = append(o, 0xb3, 0x44, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64, 0x65, 0x64, 0x50, 0x61, 0x72, 0x74, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DiscardedPartitions)))
+			for za0002 := range z.DiscardedPartitions {
+				o, err = z.DiscardedPartitions[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "DiscardedPartitions", za0002)
+					return
+				}
+			}
 		}
 	}
-	// string "Reason"
-	o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
-	o = msgp.AppendString(o, z.Reason)
 	return
 }
 
@@ -4055,6 +4017,29 @@ func (z *RebuildRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Reason")
 				return
 			}
+		case "DiscardedPartitions":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiscardedPartitions")
+				return
+			}
+			if zb0003 > z10c84a7elimitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.DiscardedPartitions) >= int(zb0003) {
+				z.DiscardedPartitions = (z.DiscardedPartitions)[:zb0003]
+			} else {
+				z.DiscardedPartitions = make([]ring.PartitionID, zb0003)
+			}
+			for za0002 := range z.DiscardedPartitions {
+				bts, err = z.DiscardedPartitions[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DiscardedPartitions", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4073,7 +4058,10 @@ func (z *RebuildRequest) Msgsize() (s int) {
 	for za0001 := range z.Partitions {
 		s += z.Partitions[za0001].Msgsize()
 	}
-	s += 7 + msgp.StringPrefixSize + len(z.Reason)
+	s += 7 + msgp.StringPrefixSize + len(z.Reason) + 20 + msgp.ArrayHeaderSize
+	for za0002 := range z.DiscardedPartitions {
+		s += z.DiscardedPartitions[za0002].Msgsize()
+	}
 	return
 }
 

@@ -44,6 +44,7 @@ func (c *AdminChange) CheckGates(version rpc.ClusterVersion) error {
 		gatedUse{c.PutTarget != nil || c.RemoveTarget != "", rpc.GateEvents, "a target"},
 		gatedUse{len(c.ConfirmBuckets) > 0, rpc.GateRestoreConfirmation, "the confirmation of a restore"},
 		gatedUse{c.RecoverBucket != nil, rpc.GateBucketRecovery, "the recovery of a bucket"},
+		gatedUse{c.OrderRebuild != nil && len(c.OrderRebuild.DiscardedPartitions) > 0, rpc.GateDiscardedRecords, "a rebuild from all devices"},
 		gatedUse{c.ChangeImport != nil, rpc.GateImport, "an import or link"},
 		gatedUse{c.ReplacedQuota != nil || c.ReplacedTarget != nil, rpc.GateConditionalChange, "a conditional change"},
 	)

@@ -52,8 +52,9 @@ func (s *Server) handleScanDiscarded(caller rpc.Peer, request *scanRequest) (*re
 	return r.scanRecords(request)
 }
 
-// listPossibleHolders returns the devices, other than voters, that may hold records of a discarded placement. Those in absent are down,
-// and a rebuild waits for them. Both lists are empty once a voter among statuses knows a checkpoint from after the latest restore.
+// listPossibleHolders returns the devices, other than voters, that may hold records of a discarded placement. Both lists are empty
+// once a voter among statuses knows a checkpoint from after the latest restore. The devices in absent are down. A rebuild waits for them,
+// so they are listed only if a placement is known to be discarded.
 func listPossibleHolders(m *catalog.Map, placement ring.Placement, statuses quorum.Votes[*statusReply]) (running, absent ring.List) {
 	if !m.ClusterVersion.Permits(rpc.GateDiscardedRecords) || len(statuses) == 0 {
 		return nil, nil
@@ -62,13 +63,14 @@ func listPossibleHolders(m *catalog.Map, placement ring.Placement, statuses quor
 	if surveyed, _ := makeSurvey(statuses); surveyed.floor.Ballot.Epoch >= m.GetRestoreEpoch() {
 		return nil, nil
 	}
-	voters := placement.Voters()
+	voters, order := placement.Voters(), m.FindRebuildOrder(placement)
+	isDiscarded := order != nil && order.IsAfterDiscard || isPlacementLost(m, placement, statuses)
 	for device := range m.AllDevices() {
 		switch {
 		case slices.Contains(voters, device.ID) || device.Incarnation == 0 || device.IsDeclaredLost:
 		case !m.IsDeviceDown(device.ID):
 			running = append(running, device.ID)
-		case device.IsInService():
+		case isDiscarded && device.IsInService():
 			absent = append(absent, device.ID)
 		}
 	}

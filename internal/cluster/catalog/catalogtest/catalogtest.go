@@ -175,7 +175,9 @@ func OrderRebuild(m *catalog.Map, partition ring.PartitionID) *catalog.Map {
 	changes := []ring.Change{{Index: partition.Index(), Current: placement.Current, Next: placement.Next}}
 	return Apply(m, catalog.Delta{
 		Epoch: m.Epoch + 1, RingChanges: []catalog.RingChanges{{Policy: partition.Policy(), Changes: changes}},
-		RebuildOrders: []*catalog.RebuildOrder{{Revision: m.Revision + 1, Partition: partition, Epoch: m.Epoch + 1, LastBucket: HotBucket}},
+		RebuildOrders: []*catalog.RebuildOrder{{
+			Revision: m.Revision + 1, Partition: partition, Epoch: m.Epoch + 1, LastBucket: HotBucket, IsAfterDiscard: m.IsEpochSkipped(placement.Epoch),
+		}},
 	})
 }
 

@@ -42,7 +42,9 @@ func (t *transaction) orderRebuild(request *controlapi.RebuildRequest) error {
 			return rpc.Errorf(rpc.CodeConflict, "partition=%v has placement_epoch=%d, not %d",
 				entry.Partition, placement.Epoch, entry.Epoch)
 		}
+		isAfterDiscard := t.current.IsEpochSkipped(placement.Epoch) || slices.Contains(request.DiscardedPartitions, entry.Partition)
 		if open := t.current.FindRebuildOrder(placement); open != nil {
+			isAfterDiscard = isAfterDiscard || open.IsAfterDiscard
 			replaced := *open
 			replaced.IsFinished = true
 			delta.RebuildOrders = append(delta.RebuildOrders, &replaced)
@@ -50,6 +52,7 @@ func (t *transaction) orderRebuild(request *controlapi.RebuildRequest) error {
 		delta.RebuildOrders = append(delta.RebuildOrders, &catalog.RebuildOrder{
 			Revision: delta.Revision, Partition: entry.Partition, Epoch: delta.Epoch,
 			OrderedAt: t.persistent.ClusterTime, Reason: request.Reason, LastBucket: lastBucket,
+			IsAfterDiscard: isAfterDiscard && t.current.ClusterVersion.Permits(rpc.GateDiscardedRecords),
 		})
 		policy := entry.Partition.Policy()
 		unchanged := ring.Change{Index: entry.Partition.Index(), Current: placement.Current, Next: placement.Next}
