@@ -71,7 +71,7 @@ func TestRestoreThatEndsTheOrderOfADiscardedPlacementNeedsAnotherOrder(t *testin
 		}
 	}
 	// All primaries of the later list are spares or handoffs of the restored one.
-	later := append(spares, former.Current[4], former.Current[3], former.Current[2])
+	later := slices.Concat(spares, ring.List{former.Current[4], former.Current[3], former.Current[2]})
 	s.waitForList(s.startListChange(func(list ring.List) { copy(list, later) }).Next)
 	var put *operation
 	s.runTask(func() { put = s.putObject(s.key, 100, object.PutInput{}) })
