@@ -48,6 +48,11 @@ func testClosedUploadMarker(f *fixture) {
 	var ids []string
 	for range 6 {
 		ids = append(ids, f.send("POST", "/key?uploads", "").expect("200").joinElements("UploadId"))
+		if len(ids) == 2 {
+			// The ID of a closed upload has only the gateway's time, and a coordinator's can be a few milliseconds ahead.
+			dates := strings.Fields(f.send("GET", "?uploads", "").expect("200").joinElements("Initiated"))
+			time.Sleep(time.Until(testutil.MustSucceed(time.Parse(time.RFC3339, dates[1])).Add(time.Millisecond)))
+		}
 	}
 	page := f.send("GET", "?uploads&max-uploads=3", "").expect("200")
 	checkEqual(f, "first page", page.joinElements("UploadId"), strings.Join(ids[:3], " "))
