@@ -29,5 +29,5 @@ func recoverBucket(in *invocation) error {
 		return err
 	}
 	return in.applyChange(controlapi.AdminChange{RecoverBucket: recovery}, fmt.Sprintf(
-		"Recovered. Set the versioning, Object Lock and policy of %s, and then run `ringstore controller confirm %[1]s`.", recovery.Name))
+		"Recovered. Set the Object Lock, policy and other configuration of %s, and then run `ringstore controller confirm %[1]s`.", recovery.Name))
 }

@@ -43,7 +43,7 @@ func listTrash(in *invocation, selector admin.TrashSelector, limit int) error {
 		fmt.Fprintln(writer, "KEY\tVERSION\tSIZE\tREASON\tKEPT UNTIL")
 		for _, v := range listing.Versions {
 			size := selectText(v.IsDeleteMarker, selectText(v.WasAdded, "added delete marker", "delete marker"), formatBytes(v.Size))
-			keptUntil := selectText(v.IsFrozen, "frozen by a tripped breaker", v.KeptUntil.Format(time.RFC3339))
+			keptUntil := selectText(v.IsFrozen, "frozen by a breaker or an unconfirmed restore", v.KeptUntil.Format(time.RFC3339))
 			writeRow(writer, strconv.Quote(v.Key), v.VersionID, size, v.TrashedBy, keptUntil)
 		}
 		fmt.Fprintf(writer, "\nListed %d of %d versions, which hold %s.\n", len(listing.Versions), listing.VersionCount,

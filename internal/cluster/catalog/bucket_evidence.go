@@ -53,7 +53,7 @@ func (e BucketEvidence) IsMissingFrom(bucket *Bucket) bool {
 	case e.IsFinished || bucket == nil || bucket.IsFinished():
 		return false
 	case e.ImportID == 0:
-		return bucket.Configurations[VersioningDocument] == nil
+		return bucket.Configurations[VersioningDocument] == nil && bucket.Configurations[LockDocument] == nil
 	case bucket.Import == nil:
 		return false
 	}

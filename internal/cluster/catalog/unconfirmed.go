@@ -4,6 +4,8 @@ package catalog
 const (
 	LifecycleDocument  = "lifecycle"
 	VersioningDocument = "versioning"
+	// LockDocument implies enabled versioning.
+	LockDocument = "object-lock"
 )
 
 // GetUnconfirmed returns the zero value for a confirmed bucket.

@@ -40,7 +40,7 @@ type TrashedVersion struct {
 	TrashedBy string    `json:"trashed_by"`
 	TrashedAt time.Time `json:"trashed_at"`
 	KeptUntil time.Time `json:"kept_until"`
-	// IsFrozen means that a tripped breaker keeps the version beyond KeptUntil.
+	// IsFrozen means that a tripped breaker or an unconfirmed restore keeps the version beyond KeptUntil.
 	IsFrozen bool `json:"frozen"`
 }
 

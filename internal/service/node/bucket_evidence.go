@@ -36,7 +36,8 @@ func readEvidence(disk register.Disk) ([]catalog.BucketEvidence, error) {
 // listEvidence returns what m proves.
 func listEvidence(m *catalog.Map) (listed []catalog.BucketEvidence) {
 	for bucket := range m.AllBuckets() {
-		if bytes.Equal(bucket.Configurations[catalog.VersioningDocument], enabledVersioningDocument) {
+		documents := bucket.Configurations
+		if bytes.Equal(documents[catalog.VersioningDocument], enabledVersioningDocument) || documents[catalog.LockDocument] != nil {
 			listed = append(listed, catalog.BucketEvidence{Bucket: bucket.ID})
 		}
 		if bucket.Import != nil && !bucket.Import.IsOpen() && !bucket.IsFinished() {

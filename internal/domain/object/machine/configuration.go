@@ -17,7 +17,7 @@ import (
 // The names of this package's documents in catalog.Bucket.Configurations.
 const (
 	VersioningDocument = catalog.VersioningDocument
-	LockDocument       = "object-lock"
+	LockDocument       = catalog.LockDocument
 	LifecycleDocument  = catalog.LifecycleDocument
 	// NotificationDocument needs rpc.GateEvents.
 	NotificationDocument = "notification"
