@@ -1,6 +1,6 @@
 # A pause directly after a response made a late PUT look new
 
-**Found by** a model tester as a lead, and reproduced by a model developer.
+**Found by** a model tester as a lead. Another model tester and a model developer reproduced it independently.
 
 **Symptom.** A gateway got SIGSTOP directly after a response on a TLS connection. The client sent a PUT of 4 MiB on it, and 2 s later another client overwrote the key at another gateway.
 After SIGCONT the old PUT replaced the newer object in 9 of 10 runs, with an MTU of 1,500. With the signal 50 ms later, all 10 got 503.

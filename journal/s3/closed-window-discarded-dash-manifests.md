@@ -17,4 +17,5 @@ Each chunk in memory keeps its time of receipt, so that its uploads undo no late
 **Tests.** `TestSlowBacklogReopensReceiveWindow` and `TestReadAheadKeepsTimesOfReceipt`.
 
 **What remains.** The gateway [cannot tell](ffmpeg-backlog-undoes-later-writes.md) whether ffmpeg has exited, so a running one fills any bound, here after 4 hours of that slowness.
-`TestSlowBacklogAboveTheMemoryLimit` expects that. By reading, the window of a proxy in TCP mode can also stay closed while the gateway's own opens often enough. The gateway sees nothing of that.
+`TestSlowBacklogAboveTheMemoryLimit` expects that. By reading, the window of a proxy in TCP mode can also stay closed while the gateway's own opens often enough. The gateway would see nothing of that.
+One run of three streams through HAProxy lost nothing.
