@@ -13,9 +13,9 @@ The leader computes this before the append, so no transition changes. Confirmed 
 
 **Cost.** If the controllers and all state directories roll back past a forced restore, a confirmed restore of a backup from after an earlier one can stay below its IDs.
 
-**Open.** The gaps still accumulate over forced restores of different backups or catalogs, confirmed ones by earlier releases, and those whose clock precedes the backup. The second restore of one backup has another lineage, and adds the gap too. Without `time step`, each restore of a renewed backup also counts all earlier outages again.
-The age term covers one such gap after 19 hours. A complete fix needs the disks to report their highest bucket ID.
+**Remainder.** The gaps still accumulate over forced restores of different backups or catalogs, confirmed ones by earlier releases, and those whose clock precedes the backup. The second restore of one backup has another lineage, and adds the gap too. Without `time step`, each restore of a renewed backup also counts all earlier outages again.
+The age term covers one such gap after 19 hours. The disks now [report their highest bucket ID](bucket-ids-from-disks.md).
 
 **Rejected.** Adding 2^28 to a renewed backup too, which still accumulates. IDs from the absolute clock, like epochs: at this rate every restore would give IDs above 2^53.
 
-**Tests.** `TestForcedRestorePassesTheIDsOfEarlierRestores` (one case is an expected failure), `TestConfirmedRestorePassesTheIDsOfAForcedOneInAnotherLineage`, `TestRestoreWithoutBackupAgeSkipsManyIDSteps`, `TestRestoreIssuesNoDroppedBucketID`.
+**Tests.** `TestForcedRestorePassesTheIDsOfEarlierRestores`, `TestConfirmedRestorePassesTheIDsOfAForcedOneInAnotherLineage`, `TestRestoreWithoutBackupAgeSkipsManyIDSteps`, `TestRestoreIssuesNoDroppedBucketID`.

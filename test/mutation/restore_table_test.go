@@ -19,6 +19,9 @@ var restoreGroups = []mutationGroup{
 		{"rebuild-waits-for-down-holders", "replication/register", "findDiscardedHolders", "len(absent) > 0", "false"},
 		{"skipped-placement-is-reported", "service/admin", "inspectDoubtfulQuorums", " || m.HasSkippedPlacement()", ""},
 	}},
+	{[]string{"internal/service/controller/state"}, []mutation{
+		{"disks-raise-bucket-ids", "service/controller/state", "adoptEvidence", "t.isBucketUnknown(report.UnknownBucket)", "false"},
+	}},
 	{[]string{"internal/service/controller/scheduler"}, []mutation{
 		{"replacement-ring-has-skipped-epoch", "service/controller/scheduler", "selectNewRings", "m.GetRestoreEpoch()-1", "m.Epoch+1"},
 		{"new-ring-waits-for-reports", "service/controller/scheduler", "selectNewRings", "m.Devices[id].IsInService()", "false"},

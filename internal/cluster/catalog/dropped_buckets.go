@@ -15,8 +15,13 @@ func (m *Map) IsBucketDropped(id BucketID) bool {
 	if id == 0 || m.FindBucket(id) != nil {
 		return false
 	}
+	return id <= m.GetHighestBucketID()
+}
+
+// GetHighestBucketID returns the highest bucket ID that was issued or skipped.
+func (m *Map) GetHighestBucketID() BucketID {
 	highest, _, _ := m.buckets.Max()
-	return id <= max(highest, m.LastDroppedBucket)
+	return max(highest, m.LastDroppedBucket)
 }
 
 // IsDroppedBucketFinished reports whether id is dropped, and a device has removed copies of it after its deletion or purge. That permits

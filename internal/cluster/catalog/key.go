@@ -131,6 +131,9 @@ func (k Key) Bucket() BucketID {
 // BucketEnd returns the lowest key above all keys with the bucket and the first byte of k.
 func (k Key) BucketEnd() Key { return makeBucketPrefix(k[0], k.Bucket()+1) }
 
+// SkipThroughBucket returns the lowest key with the first byte of k and a bucket above id.
+func (k Key) SkipThroughBucket(id BucketID) Key { return makeBucketPrefix(k[0], id+1) }
+
 // Owner returns the key under which the blobs of k are stored: the object key for an object or a part, and k
 // for an anchor. For an index key it returns the shard prefix.
 func (k Key) Owner() Key {

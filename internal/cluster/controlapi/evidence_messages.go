@@ -13,4 +13,6 @@ type EvidenceReport struct {
 	Evidence []catalog.BucketEvidence
 	// VersioningDocument enables versioning. The controllers do not interpret documents.
 	VersioningDocument []byte
+	// UnknownBucket, if not 0, is the catalog.BucketID of a record that is above all IDs of the catalog. It needs rpc.GateUnknownBuckets.
+	UnknownBucket uint64 `msg:",omitempty"`
 }

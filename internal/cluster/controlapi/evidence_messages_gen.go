@@ -17,20 +17,38 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *EvidenceReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Evidence"
-	o = append(o, 0x82, 0xa8, 0x45, 0x76, 0x69, 0x64, 0x65, 0x6e, 0x63, 0x65)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Evidence)))
-	for za0001 := range z.Evidence {
-		o, err = z.Evidence[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Evidence", za0001)
-			return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.UnknownBucket == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Evidence"
+		o = append(o, 0xa8, 0x45, 0x76, 0x69, 0x64, 0x65, 0x6e, 0x63, 0x65)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Evidence)))
+		for za0001 := range z.Evidence {
+			o, err = z.Evidence[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Evidence", za0001)
+				return
+			}
+		}
+		// string "VersioningDocument"
+		o = append(o, 0xb2, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x69, 0x6e, 0x67, 0x44, 0x6f, 0x63, 0x75, 0x6d, 0x65, 0x6e, 0x74)
+		o = msgp.AppendBytes(o, z.VersioningDocument)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "UnknownBucket"
+			o = append(o, 0xad, 0x55, 0x6e, 0x6b, 0x6e, 0x6f, 0x77, 0x6e, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+			o = msgp.AppendUint64(o, z.UnknownBucket)
 		}
 	}
-	// string "VersioningDocument"
-	o = append(o, 0xb2, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x69, 0x6e, 0x67, 0x44, 0x6f, 0x63, 0x75, 0x6d, 0x65, 0x6e, 0x74)
-	o = msgp.AppendBytes(o, z.VersioningDocument)
 	return
 }
 
@@ -101,6 +119,12 @@ func (z *EvidenceReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 			copy(z.VersioningDocument, bts[:zb0003])
 			bts = bts[zb0003:]
+		case "UnknownBucket":
+			z.UnknownBucket, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnknownBucket")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -119,6 +143,6 @@ func (z *EvidenceReport) Msgsize() (s int) {
 	for za0001 := range z.Evidence {
 		s += z.Evidence[za0001].Msgsize()
 	}
-	s += 19 + msgp.BytesPrefixSize + len(z.VersioningDocument)
+	s += 19 + msgp.BytesPrefixSize + len(z.VersioningDocument) + 14 + msgp.Uint64Size
 	return
 }

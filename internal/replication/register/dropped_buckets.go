@@ -7,6 +7,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -66,4 +67,19 @@ func (s *Server) handleListDroppedBuckets(rpc.Peer, *rpc.Empty) (*droppedBuckets
 		reply.Buckets = append(reply.Buckets, found[id])
 	}
 	return reply, nil
+}
+
+// FindUnknownBucket returns the highest bucket ID of the records in store if that is above all IDs of m, and otherwise 0.
+// It seeks a few times in each partition.
+func FindUnknownBucket(m *catalog.Map, store storage.Store) (unknown catalog.BucketID, _ error) {
+	known := m.GetHighestBucketID()
+	lower, upper := makeRecordKey(0, ""), makeRecordKey(ring.MakePartitionID(ring.PolicyCount, 0), "")
+	err := seekStore(store, lower, upper, func(storageKey, _ []byte) ([]byte, bool, error) {
+		key := catalog.Key(storageKey[partitionPrefixSize:])
+		if key.Bucket() > known {
+			known, unknown = key.Bucket(), key.Bucket()
+		}
+		return makeRecordKey(parsePartition(storageKey), key.SkipThroughBucket(known)), true, nil
+	})
+	return unknown, err
 }

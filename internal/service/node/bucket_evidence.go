@@ -116,6 +116,8 @@ type EvidenceRecorder struct {
 	devices      []controlapi.DevicePosition
 	// recoveredCount counts the dropped buckets that had returned then. Their evidence is missing, like that after a restore.
 	recoveredCount int
+	// lastDropped is the Map.LastDroppedBucket then. Only a dropped bucket has missing evidence of its end.
+	lastDropped catalog.BucketID
 }
 
 // RecordEvidence reads the disks only if they or the evidence of the catalog have changed. It is not safe for concurrent use.
@@ -134,7 +136,8 @@ func (r *EvidenceRecorder) RecordEvidence() error {
 			recoveredCount++
 		}
 	}
-	if !hasSameDevices || !slices.Equal(current, r.evidence) || recoveredCount != r.recoveredCount || m.GetRestoreEpoch() != r.restoreEpoch {
+	hasSameHistory := m.GetRestoreEpoch() == r.restoreEpoch && m.LastDroppedBucket == r.lastDropped
+	if !hasSameDevices || !slices.Equal(current, r.evidence) || recoveredCount != r.recoveredCount || !hasSameHistory {
 		stored, err := mapDisks(r.Disks.environment.Runtime, disks, func(disk register.Disk) ([]catalog.BucketEvidence, error) {
 			return r.Disks.storeEvidence(current, disk)
 		})
@@ -143,6 +146,7 @@ func (r *EvidenceRecorder) RecordEvidence() error {
 		}
 	}
 	r.revision, r.restoreEpoch, r.evidence, r.devices, r.recoveredCount = m.Revision, m.GetRestoreEpoch(), current, devices, recoveredCount
+	r.lastDropped = m.LastDroppedBucket
 	return nil
 }
 

@@ -134,6 +134,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 	go reportFinishedRebuilds(ctx, connection)
 	go disks.recordRotations(ctx, connection.Follower)
 	go (&EvidenceRecorder{Disks: disks, Controller: connection.Client}).followCatalog(ctx, connection.Follower)
+	go disks.reportUnknownBuckets(ctx, connection.Client)
 	go limitHeapGrowth(ctx)
 	go devices.closeFailedDevices(ctx)
 	go devices.reloadOnSignals(ctx, reloads)

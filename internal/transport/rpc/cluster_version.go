@@ -173,6 +173,9 @@ const (
 	// GateColdRingQuery makes a gateway without the cold ring ask the nodes for it, before it stores a cold class as the standard one.
 	GateColdRingQuery = Gate(ClusterVersion5)
 
+	// GateUnknownBuckets raises the bucket IDs of a restored catalog above those of the records on the disks.
+	GateUnknownBuckets = Gate(ClusterVersion5)
+
 	// GateHeadroomFile lets a device allocate the headroom of its index in a file, whose space an earlier release cannot use.
 	GateHeadroomFile = Gate(ClusterVersion5)
 

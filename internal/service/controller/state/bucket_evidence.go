@@ -2,6 +2,7 @@ package state
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"ringstore/internal/cluster/catalog"
@@ -17,10 +18,19 @@ func (s *State) selectMissingEvidence(report *controlapi.EvidenceReport) *contro
 	missing := slices.DeleteFunc(slices.Clone(report.Evidence), func(evidence catalog.BucketEvidence) bool {
 		return !evidence.IsMissingFromMap(s.current)
 	})
-	if len(missing) == 0 {
+	reduced := &controlapi.EvidenceReport{Evidence: missing, VersioningDocument: report.VersioningDocument}
+	if s.isBucketUnknown(report.UnknownBucket) {
+		reduced.UnknownBucket = report.UnknownBucket
+	} else if len(missing) == 0 {
 		return nil
 	}
-	return &controlapi.EvidenceReport{Evidence: missing, VersioningDocument: report.VersioningDocument}
+	return reduced
+}
+
+// isBucketUnknown reports whether only a history that a restore has discarded can have issued id, and no restore has skipped it.
+func (s *State) isBucketUnknown(id uint64) bool {
+	return id > uint64(s.persistent.LastBucket) && id <= math.MaxInt64 && s.current.GetRestoreEpoch() > 0 &&
+		s.current.ClusterVersion.Permits(rpc.GateUnknownBuckets)
 }
 
 // addVersioning returns bucket with document, which may be nil, unless it has a catalog.VersioningDocument.
@@ -37,6 +47,11 @@ func addVersioning(bucket *catalog.Bucket, document []byte) *catalog.Bucket {
 
 // adoptEvidence repeats the changes that a restore has lost.
 func (t *transaction) adoptEvidence(report *controlapi.EvidenceReport) {
+	if t.isBucketUnknown(report.UnknownBucket) {
+		// The gap covers later buckets without records. The revision publishes it.
+		t.persistent.LastBucket = catalog.BucketID(report.UnknownBucket + minEntityIDGap)
+		t.editCatalog()
+	}
 	updated := map[catalog.BucketID]*catalog.Bucket{}
 	for _, evidence := range report.Evidence {
 		if evidence.IsFinished && evidence.IsMissingFromMap(t.current) {

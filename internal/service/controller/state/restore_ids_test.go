@@ -92,7 +92,12 @@ func TestForcedRestorePassesTheIDsOfEarlierRestores(t *testing.T) {
 			}
 			restoreBackup(firstBackup, true)
 			if testCase.isBackupRenewed && testCase.areAllForced {
-				testutil.ExpectFailure(t, "the ID gaps of forced restores accumulate", !d.Map().IsBucketDropped(bucket))
+				// The gaps of these restores accumulate, so only the disks show the ID.
+				report := &controlapi.Report{Evidence: &controlapi.EvidenceReport{UnknownBucket: uint64(bucket)}}
+				d.Execute(state.Command{Node: 1, Report: d.ReduceReport(1, report)}, 0)
+				if !d.Map().IsBucketDropped(bucket) || d.CreateBucket(1, "later") <= bucket || d.ReduceReport(1, report) != nil {
+					t.Errorf("one report has not skipped bucket_id=%d", bucket)
+				}
 			} else if !d.Map().IsBucketDropped(bucket) || d.CreateTenant("later") <= tenant {
 				t.Errorf("the forced restore has not skipped both bucket_id=%d and tenant_id=%d", bucket, tenant)
 			}
