@@ -53,6 +53,7 @@ var siteHistoryGroups = []mutationGroup{
 		{"restore-checks-later-missed-write", "domain/object/machine", "planTrash", "entry.TrashedBy == ExpireVersion", "false"},
 		{"adopted-undelete-restarts-noncurrent-age", "domain/object/machine", "mirrorDeletion", "u.restartNoncurrentAges(removed.Timestamp)", ""},
 		{"expiry-exposes-no-removed-version", "domain/object", "CheckDeletionOrder", "(target.IsDeleteMarker || deletion.IsExpiry)", "target.IsDeleteMarker"},
+		{"only-current-version-returns", "domain/object", "isCurrentAfterReturn", "index == len(history)-1", "true"},
 		{"missed-write-defers-deletions", "domain/importer", "checkMissedWrite", "d.deferDeletions(errEarlierMarkerWaits)", ""},
 		{"sender-states-possible-undelete", "domain/importer", "DeliverEvents", "write.ModifiedAt, write.UndeletedAt", "write.ModifiedAt, 0"},
 		{"absent-marker-may-be-an-undelete", "domain/object/machine", "noteAbsentDeletion", "removedByClient, true", "removedByClient, false"},

@@ -197,3 +197,24 @@ func TestUndeleteDuringAdoptionFencesExpiry(t *testing.T) {
 	s.failBack()
 	s.waitForBothSites(undeleted)
 }
+
+// The marker at site 0 has hidden an overwrite, which has expired since. Site 1 then expires the whole key.
+func TestFailbackReturnsNoVersionThatIsHiddenAtFormerPrimary(t *testing.T) {
+	for _, isMarkerReplicated := range []bool{true, false} {
+		t.Run(fmt.Sprint("is_marker_replicated=", isMarkerReplicated), func(t *testing.T) {
+			s := newHistoryScenario(t)
+			overwritten, expired := s.addVersion(0), s.addVersion(0)
+			s.waitForSite(1)
+			s.sites.isCut = !isMarkerReplicated
+			s.site.setLegalHold(overwritten, true)
+			s.expireAt(0, 1, 0, overwritten, expired, "expiry")
+			s.expireAt(0, 0, 1, overwritten, "expiry")
+			s.site.setLegalHold(overwritten, false)
+			s.world.RunFor(siteLifecycleDay)
+			s.failOver()
+			s.expireAt(1, 1, 1)
+			s.failBack()
+			s.waitForBothSites()
+		})
+	}
+}

@@ -216,9 +216,8 @@ func divideKeys(keys []KeyChanges) (messages [][]KeyChanges) {
 			head := key
 			later := key.Versions[freeCount:]
 			head.Versions, head.Deleted, key.Versions = key.Versions[:freeCount], nil, key.Versions[freeCount-repeatedVersionCount:]
-			if index := slices.IndexFunc(later, func(version object.SourceVersion) bool { return !version.IsExpiry }); index >= 0 {
-				head.LaterWrite = later[index : index+1]
-			}
+			index := max(slices.IndexFunc(later, func(version object.SourceVersion) bool { return !version.IsExpiry }), 0)
+			head.LaterWrite = later[index : index+1]
 			messages = append(messages, []KeyChanges{head})
 		}
 		message, freeCount = append(message, key), freeCount-len(key.Versions)

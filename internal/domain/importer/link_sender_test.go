@@ -21,3 +21,11 @@ func TestOnlyHistoryAboveOneMessageIsDivided(t *testing.T) {
 		t.Fatalf("message_count=%d version_counts=%v later_counts=%v, expected a division of only the last key", len(messages), versionCounts, laterCounts)
 	}
 }
+
+func TestHeadOfDividedHistoryNamesLaterExpiry(t *testing.T) {
+	long := make([]object.SourceVersion, maxMessageVersionCount+1)
+	long[maxMessageVersionCount].IsExpiry = true
+	if later := divideKeys([]KeyChanges{{Versions: long}})[0][0].LaterWrite; !slices.Equal(later, long[maxMessageVersionCount:]) {
+		t.Fatalf("later_write=%+v, expected the marker", later)
+	}
+}

@@ -75,8 +75,8 @@ type KeyChanges struct {
 	PendingEdits []machine.PendingEdit
 	// RetaggedExpiries is object.History.RetaggedExpiries.
 	RetaggedExpiries []uint64
-	// LaterWrite holds the first PUT or DELETE of a client in the later messages of a divided history, if any. No element of Versions
-	// is then current.
+	// LaterWrite holds the first PUT or DELETE of a client in the later messages of a divided history, or else their first marker.
+	// No element of Versions is then current.
 	LaterWrite []machine.SourceVersion
 	// UnreplacedWrite is object.History.UnreplacedWrite.
 	UnreplacedWrite uint64

@@ -103,10 +103,10 @@ func (k *KeyImport) planExpiredVersion(pending *PendingVersion, history []Source
 	return nil
 }
 
-// isCurrentAfterReturn applies to history[index] once the deletions of the other site have arrived.
+// isCurrentAfterReturn applies to history[index] once the deletions of the other site have arrived. It must be current there: the marker
+// of an expiry does not show which version it has hidden.
 func (k *KeyImport) isCurrentAfterReturn(history []SourceVersion, index int, gap positionGap) bool {
-	isWrite := func(version SourceVersion) bool { return !version.IsExpiry }
-	return !slices.ContainsFunc(history[index+1:], isWrite) && !gap.hasUnreplicatedWrite && !k.hasExpiredUnreplicatedWrite(history[:index])
+	return index == len(history)-1 && !gap.hasUnreplicatedWrite && !k.hasExpiredUnreplicatedWrite(history[:index])
 }
 
 func (k *KeyImport) isDueAsCurrent(listed SourceVersion, tags []Tag, isOnlyVersion bool) bool {
