@@ -46,7 +46,7 @@ var replicationGroups = []mutationGroup{
 	}},
 	{[]string{"internal/domain/importer"}, []mutation{
 		{"mirrored-delete-needs-live-permit", "domain/importer", "reserveVersion", " || !now.Before(b.deadline)", ""},
-		{"divided-history-names-later-write", "domain/importer", "divideKeys", "head.LaterWrite = later[index : index+1]", ""},
+		{"divided-history-names-later-write", "domain/importer", "divideKeys", "head.LaterWrite = later[index : index+1]", "_ = index"},
 		{"link-write-needs-current-policy", "domain/importer", "Authorize", "bucket.Revision > a.request.BucketRevision", "false"},
 		{"link-write-needs-active-tenant", "domain/importer", "Authorize", "m.FindTenant(bucket.Tenant).IsSuspended", "false"},
 	}},

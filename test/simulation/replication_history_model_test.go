@@ -154,9 +154,10 @@ func (m *historyModel) failBack() {
 	for _, name := range m.sites.names {
 		m.excuseExpiredWrites(-1, name)
 	}
+	before := m.listBothSites()
 	m.changeMode(m.primary, modeAdopting)
 	m.sites.isCut = false
-	m.waitForSite(m.primary)
+	m.waitForAdoption(before)
 	m.changeMode(m.primary, modePrimary)
 	m.changeMode(former, modeReplica)
 	m.waitForSite(former)

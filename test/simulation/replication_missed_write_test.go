@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
@@ -217,4 +218,87 @@ func TestFailbackReturnsNoVersionThatIsHiddenAtFormerPrimary(t *testing.T) {
 			s.waitForBothSites()
 		})
 	}
+}
+
+// runWithSuccessors calls test with functions that add a delete marker and a version.
+func runWithSuccessors(t *testing.T, test func(s historyScenario, addSuccessor func(site int) object.VersionID)) {
+	t.Run("marker", func(t *testing.T) {
+		s := newHistoryScenario(t)
+		test(s, func(site int) object.VersionID { return s.addWrite(s.putMarker, site, siteKey) })
+	})
+	t.Run("version", func(t *testing.T) {
+		s := newHistoryScenario(t)
+		test(s, s.addVersion)
+	})
+}
+
+// deleteAfterExpiry has a rule of site remove the versions below id, and a client then delete id.
+func (s historyScenario) deleteAfterExpiry(site int, id object.VersionID) {
+	s.site.t.Helper()
+	s.expireAt(site, 0, 1, id)
+	s.deleteWrite(site, siteKey, id)
+}
+
+func TestFailbackReportsExpiryThatADeleteHasFollowed(t *testing.T) {
+	for _, isReplicated := range []bool{true, false} {
+		t.Run(fmt.Sprint("is_replicated=", isReplicated), func(t *testing.T) {
+			runWithSuccessors(t, func(s historyScenario, addSuccessor func(int) object.VersionID) {
+				expected := []object.VersionID{s.addVersion(0)}
+				s.waitForSite(1)
+				s.sites.isCut = !isReplicated
+				deleted := addSuccessor(0)
+				if isReplicated {
+					expected = append(expected, deleted)
+				}
+				s.waitForVersions(1, expected...)
+				s.failOver()
+				s.deleteAfterExpiry(0, deleted)
+				s.requireDeferredAdoption(exposureCause)
+				s.waitForVersions(1, expected...)
+				s.deleteWrite(1, siteKey, expected[0])
+				s.failBack()
+				s.waitForBothSites()
+			})
+		})
+	}
+}
+
+func TestWriteOfNewPrimaryEndsConflictWithExpiry(t *testing.T) {
+	s := newHistoryScenario(t)
+	expired, deleted := s.addVersion(0), s.addVersion(0)
+	s.waitForSite(1)
+	s.failOver()
+	s.deleteAfterExpiry(0, deleted)
+	written := s.addVersion(1)
+	s.failBack()
+	s.waitForBothSites(expired, written)
+}
+
+func TestFailbackUndoesNoExpiryThatADeleteAtNewPrimaryHasFollowed(t *testing.T) {
+	runWithSuccessors(t, func(s historyScenario, addSuccessor func(int) object.VersionID) {
+		s.addVersion(0)
+		s.waitForSite(1)
+		s.failOver()
+		s.deleteAfterExpiry(1, addSuccessor(1))
+		s.failBack()
+		s.waitForBothSites()
+	})
+}
+
+func TestAdoptionReportsVersionWhoseExpiryTheReplicaHasDeferred(t *testing.T) {
+	s := newHistoryScenario(t)
+	deleted := s.addVersion(0)
+	s.waitForSite(1)
+	s.sites.isCut = true
+	s.addWrite(s.putMarker, 0, siteKey)
+	s.expireAt(0, 1, 1)
+	s.applyChange(controlapi.AdminChange{PauseRemovals: true})
+	s.sites.isCut = false
+	s.world.RunFor(time.Minute)
+	s.waitForVersions(1, deleted)
+	s.requireConflictCount(1)
+	s.waitForVersions(0)
+	s.applyChange(controlapi.AdminChange{ResumeRemovals: true})
+	s.acceptDifferences()
+	s.waitForBothSites()
 }

@@ -33,17 +33,28 @@ func (k *KeyImport) isListed(stored *machine.Descriptor, history []SourceVersion
 	return slices.ContainsFunc(history, func(version SourceVersion) bool { return k.findDescriptor(version) == stored })
 }
 
-// CheckMissedWrite returns a version of this primary that conflicts with a write which has expired at the other site before it arrived.
+// isRemovedAtOtherSite reports whether the other site has had stored, and lacks it in history.
+func (k *KeyImport) isRemovedAtOtherSite(stored *machine.Descriptor, history []SourceVersion) bool {
+	isOnlyHere := stored.Attributes.Source == nil && k.isUnreplicated(stored.Timestamp, stored.ComputeSourceDigest(), nil)
+	return !isOnlyHere && !k.isListed(stored, history)
+}
+
+// CheckMissedWrite returns a version of this primary that conflicts with expiredWrite, the History.ExpiredWrite of the other site.
 // No element of deletions may apply then. history is that of the other site.
 func (k *KeyImport) CheckMissedWrite(expiredWrite machine.LatestWrite, history []SourceVersion, deletions []SiteDeletion) (VersionID, error) {
 	if k.request.bucket.Import.IsReplica() {
 		return "", nil
 	}
 	deletions = slices.DeleteFunc(slices.Clone(deletions), func(deletion SiteDeletion) bool { return k.IgnoresDeletion(deletion, expiredWrite) })
-	if current := k.findCurrentAfter(deletions); current != nil && k.isListed(current, history) && history[len(history)-1].IsExpiry &&
-		k.hasMissedWrite(expiredWrite) {
+	switch current, isMissed := k.findCurrentAfter(deletions), k.hasMissedWrite(expiredWrite); {
+	case current == nil:
+	case isMissed && k.isListed(current, history) && history[len(history)-1].IsExpiry:
 		return current.FormatID(), machine.NewError(CodeImportConflict,
 			"the version would be current here, although a write at the other site has replaced it and expired: delete or overwrite the key here")
+	case !isMissed && expiredWrite.UndeletedAt != 0 && k.isRemovedAtOtherSite(current, history):
+		// That client may have relied on the expiry, as one does that removes the last delete marker of a key.
+		return current.FormatID(), machine.NewError(CodeImportConflict,
+			"the version would be current here, although the other site has expired it and then deleted a newer one: delete it here, or overwrite the key")
 	}
 	for _, deletion := range deletions {
 		if !deletion.IsExpiry || k.FindDeletionTarget(deletion.ID, deletion.Time) == nil {

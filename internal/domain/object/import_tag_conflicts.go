@@ -21,6 +21,11 @@ var (
 var errExpiryOfLockedVersion = machine.NewError(CodeImportConflict,
 	"the primary has expired the version and all later ones, and it is locked at the other site: restore the primary's trash, or copy the version")
 
+// errExpiredSuccessor applies until the other site's DELETE of that write has arrived. The acknowledgment of an expired write does not
+// prove that it has had an effect there.
+var errExpiredSuccessor = machine.NewError(CodeImportConflict,
+	"the version is current at the other site, although a write here has replaced it and expired: delete it here by its ID, or copy it")
+
 // mayExpireByTags is also true without rules, because those of an earlier expiry are then unknown.
 func (k *KeyImport) mayExpireByTags() bool {
 	rules := k.request.configuration.StoredLifecycle
@@ -90,6 +95,9 @@ func (k *KeyImport) planExpiredVersion(pending *PendingVersion, history []Source
 		}
 	}
 	isReturning := k.isCurrentAfterReturn(history, index, gap) && !k.isDueAsCurrent(history[index], tags, len(history) == 1)
+	if expired, _ := k.value.ListRemovedSuccessors(pending.descriptor.ComputeSourceDigest()); isReturning && len(expired) > 0 {
+		return errExpiredSuccessor
+	}
 	if !isReturning && source != nil && !source.Attributes.Lock.HasSameProtection(machine.Lock{}, source.LockTime) {
 		if gap.presentUpper == math.MaxInt64 {
 			return errExpiryOfLockedVersion
@@ -106,7 +114,12 @@ func (k *KeyImport) planExpiredVersion(pending *PendingVersion, history []Source
 // isCurrentAfterReturn applies to history[index] once the deletions of the other site have arrived. It must be current there: the marker
 // of an expiry does not show which version it has hidden.
 func (k *KeyImport) isCurrentAfterReturn(history []SourceVersion, index int, gap positionGap) bool {
-	return index == len(history)-1 && !gap.hasUnreplicatedWrite && !k.hasExpiredUnreplicatedWrite(history[:index])
+	if index != len(history)-1 || gap.hasUnreplicatedWrite || k.hasExpiredUnreplicatedWrite(history[:index]) {
+		return false
+	}
+	// A client that deletes the write above an expired version undeletes nothing.
+	_, deleted := k.value.ListRemovedSuccessors(new(history[index].MakeDescriptor()).ComputeSourceDigest())
+	return !slices.ContainsFunc(deleted, func(write machine.ExpiredWrite) bool { return k.isUnreplicated(write.Timestamp, write.Digest, nil) })
 }
 
 func (k *KeyImport) isDueAsCurrent(listed SourceVersion, tags []Tag, isOnlyVersion bool) bool {

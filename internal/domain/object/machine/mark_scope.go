@@ -131,8 +131,6 @@ type ExpiredWrite struct {
 	Timestamp int64
 	// IsLocal means that the client has written it at this site.
 	IsLocal bool
-	// modifiedAt and expiredAt are in Unix milliseconds.
-	modifiedAt, expiredAt int64
 }
 
 // HasOnlyLocalExpiries reports whether the mark of v proves that only the rules of this site have removed versions of the key.
@@ -146,7 +144,7 @@ func (v *Value) ListExpiredWrites() (writes []ExpiredWrite) {
 	mark := cmp.Or(v.ImportMark, &ImportMark{})
 	for _, removed := range mark.Removed {
 		if isLocal := removed.Expiry == expiredLocalWrite; (isLocal || removed.Expiry == expiredImportedWrite) && !mark.hasDeleted(removed.Digest) {
-			writes = append(writes, ExpiredWrite{removed.Digest, removed.Timestamp, isLocal, removed.ModifiedAt, removed.DeletedAt})
+			writes = append(writes, ExpiredWrite{removed.Digest, removed.Timestamp, isLocal})
 		}
 	}
 	return writes

@@ -11,7 +11,8 @@ type LatestWrite struct {
 	// Digest is the source digest.
 	Digest     uint64
 	ModifiedAt int64
-	// UndeletedAt, unless it is 0, is the earliest time at which an older version may have become current again.
+	// UndeletedAt, unless it is 0, is the first time since its expiry at which a client or a restore has removed a newer version.
+	// An older one may have become current then.
 	UndeletedAt int64
 }
 
@@ -26,12 +27,45 @@ func (r removedSource) mayBeUndeleteAbove(modifiedAt int64) bool {
 	return (r.isByClientOrRestore() || r.hasUnknownCause()) && r.ModifiedAt >= modifiedAt
 }
 
+// isDeletedOwnWrite is false for a version that has come from the other site, or that may exist only there.
+func (r removedSource) isDeletedOwnWrite() bool {
+	return r.isByClientOrRestore() && !r.IsMirrored && !r.WasImported && !r.WasAbsent
+}
+
+// findLatestExpiry returns the zero value unless a rule of this site has removed the version with digest.
+func (v *Value) findLatestExpiry(digest uint64) (latest removedSource) {
+	for _, removed := range cmp.Or(v.ImportMark, &ImportMark{}).Removed {
+		if removed.Digest == digest && removed.Expiry != 0 && removed.DeletedAt >= latest.DeletedAt {
+			latest = removed
+		}
+	}
+	return latest
+}
+
+// ListRemovedSuccessors returns the writes of this site that are newer than the version with digest, which a rule here has removed.
+// expired holds those that have expired too. deleted holds those that hid it until its expiry, with a Timestamp in whole milliseconds.
+func (v *Value) ListRemovedSuccessors(digest uint64) (expired, deleted []ExpiredWrite) {
+	expiry := v.findLatestExpiry(digest)
+	if expiry.Expiry == 0 {
+		return nil, nil
+	}
+	for _, removed := range v.ImportMark.Removed {
+		wasAbove := expiry.Timestamp/1000 <= removed.ModifiedAt && removed.ModifiedAt <= expiry.DeletedAt && expiry.DeletedAt <= removed.DeletedAt
+		if removed.isDeletedOwnWrite() && wasAbove {
+			deleted = append(deleted, ExpiredWrite{removed.Digest, removed.ModifiedAt * 1000, true})
+		}
+	}
+	isOther := func(write ExpiredWrite) bool { return !write.IsLocal || write.Timestamp <= expiry.Timestamp }
+	return slices.DeleteFunc(v.ListExpiredWrites(), isOther), deleted
+}
+
 // DescribeLatestWrite takes an element of ListExpiredWrites. A mark drops its entries by their dates, so that of v lists
 // the removal of each newer version.
 func (v *Value) DescribeLatestWrite(write ExpiredWrite) LatestWrite {
-	latest := LatestWrite{Digest: write.Digest, ModifiedAt: write.modifiedAt}
+	expiry := v.findLatestExpiry(write.Digest)
+	latest := LatestWrite{Digest: write.Digest, ModifiedAt: expiry.ModifiedAt}
 	for _, removed := range v.ImportMark.Removed {
-		if removed.mayBeUndeleteAbove(write.modifiedAt) && removed.DeletedAt >= write.expiredAt {
+		if removed.mayBeUndeleteAbove(expiry.ModifiedAt) && removed.DeletedAt >= expiry.DeletedAt {
 			latest.UndeletedAt = min(cmp.Or(latest.UndeletedAt, removed.DeletedAt), removed.DeletedAt)
 		}
 	}
@@ -52,7 +86,6 @@ func (v *Value) MayBeUndeleted(write LatestWrite, expiredAt int64) bool {
 	mark := cmp.Or(v.ImportMark, &ImportMark{})
 	return write.UndeletedAt != 0 && write.UndeletedAt <= expiredAt || mark.OwnRemovedThrough > write.ModifiedAt ||
 		slices.ContainsFunc(mark.Removed, func(removed removedSource) bool {
-			isOwnWrite := removed.isByClientOrRestore() && !removed.WasImported && !removed.WasAbsent
-			return !removed.IsMirrored && !isOwnWrite && removed.mayBeUndeleteAbove(write.ModifiedAt)
+			return !removed.IsMirrored && !removed.isDeletedOwnWrite() && removed.mayBeUndeleteAbove(write.ModifiedAt)
 		})
 }

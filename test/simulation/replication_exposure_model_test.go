@@ -1,0 +1,75 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"ringstore/internal/domain/object"
+)
+
+const exposureCause = "the other site has expired it and then deleted a newer one"
+
+// siteListings holds the versions of each key at both sites, newest first.
+type siteListings map[string][2][]object.Info
+
+func (m *historyModel) listBothSites() siteListings {
+	listings := siteListings{}
+	for _, name := range m.sites.names {
+		listings[name] = [2][]object.Info{m.listVersions(0, name), m.listVersions(1, name)}
+	}
+	return listings
+}
+
+// isRemovedAndHidden reports whether one site had removed the version id of the key name in listings, and the other did not serve it.
+func (m *historyModel) isRemovedAndHidden(listings siteListings, name string, id object.VersionID) bool {
+	for site, versions := range listings[name] {
+		other := listings[name][1-site]
+		wasSeen := slices.ContainsFunc(m.writes[name], func(write *modelWrite) bool { return write.id == id && write.wasSeen[site] })
+		if wasSeen && !containsVersion(versions, id) && (len(other) == 0 || other[0].VersionID != id) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *historyModel) hasDeletedSuccessor(name string, id object.VersionID) bool {
+	index := slices.IndexFunc(m.writes[name], func(write *modelWrite) bool { return write.id == id })
+	return index >= 0 && slices.ContainsFunc(m.writes[name][index+1:], func(write *modelWrite) bool { return write.isDeleted })
+}
+
+// waitForAdoption requires that no version becomes current for which isRemovedAndHidden holds in before, the state at the start of
+// the failback. It accepts a conflict only for a version that the former primary has removed below a deleted write, and then deletes it.
+func (m *historyModel) waitForAdoption(before siteListings) {
+	type keyVersion struct {
+		name string
+		id   object.VersionID
+	}
+	for m.violation == nil {
+		var conflicts []keyVersion
+		m.waitForSiteExcept(m.primary, func(cause string) bool {
+			var exposed keyVersion
+			_, err := fmt.Sscanf(cause, "key=%q version_id=%24s", &exposed.name, &exposed.id)
+			if err == nil && strings.Contains(cause, exposureCause) && m.hasDeletedSuccessor(exposed.name, exposed.id) &&
+				!containsVersion(before[exposed.name][1-m.primary], exposed.id) && !slices.Contains(conflicts, exposed) {
+				conflicts = append(conflicts, exposed)
+			}
+			// The other deletions of the key wait for its conflict.
+			return slices.ContainsFunc(conflicts, func(conflict keyVersion) bool { return conflict.name == exposed.name })
+		})
+		if len(conflicts) == 0 {
+			break
+		}
+		for _, exposed := range conflicts {
+			m.Counts["site.exposure_conflict"]++
+			m.deleteWrite(m.primary, exposed.name, exposed.id)
+		}
+	}
+	for _, name := range m.sites.names {
+		versions := m.listVersions(m.primary, name)
+		if len(versions) > 0 && !versions[0].IsDeleteMarker && m.isRemovedAndHidden(before, name, versions[0].VersionID) {
+			m.reportViolation("key=%s has %v after an adoption, and had %v and %v", name, describeVersions(versions),
+				describeVersions(before[name][0]), describeVersions(before[name][1]))
+		}
+	}
+}
