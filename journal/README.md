@@ -8,6 +8,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A write with If-Match revealed an absent key](access/absence-in-conditional-writes.md)
 - [Root keys, key scopes and policies that cannot apply](access/access-key-scopes.md)
 - [BlockPublicAcls, ownership and quotas were checked only when a write began](access/acl-and-quota-at-commit.md)
+- [A Version 2 presigned URL for one version read the current one](access/ambiguous-version-2-query.md)
 - [An append-only key's overwrite with a true If-Match got 412](access/append-only-overwrite-with-if-match.md)
 - [An append-only key replaced the parts of other uploads](access/append-only-parts.md)
 - [Catalog lease](access/catalog-lease.md)
@@ -21,6 +22,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [After stopped clocks, a gateway denied requests by an old catalog](access/denial-under-a-stopped-clock.md)
 - [Denied calls of STS and IAM used the tenant's request rate](access/denied-query-calls-used-the-rate.md)
 - [GetObjectAcl reported grants that were not in effect](access/disabled-acls-were-reported.md)
+- [A download outlasted the revocation of its key](access/download-after-revocation.md)
 - [An SSE-KMS version arrived as SSE-S3 or as plaintext](access/encryption-of-copies.md)
 - [A custom claim replaced `sub` or `aud`](access/exact-claims.md)
 - [An interrupted join used up its token](access/interrupted-join-used-token.md)
@@ -28,6 +30,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Joining hosts, and the life of their certificates](access/join-tokens.md)
 - [SSE-KMS: one cached wrapping key per gateway and named key](access/key-service.md)
 - [The revocation of a root key did not name the keys that it had created](access/keys-of-a-revoked-root-key.md)
+- [One label made ListAccessKeys unreadable](access/label-outside-xml.md)
 - [A revoked link key still added and deleted versions](access/link-key-at-the-commit.md)
 - [A scoped key created log objects in another bucket](access/log-target-scope.md)
 - [PutBucketLogging accepted a target whose policy denies every delivery](access/log-target-that-denies-deliveries.md)
@@ -58,6 +61,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Authorization that depends on the object](access/s3-authorization.md)
 - [A returning controller kept plaintext secrets in its log](access/secrets-in-a-returning-controller.md)
 - [Bucket logs held SSE-C keys, signatures and tokens](access/secrets-in-bucket-logs.md)
+- [A session policy was accepted with a Deny that could never apply](access/session-denial-without-effect.md)
 - [One tenant's silent identity provider refused other tenants](access/silent-provider-refused-other-tenants.md)
 - [A silent Vault made a gateway refuse unrelated requests](access/silent-vault-held-slots.md)
 - [The other site's changes ignored the replica's policy](access/site-changes-ignored-policy.md)
@@ -74,9 +78,12 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Gateways report traffic and key uses to the controllers once a minute](access/traffic-accounting.md)
 - [The client of a trusted proxy is resolved once, before anything reads it](access/trusted-proxies.md)
 - [An unsigned DeleteObjects took gigabytes through any bucket with a policy](access/unauthorized-delete-objects.md)
+- [A failed fetch of signing keys was reported as an invalid token](access/unavailable-signing-keys.md)
 - [Two unchecked subjects of sessions](access/unchecked-session-subjects.md)
 - [The packaged gateway could read the node's credentials](access/units-shared-credentials.md)
 - [Address conditions failed open behind an unlisted proxy](access/unknown-client-address.md)
+- [The usage of a tenant included a bucket that denied it](access/usage-of-denied-buckets.md)
+- [Unsigned downloads made a gateway refuse valid ID tokens](access/web-identity-share.md)
 - [Writes were acknowledged under a Vault key that was gone](access/write-under-deleted-vault-key.md)
 
 ## controller
@@ -84,10 +91,12 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An abandoned election made a complete log count as incomplete](controller/abandoned-election-needed-the-witnesses.md)
 - [The ID gaps of confirmed restores accumulated](controller/accumulated-restore-id-gaps.md)
 - [After a restore, a move to dead nodes could not be aborted](controller/announced-commits.md)
+- [After several forced restores, later buckets did not count as dropped](controller/bucket-ids-from-disks.md)
 - [Controllers that go back in time](controller/catalog-forks.md)
 - [Why 385 MB of bucket documents cost 4 to 6 GB](controller/catalog-memory.md)
 - [An earlier release could receive a catalog of cluster version 3](controller/catalog-reply-after-activation.md)
 - [A node exited if it needed a catalog snapshot on a full filesystem](controller/catalog-snapshot-on-full-filesystem.md)
+- [A gateway that had missed the cold ring stored cold classes as STANDARD](controller/cold-class-write-at-stale-gateway.md)
 - [A gateway without the controllers could not pass the creation of the cold ring](controller/cold-ring-at-stale-gateway.md)
 - [A controller exited on a full filesystem](controller/controller-full-filesystem.md)
 - [Checksums and digests for the controllers' state](controller/controller-log-format.md)
@@ -103,6 +112,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Moves that waited for a rebuild order used up the move limits](controller/discarded-moves-used-limits.md)
 - [A restore dropped later buckets for good](controller/dropped-buckets.md)
 - [An unused machine ignored an edit of `controllers`](controller/edit-before-the-first-use.md)
+- [A second restore let the voters of a discarded placement serve](controller/ended-order-of-discarded-placement.md)
 - [A restore with a late clock left the ring epoch below those on the disks](controller/epoch-from-disks.md)
 - [Two restores issued the same revisions, and a revoked key still wrote](controller/equal-restore-revisions.md)
 - [A node with a failed state directory kept its partitions](controller/failed-state-directory.md)
@@ -131,6 +141,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A pending bucket creation was never confirmed](controller/pending-creation-was-never-confirmed.md)
 - [Concurrent heartbeats could lower the Raft term](controller/raft-heartbeat-term-race.md)
 - [Random bucket IDs exceeded the gap of a restore](controller/random-ids-above-restore-gap.md)
+- [A rebuild after a restore omitted intact records](controller/rebuild-omitted-discarded-records.md)
 - [A refused command forked the catalog in an upgrade](controller/refused-commands-in-the-log.md)
 - [Refused bucket documents passed through Raft](controller/refused-documents-in-raft.md)
 - [rclone could not upload a file without controllers](controller/repeated-creation-needed-controllers.md)
@@ -163,6 +174,8 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Two old controller logs elect a leader](controller/two-old-controller-logs.md)
 - [A working node stayed marked unreachable](controller/unreachable-mark-after-start.md)
 - [Open: a twelfth node makes 12 the minimum](controller/unused-cold-ring.md)
+- [A recovered bucket with Object Lock lost its versioning](controller/versioning-of-recovered-lock-buckets.md)
+- [A dropped bucket returned without its versioning for a moment](controller/versioning-of-returned-buckets.md)
 - [One rack held most witnesses](controller/witnesses-across-racks.md)
 
 ## events
@@ -213,6 +226,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An overtaken write became current when the version above it was deleted](gateway/overtaken-version-became-current.md)
 - [An overtaken write is applied before the next overwrite of its key](gateway/overtaken-writes-wait.md)
 - [One policy or CORS rule starved a node's processors](gateway/pattern-matching-cost.md)
+- [A pause directly after a response made a late PUT look new](gateway/pause-after-response-hid-late-write.md)
 - [A pause during a body escaped the age limit](gateway/pause-during-body.md)
 - [A resumed gateway committed requests that their clients had abandoned](gateway/paused-gateway-committed-abandoned-requests.md)
 - [Short pauses of a gateway expired uploads that were still running](gateway/pauses-expired-active-uploads.md)
@@ -332,6 +346,8 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 ## objects
 
+- [An undone failover revived a version whose expiry was deferred](objects/acknowledged-write-had-no-effect.md)
+- [An undelete at the old site shortened a noncurrent age](objects/adopted-undelete-kept-noncurrent-date.md)
 - [A failback reverted a tag edit that only the former primary had made](objects/adoption-of-tags.md)
 - [A source's late clock shortened lifecycle ages](objects/age-under-late-source-clock.md)
 - [A backfill released the holds that the primary had lost](objects/backfill-released-lost-holds.md)
@@ -343,6 +359,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An import took a proxy's Date for the clock of its source](objects/date-of-proxy.md)
 - [A deferred expiry confirmed the tag edit before it](objects/deferred-expiry-confirmed-its-tags.md)
 - [A failback revived deleted keys whose expiries had been deferred](objects/deferred-expiry-of-a-deleted-key.md)
+- [A failback revived a deleted object whose marker a client had removed](objects/delete-relied-on-an-expiry.md)
 - [A denied delete or edit delayed the new versions of its key](objects/denied-marker-delayed-versions.md)
 - [A failback revived an expired version of a divided history](objects/divided-history-undid-an-expiry.md)
 - [A version that the fourth release had stored twice survived its DELETE](objects/doubled-versions.md)
@@ -353,6 +370,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A failback took the fourth release's expiries for deletes](objects/expiries-of-the-fourth-release.md)
 - [A failback trashed a version that the former primary had retagged to keep it](objects/expiry-by-outdated-tags.md)
 - [A failback revived a version that the new primary had tagged for expiry](objects/expiry-by-tags-that-left-the-trash.md)
+- [A mirrored expiry made an overwritten version current](objects/expiry-exposed-locked-version.md)
 - [A failback advised an impossible restore](objects/failback-advised-impossible-restore.md)
 - [A failback mishandled an overwrite that had expired before it arrived](objects/failback-after-expired-overwrite.md)
 - [A dry run canceled a failback in progress](objects/failback-dry-run.md)
@@ -363,8 +381,10 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A failback never ended for a large version below newer ones](objects/failback-large-version.md)
 - [A failback released the hold of the old primary](objects/failback-released-hold.md)
 - [An interrupted failback could not be repeated](objects/failback-repetition.md)
+- [A failback returned a version that was current at neither site](objects/failback-returned-hidden-version.md)
 - [A failback revived a deleted null version](objects/failback-revived-deleted-null-version.md)
 - [A failback could leave both sites read-only without end](objects/failback-unbounded-wait.md)
+- [A restore left a null version that a failback had fetched again](objects/fetched-null-version-stayed-in-trash.md)
 - [An import succeeded while it kept objects that the source had deleted](objects/import-exit-status.md)
 - [An import skipped keys after a marker that was not encoded](objects/import-key-marker-encoding.md)
 - [An import took a maintenance page for the end of the bucket](objects/import-needs-the-requested-document.md)
@@ -389,6 +409,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A lost page blocked the writes to a key with many pages](objects/merge-of-lost-page.md)
 - [A paused node applied mirrored deletes after its permit](objects/mirrored-delete-permit.md)
 - [A failback trashed a version that only the former primary had restored](objects/mirrored-expiry-is-no-delete.md)
+- [A restore could not tell a missed write from a missed marker of an expiry](objects/missed-marker-counted-as-write.md)
 - [A later null version of the source was skipped without a finding](objects/null-version-after-delete.md)
 - [Hashing and caching at the gateway](objects/object-data-path.md)
 - [Deleting a paged version sets a bit](objects/object-page-bitmap.md)
@@ -417,6 +438,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [One restart failed a large PUT after its whole body](objects/restart-failed-large-put.md)
 - [A restore at the replica revived an overwritten version](objects/restore-at-replica-revived-overwritten-version.md)
 - [A restore at the replica skipped the expiries of an outage](objects/restore-at-replica-skipped-expiries.md)
+- [A restore guessed whether mirrored deletes had been intended](objects/restore-guessed-intent-of-deletes.md)
 - [A restore removed an expiry's marker only at the replica](objects/restore-removed-marker-only-at-replica.md)
 - [A restore of the trash revived a deleted object at the replica](objects/restore-revived-delete-at-replica.md)
 - [A restored null version never arrived](objects/restored-null-version-never-arrived.md)
@@ -440,6 +462,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An undelete that arrived with an overwrite shortened an age](objects/undelete-that-arrived-with-overwrite.md)
 - [A failback revived a version that a rule with a tag filter had expired](objects/undone-expiry-needs-the-tags.md)
 - [A restore left an old primary's expiry marker at the replica](objects/undone-marker-of-an-old-primary.md)
+- [A failback guessed whether a client had undeleted a version](objects/unproven-expiry-after-missed-write.md)
 - [A version below the mark's limit counted as deleted](objects/versions-below-mark-limit.md)
 - [A version that failed held back the legal holds of newer ones](objects/waiting-key-skips-holds.md)
 
@@ -693,8 +716,10 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 ## s3
 
+- [A backlog of small uploads outlasted the 10 minutes of a stop](s3/backlog-outlasted-the-stop.md)
 - [Bucket logs are batched in the gateway's memory](s3/bucket-logging.md)
 - [An upload listing restarted a key after a closed upload](s3/closed-upload-marker.md)
+- [A closed receive window made Linux discard ffmpeg's manifests](s3/closed-window-discarded-dash-manifests.md)
 - [The retry of an interrupted DeleteBucket failed for 2 minutes](s3/delete-bucket-retry.md)
 - [A version listing restarted a key after a deleted null version](s3/deleted-null-marker.md)
 - [Four wrong details of multipart uploads](s3/details-of-multipart-uploads.md)
@@ -726,6 +751,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A long copy had no version ID header](s3/long-copy-lacks-version-header.md)
 - [A long copy reserves its version ID when its headers leave](s3/long-copy-reserves-version-id.md)
 - [`mc mv` took a failed long copy for a success](s3/mc-took-copy-error-for-success.md)
+- [The example nginx dropped the uploads that ffmpeg had closed](s3/nginx-dropped-uploads-after-close.md)
 - [Behind the example nginx, ffmpeg lost a segment after every 1,000 requests](s3/nginx-ended-connection-of-ffmpeg.md)
 - [Serving ordinary clients](s3/ordinary-clients.md)
 - [GetObjectAttributes and partNumber numbered parts differently](s3/part-number-gaps.md)
@@ -739,6 +765,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A copy within one key committed after the deletion of its paged source](s3/self-copy-of-deleted-paged-version.md)
 - [A copy onto its source undid a concurrent write](s3/self-copy-undid-concurrent-write.md)
 - [A tab in a signed header got SignatureDoesNotMatch](s3/signed-header-tab.md)
+- [A stop closed the idle connection of the DASH manifest](s3/stop-closed-connection-of-dash-manifest.md)
 - [A stopping gateway discarded the backlog of a fast ffmpeg](s3/stop-discarded-ffmpeg-backlog.md)
 - [A tag with a control character made the tags unreadable](s3/tag-control-characters.md)
 - [A takeover froze the playlist at a stopping gateway](s3/takeover-froze-ffmpeg-playlist.md)
@@ -834,6 +861,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Bugs found, and what found them](testing/bugs-found.md)
 - [Review of the tests that lost lines after the second release](testing/changed-tests-review.md)
 - [The chaos scenario waited for a node without changes](testing/chaos-waited-for-idle-node.md)
+- [The chaos scenario sent a write that the cluster must refuse](testing/chaos-without-second-primary.md)
 - [Daemon tests timed out on a deferred checkpoint](testing/checkpoint-timeout-in-daemon-tests.md)
 - [Where the docs of the fourth release promised less, or contradicted each other](testing/contradictions-of-the-fourth-release.md)
 - [Review of the control path and the disk](testing/control-path-review.md)
@@ -880,3 +908,4 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Why the unguarded stale reconstructor sometimes lost no copy](testing/unguarded-stale-reconstructor.md)
 - [Upgrades to cluster version 4 and a fresh clone, checked as an operator](testing/upgrade-check-fourth-release.md)
 - [The upgrade from 20e8039, and ceph/s3-tests, checked on the release candidate](testing/upgrade-check.md)
+- [A test of upload markers assumed equal clocks](testing/upload-marker-and-coordinator-time.md)
