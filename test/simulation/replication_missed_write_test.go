@@ -302,3 +302,31 @@ func TestAdoptionReportsVersionWhoseExpiryTheReplicaHasDeferred(t *testing.T) {
 	s.acceptDifferences()
 	s.waitForBothSites()
 }
+
+func TestAdoptionKeepsMarkerAboveLockedDeletedVersion(t *testing.T) {
+	s := newHistoryScenario(t)
+	held, marker := s.addVersion(0), s.addWrite(s.putMarker, 0, siteKey)
+	s.site.setLegalHold(held, true)
+	s.waitForSite(1)
+	s.failOver()
+	s.site.setLegalHold(held, false)
+	s.deleteWrite(0, siteKey, held)
+	s.deleteWrite(0, siteKey, marker)
+	s.requireDeferredAdoption(string(held))
+	s.waitForVersions(1, held, marker)
+	s.runRequest(func() error { return s.objects.PutLegalHold(s.makeTarget(1, siteKey), held, false) })
+	s.failBack()
+	s.waitForBothSites()
+}
+
+func TestFailbackUndoesExpiryThatHasFollowedAnUndelete(t *testing.T) {
+	s := newHistoryScenario(t)
+	undeleted, marker := s.addVersion(0), s.addWrite(s.putMarker, 0, siteKey)
+	s.waitForSite(1)
+	s.failOver()
+	s.deleteWrite(0, siteKey, marker)
+	s.expireAt(0, 1, 1)
+	s.sites.isCut = false
+	s.adoptVersions()
+	s.waitForVersions(1, undeleted)
+}

@@ -94,7 +94,7 @@ func (d *keyDeletions) checkDeletion(deletion Deletion) error {
 	if err := d.key.CheckDeletionLock(deletion.ID, deletion.Time); err != nil || d.isInQueueOrder {
 		return err
 	}
-	return d.key.CheckDeletionOrder(object.SiteDeletion(deletion), d.history)
+	return d.key.CheckDeletionOrder(object.SiteDeletion(deletion), d.history, d.expiredWrite)
 }
 
 // checkMissedWrite defers all deletions, and the key with keyIndex in its message, if object.KeyImport.CheckMissedWrite fails.

@@ -136,10 +136,22 @@ func (k *KeyImport) IgnoresDeletion(deletion SiteDeletion, expiredWrite machine.
 	return deletion.IsExpiry && !k.request.bucket.Import.IsReplica() && !k.hasMissedWrite(expiredWrite)
 }
 
-// CheckDeletionOrder refuses a deletion at a replica that must wait for another change of its key. history is that of the primary.
-func (k *KeyImport) CheckDeletionOrder(deletion SiteDeletion, history []SourceVersion) error {
+// CheckDeletionOrder refuses a deletion that must wait for another change of its key. history and expiredWrite are from the History
+// of the other site.
+func (k *KeyImport) CheckDeletionOrder(deletion SiteDeletion, history []SourceVersion, expiredWrite machine.LatestWrite) error {
 	target, count := k.findDeletedVersion(deletion.ID), len(k.versions)
-	if !k.request.bucket.Import.IsReplica() || k.FindDeletionTarget(deletion.ID, deletion.Time) == nil || target != k.versions[count-1] {
+	if k.FindDeletionTarget(deletion.ID, deletion.Time) == nil || target != k.versions[count-1] {
+		return nil
+	}
+	if !k.request.bucket.Import.IsReplica() {
+		if !target.IsDeleteMarker || count == 1 {
+			return nil
+		}
+		// CheckMissedWrite has decided whether expiredWrite may become current.
+		exposed := k.versions[count-2]
+		if !exposed.IsDeleteMarker && exposed.ComputeSourceDigest() != expiredWrite.Digest && k.isRemovedAtOtherSite(exposed, history) {
+			return machine.NewError(CodeImportConflict, "it hides version_id=%s, which the other site has removed", exposed.FormatID())
+		}
 		return nil
 	}
 	if (target.IsDeleteMarker || deletion.IsExpiry) && count > 1 {
