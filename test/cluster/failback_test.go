@@ -139,6 +139,24 @@ func TestFailbackCommand(t *testing.T) {
 		t.Fatalf("error=%v output=%s, expected a refusal", err, output)
 	}
 
+	t.Log("a repeated link makes an empty, fenced site the replica only if it has no deletes to deliver")
+	b.setMode(controlapi.LinkMode{IsPaused: true})
+	b.waitForCondition("the queue answers", func() bool { return testutil.MustSucceed(b.openSite().Inspect(t.Context())).Queue != nil })
+	a.requireCommand("link", a.listLinkFlags()...)
+	a.requireRoles(admin.RolePrimary, admin.RoleReplica)
+	deleted := a.putVersion("deleted", s3.PutObjectInput{})
+	b.waitForVersion("deleted", deleted)
+	b.requireCommand("failover", "--yes")
+	testutil.MustSucceed(a.client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(linkedBucket), Key: new("deleted"), VersionId: deleted}))
+	a.setMode(controlapi.LinkMode{IsPaused: true})
+	a.waitForCondition("the delete is queued", func() bool {
+		queue := testutil.MustSucceed(a.openSite().Inspect(t.Context())).Queue
+		return queue != nil && queue.EventCount > 0
+	})
+	b.requireCommand("link", b.listLinkFlags()...)
+	a.requireRoles(admin.RoleFenced, admin.RolePrimary)
+	a.requireCommand("failback", "--yes")
+
 	t.Log("after a failover, either site can repeat the link, which keeps the roles")
 	b.requireCommand("failover", "--yes")
 	for _, site := range []*linkedSite{a, b} {

@@ -82,6 +82,19 @@ func (s *linkedSite) inspectBucket(ctx context.Context, client *admin.Client, na
 	return err
 }
 
+// canFollowPrimary reports whether s may be a replica under the link id. A site in the middle of a failback may have changes of its own,
+// and stays fenced. If it is empty, those are the deletions in its queue.
+func (s *linkedSite) canFollowPrimary(ctx context.Context, id string) (bool, error) {
+	if s.Role() != admin.RoleFenced || !s.isEmpty || s.Bucket.Import.Link.ID != id {
+		return s.isEmpty && s.Role() != admin.RolePrimary || s.Role() == admin.RoleReplica, nil
+	}
+	link, err := s.Inspect(ctx)
+	if err == nil && link.Queue == nil {
+		err = fmt.Errorf("read the backlog: %s", link.QueueError)
+	}
+	return err == nil && link.Queue.EventCount == 0 && !link.Queue.HasGap, err
+}
+
 // selectLinkID returns a new ID unless the sites are linked to each other.
 func (f *linkFlags) selectLinkID() (string, error) {
 	primary, replica := f.primary.Bucket.Import.FindLink(), f.replica.Bucket.Import.FindLink()
@@ -148,8 +161,10 @@ func (f *linkFlags) linkSites(in *invocation) error {
 	isPeerPrimary := f.replica.Role() == admin.RolePrimary
 	change := f.makeChange(&f.primary, catalog.Link{ID: id, TimestampParity: 1 - parity, IsPrimary: isPeerPrimary})
 	change.Start.Link.BeganAsReplica = f.replica.Map.ClusterVersion.Permits(rpc.GateSiteHistories)
-	// A site in the middle of a failback may have changes of its own, and stays fenced.
-	startsBackfill := f.replica.isEmpty && !isPeerPrimary || f.replica.Role() == admin.RoleReplica
+	startsBackfill, err := f.replica.canFollowPrimary(ctx, id)
+	if err != nil {
+		return fmt.Errorf("other site: %w", err)
+	}
 	change.Start.IsPaused = f.replica.Role() != admin.RoleReplica
 	wasLinked := f.replica.Role() != ""
 	if err := f.replica.ApplyChange(ctx, change); err != nil {
