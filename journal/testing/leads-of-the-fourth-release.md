@@ -36,7 +36,7 @@ read the code and the journal, and reproduced none of them.
 | A completion with thousands of parts always gets `SlowDown` on a busy key | Refuted | In the simulation, by `TestCompletionOfManyPartsSucceedsOnBusyKey` with 2,000 parts. The reads and the survey of the parts count as work, up to 5 ms for each part. Combining and encoding 10,000 parts does not, and took 15 to 25 ms. None ran on real processes. |
 | A once-emptied disk that joins just before a restore counts as having lost data | Lead | It would cause a 503, and no wrong answer. |
 | After stopped clocks, a coordinator decides an earlier proposal by an old catalog | Refuted | For a restricting change, by `TestCoordinatorWithStoppedClockCompletesNoProposalAfterBarrier`: the barrier has made the proposal obsolete, and the voters refuse the old revision. |
-| After stopped clocks, a coordinator that completes a removal starts the trash's retention at its old cluster time | Lead | By reading `postponeExecution`. The barrier that follows the node's outage should settle such a proposal first. |
+| After stopped clocks, a coordinator that completes a removal starts the trash's retention at its old cluster time | Reproduced in the simulated cluster, not fixed | It needs an outage of all primaries, so that no barrier passes, and no quorum that disproves the removal. The retention then runs from the proposal, as if that had been chosen just before the outage. No read has contradicted this. The node has no running clock, so a fix needs the voters' time in a message. |
 | A daemon exited, and two tests failed once | Lead | [Not reproduced](unexplained-observations.md) |
 
 ## Changes without an independent tester
