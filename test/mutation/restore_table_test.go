@@ -92,6 +92,7 @@ var restoreGroups = []mutationGroup{
 	}},
 	{[]string{"internal/domain/object"}, []mutation{
 		{"record-proves-versioning", "domain/object/machine", "InferVersioning", "return VersioningEnabled", "return c.Versioning"},
+		{"earlier-catalog-proves-versioning", "domain/object/machine", "runOperation", "m.HadVersioning(u.bucket.ID)", "false"},
 		{"restored-suspension-keeps-versions", "domain/object/machine", "InferVersioning", "c.isVersioningUnconfirmed", "false"},
 		{"older-rule-date-excludes-gaps", "domain/object/machine", "DecodeConfiguration", "bucket.CreatedAt", "0"},
 		{"restored-rules-are-suspended", "domain/object/machine", "HasLifecycle", " && !bucket.GetUnconfirmed().HasLifecycle", ""},

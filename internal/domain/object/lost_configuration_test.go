@@ -44,6 +44,19 @@ func TestVersionIDsOverrideLostVersioning(t *testing.T) {
 	}
 }
 
+func TestEarlierCatalogOverridesLostVersioning(t *testing.T) {
+	for _, command := range []machine.Command{{Put: makePut(2)}, {Delete: &machine.DeleteCommand{}}} {
+		for _, hadVersioning := range []bool{false, true} {
+			f := newMachineFixture(t)
+			f.putVersion(1)
+			f.updateBucket(func(bucket *catalog.Bucket) { bucket.Unconfirmed = new(catalog.UnconfirmedOrders) })
+			f.machine.HadVersioning = func(catalog.BucketID) bool { return hadVersioning }
+			f.applyCommand(command, "")
+			checkEqual(t, "keeps the null version", len(f.decodeValue().Versions) == 2, hadVersioning)
+		}
+	}
+}
+
 func TestVersionIDsOverrideUnconfirmedSuspension(t *testing.T) {
 	for name, command := range map[string]machine.Command{"put": {Put: makePut(3)}, "delete": {Delete: &machine.DeleteCommand{}}} {
 		for isUnconfirmed, expectedCount := range map[bool]int{true: 3, false: 2} {

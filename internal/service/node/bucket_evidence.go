@@ -104,6 +104,11 @@ func (s *DiskSet) storeEvidence(current []catalog.BucketEvidence, disk register.
 	return stored, storage.CommitAndWait(s.environment.Runtime, disk.Store, batch)
 }
 
+func (s *DiskSet) hadVersioning(bucket catalog.BucketID) bool {
+	_, found := s.versionedBuckets.Load(bucket)
+	return found
+}
+
 // EvidenceRecorder keeps the catalog.BucketEvidence of a node's disks and that of the catalog equal.
 type EvidenceRecorder struct {
 	Disks      *DiskSet
@@ -138,6 +143,11 @@ func (r *EvidenceRecorder) RecordEvidence() error {
 	}
 	hasSameHistory := m.GetRestoreEpoch() == r.restoreEpoch && m.LastDroppedBucket == r.lastDropped
 	if !hasSameDevices || !slices.Equal(current, r.evidence) || recoveredCount != r.recoveredCount || !hasSameHistory {
+		for _, evidence := range current {
+			if evidence.ImportID == 0 && !evidence.IsFinished {
+				r.Disks.versionedBuckets.Store(evidence.Bucket, nil)
+			}
+		}
 		stored, err := mapDisks(r.Disks.environment.Runtime, disks, func(disk register.Disk) ([]catalog.BucketEvidence, error) {
 			return r.Disks.storeEvidence(current, disk)
 		})

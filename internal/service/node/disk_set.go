@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -52,6 +53,9 @@ var ErrSuperseded = errors.New("another process has started with the identity of
 // DiskSet is the started devices of one process. It follows the rules of package sched, so Run and the seeded
 // simulation share it.
 type DiskSet struct {
+	// versionedBuckets has the catalog.BucketID of each bucket whose versioning an EvidenceRecorder has seen.
+	versionedBuckets sync.Map
+
 	environment catalog.Environment
 	witness     *witness
 	disks       ring.DeviceTable[register.Disk]

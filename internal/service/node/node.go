@@ -90,7 +90,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 			Environment: connection.Environment, Controller: connection.Client, Blobs: c.Blobs, Records: c.Records, Objects: c.Objects,
 			GetUsage: c.Listings.GetUsage, PlainCopyBytes: cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes) / 2,
 			ConfiguredDiskCount: len(settings.Devices), OpenConsumer: c.openConsumer,
-		}, &object.Machine{ProjectClusterTime: connection.Follower.ProjectedClusterTime}, mux)
+		}, &object.Machine{ProjectClusterTime: connection.Follower.ProjectedClusterTime, HadVersioning: disks.hadVersioning}, mux)
 	})
 	if err != nil {
 		return err

@@ -24,7 +24,9 @@ const MaxClockOffset = 2 * time.Second
 type Machine struct {
 	// ProjectClusterTime, unless it is nil, is the catalog.Source.ProjectedClusterTime of the node.
 	ProjectClusterTime func() time.Time
-	configurations     ConfigurationCache
+	// HadVersioning, unless it is nil, reports whether a catalog of the node has had versioning enabled for a bucket.
+	HadVersioning  func(catalog.BucketID) bool
+	configurations ConfigurationCache
 }
 
 // update is the application of one command.
@@ -114,6 +116,11 @@ func (m *Machine) runOperation(u *update, operation operation, requiresActiveBuc
 	var err error
 	if u.configuration, err = m.configurations.GetConfiguration(u.bucket); err != nil {
 		return nil, err
+	}
+	// A running node adopts a restored catalog before it has reported its evidence.
+	if u.configuration.Versioning == Unversioned && u.bucket.Unconfirmed != nil && m.HadVersioning != nil && m.HadVersioning(u.bucket.ID) {
+		u.configuration = new(*u.configuration)
+		u.configuration.Versioning = VersioningEnabled
 	}
 	return operation(u)
 }
