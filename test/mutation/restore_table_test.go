@@ -16,6 +16,8 @@ var restoreGroups = []mutationGroup{
 		{"skipped-placement-needs-order", "replication/register", "isEpochDiscarded", "m.IsEpochSkipped(placement.Epoch)", "false"},
 		{"rebuild-installs-discarded-checkpoint", "replication/register", "importDiscardedRecords", "surveyed.checkpoint.Less(checkpoint)", "false"},
 		{"rebuild-copies-discarded-changes", "replication/register", "copyDiscardedChanges", "len(entries) > 0", "false"},
+		{"rebuild-proposes-before-install", "replication/register", "rebuildPartition", "checkpoint := c.observeVersion()",
+			"_ = c.installPrimaries(surveyed, quorum.Votes[*statusReply]{source}); checkpoint := c.observeVersion()"},
 		{"rebuild-waits-for-down-holders", "replication/register", "findDiscardedHolders", "len(absent) > 0", "false"},
 		{"skipped-placement-is-reported", "service/admin", "inspectDoubtfulQuorums", " || m.HasSkippedPlacement()", ""},
 	}},

@@ -75,12 +75,6 @@ func (c *coordinator) rebuildPartition(promises quorum.Votes[*statusReply]) (quo
 		participant.Reply.IsIntact = true
 	}
 	source := c.selectRebuildSource(promises)
-	if floorErr == nil {
-		// The checkpoint may have survived only on a former primary.
-		if err := c.installPrimaries(surveyed, quorum.Votes[*statusReply]{source}); err != nil {
-			return nil, err
-		}
-	}
 	checkpoint := c.observeVersion()
 	makeRequest := func(h header) *checkpointRequest { return &checkpointRequest{Header: h, Through: checkpoint} }
 	// The changes stay above the checkpoint, where the listing feed and the repair of blobs find them.
@@ -90,6 +84,13 @@ func (c *coordinator) rebuildPartition(promises quorum.Votes[*statusReply]) (quo
 	})
 	if err != nil {
 		return nil, err
+	}
+	if floorErr == nil {
+		// The checkpoint may have survived only on a former primary. An Install resolves the later changes, and would drop one
+		// that only a minority holds and whose blob is outside the list. So it follows their proposal.
+		if err := c.installPrimaries(surveyed, quorum.Votes[*statusReply]{source}); err != nil {
+			return nil, err
+		}
 	}
 	if _, err := callDevices(c, commitMethod, ring.List{source.Device}, makeRequest); err != nil {
 		return nil, err
