@@ -138,6 +138,9 @@ func TestTransferRequiresADiskOfTwiceTheSpeed(t *testing.T) {
 
 // This test runs alone, because no election on its disks can finish, and a stall of the process would start one.
 func TestSlowLeaderWithSlowFollower(t *testing.T) {
+	if testing.Short() {
+		t.Skip("with the race detector, a stall can exceed the election timeout")
+	}
 	var syncDurations [4]atomic.Int64
 	var hasTransferred atomic.Bool
 	c := startCluster(t, 3, func(options *Options) {
