@@ -194,7 +194,7 @@ func (s *Server) runPreVote(d destination) error {
 	// Waiting for unreachable voters, or for those that refuse, would delay the recovery that the others need.
 	r.Check = func(m *catalog.Map) error {
 		isActive := makeActiveTest(r.Votes())
-		hasRecovering := slices.ContainsFunc(r.Votes(), func(v quorum.Vote[*statusReply]) bool { return v.Reply.IsRecovering })
+		hasRecovering := slices.ContainsFunc(r.Votes(), isRecoveringVoter)
 		if d.placement.HasQuorum(func(device ring.DeviceID) bool {
 			isRefusing := hasRecovering && r.HasFailed(device)
 			return isActive(device) || !r.Votes().Contains(device) && !isRefusing && s.environment.IsReachable(m, device)
@@ -205,8 +205,18 @@ func (s *Server) runPreVote(d destination) error {
 	}
 	statuses, err := runStatusRound(r, d.placement)
 	s.recordStatuses(d, statuses)
-	return err
+	if err != nil || hasCompleteActiveQuorum(d.placement, statuses) {
+		return err
+	}
+	// A ballot without the checkpoint serves no request, and would preempt each recovery of the voter that has it.
+	statuses = s.collectStatuses(d)
+	if slices.ContainsFunc(statuses, isRecoveringVoter) && !hasCompleteActiveQuorum(d.placement, statuses) {
+		return rpc.Errorf(rpc.CodeRecovering, "no active voter of partition=%v has its checkpoint", d.partition)
+	}
+	return nil
 }
+
+func isRecoveringVoter(status quorum.Vote[*statusReply]) bool { return status.Reply.IsRecovering }
 
 func makeActiveTest(statuses quorum.Votes[*statusReply]) func(ring.DeviceID) bool {
 	return func(device ring.DeviceID) bool {

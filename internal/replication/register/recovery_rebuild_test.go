@@ -187,7 +187,8 @@ func TestLossRevealedAfterStartPreventsRecoveryWithoutIntactQuorum(t *testing.T)
 	c.requireValue(firstKey, 1)
 }
 
-func TestOnlyRebuiltPrimaryRecoversAmongActiveVotersThatMissedRebuild(t *testing.T) {
+// newClusterWithoutRebuiltPrimary returns a cluster whose active voters are a quorum. Only node 1, which is dead, has their checkpoint.
+func newClusterWithoutRebuiltPrimary(t *testing.T) *scriptedCluster {
 	c := newCheckpointedCluster(t)
 	for _, id := range []ring.NodeID{2, 3} {
 		c.Node(id).Process.Pause()
@@ -209,9 +210,36 @@ func TestOnlyRebuiltPrimaryRecoversAmongActiveVotersThatMissedRebuild(t *testing
 	}
 	c.World.RunFor(time.Second)
 	c.requireUnavailable(firstKey)
+	return c
+}
+
+func TestOnlyRebuiltPrimaryRecoversAmongActiveVotersThatMissedRebuild(t *testing.T) {
+	c := newClusterWithoutRebuiltPrimary(t)
 	c.Restart(1)
 	c.requireActive()
 	c.requireValue(firstKey, 0)
+	c.requireValue(secondKey, 2)
+}
+
+func TestRetriedWritesDoNotPreemptRecoveryOfOnlyRebuiltPrimary(t *testing.T) {
+	c := newClusterWithoutRebuiltPrimary(t)
+	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (delay time.Duration, _ bool) {
+		if method.Name == "register.changes" || method.Name == "register.stage" {
+			delay = 500 * time.Millisecond
+		}
+		return delay, false
+	}
+	for range 4 {
+		writer := c.NewClient(rpc.RoleGateway)
+		writer.Process.Go(func() {
+			for {
+				_, _ = executeOperation(writer, firstKey, operation{isWrite: true, value: 3})
+				writer.Process.Sleep(100 * time.Millisecond)
+			}
+		})
+	}
+	c.Restart(1)
+	c.requireActive()
 	c.requireValue(secondKey, 2)
 }
 
