@@ -20,6 +20,8 @@ type indexScheduler struct {
 	mutex sync.Mutex
 	// pauseCount is the number of pauses since a compaction last succeeded.
 	pauseCount int
+	// enabledAt is the time of the latest enableCompactions.
+	enabledAt time.Time
 }
 
 func newIndexScheduler() *indexScheduler {
@@ -45,7 +47,17 @@ func (s *indexScheduler) Register(goroutineCount int, database pebble.DBForCompa
 	s.CompactionScheduler.Register(goroutineCount, pausableDatabase{DBForCompaction: database, isEnabled: &s.isEnabled})
 }
 
+// measureEnabledTime returns the time since startTime or, if that is later, since the end of the latest pause.
+func (s *indexScheduler) measureEnabledTime(startTime time.Time) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return min(time.Since(startTime), time.Since(s.enabledAt))
+}
+
 func (s *indexScheduler) enableCompactions() {
+	s.mutex.Lock()
+	s.enabledAt = time.Now()
+	s.mutex.Unlock()
 	s.isEnabled.Store(true)
 	// Pebble repeats a refused compaction only when a grant is returned.
 	if isGranted, grant := s.TrySchedule(); isGranted {

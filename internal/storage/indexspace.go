@@ -15,7 +15,7 @@ import (
 //   - Ordinary writes leave a headroom for that output, and for the entries that deletes add.
 //   - A file holds that headroom as allocated blocks, so that another program cannot take it.
 //   - Deletes that have used half of the headroom get ErrCompacting while a compaction runs, so that they do not outgrow the next one.
-//   - Entries that free no space leave a part of the headroom, and tables are small enough for a compaction to fit into that part.
+//   - Entries that free no space leave a part of the headroom, and the space to compact the entries above the last level.
 //   - Deletions that free only index space wait for the compaction of the earlier ones.
 //   - A compaction that still does not fit is cancelled before it uses up the reserve, and its output is removed.
 //   - A full device compacts its deletions at once, because no further write would make Pebble do it.
@@ -37,7 +37,7 @@ const (
 	minBufferEntryBytes = 16
 	// reclamationIntervalCount maintenance intervals lie between two checks.
 	reclamationIntervalCount = 10
-	// reclamationPauseFactor times its duration passes after a reclamation.
+	// reclamationPauseFactor times its duration passes after a reclamation. Its wait for space, which has no bound, does not count.
 	reclamationPauseFactor = 3
 )
 
@@ -56,7 +56,9 @@ func (s *spaceAccount) hasSpareReserve(size int64, precedesReclamation bool) boo
 	if precedesReclamation {
 		keptBytes = e.getIndexHeadroomBytes() / minHeadroomDivisor
 	}
-	keptBytes = max(keptBytes, min(e.indexReserveBytes/compactionFloorDivisor, e.pooledIndexBytes/2))
+	// Tables of level 0 that span all keys are compacted together. The levels below it are not, and make up most of a large index.
+	unmergedBytes := min(s.unmergedBytes.Load()+s.countUnflushedBytes()+size, maxIndexHeadroomBytes/minHeadroomDivisor)
+	keptBytes = max(keptBytes, unmergedBytes+min(e.indexReserveBytes/compactionFloorDivisor, e.pooledIndexBytes/2))
 	return e.getFreeBytes() > 0 || s.isIndexSmall(e, size) || e.compactionBytes-s.countBufferBytes()-size >= keptBytes
 }
 
@@ -64,10 +66,12 @@ func (s *spaceAccount) isIndexSmall(e spaceEstimate, addedBytes int64) bool {
 	return e.pooledIndexBytes+addedBytes <= max(e.reserveFileBytes/compactionFloorDivisor, 2*s.options.tuning.reserveStepBytes)
 }
 
+func (s *spaceAccount) countUnflushedBytes() int64 { return s.countBufferBytes() + s.flushBytes.Load() }
+
 // canCompactDeletions reports whether size further bytes leave compactions as much space as all entries above the last level take.
 func (s *spaceAccount) canCompactDeletions(size int64) bool {
 	e := s.measure()
-	unflushedBytes := s.countBufferBytes() + s.flushBytes.Load() + size
+	unflushedBytes := s.countUnflushedBytes() + size
 	return e.indexFreeBytes > 0 || s.isIndexSmall(e, size) || e.compactionBytes-unflushedBytes >= s.unmergedBytes.Load()+unflushedBytes
 }
 
@@ -152,7 +156,7 @@ func (f *flusher) runReclamation() {
 		if err := f.reclaimIndexSpace(ctx); !f.life.isStopped() {
 			_ = f.index.handleError(err) // Status reports a failure.
 		}
-		pause = interval + reclamationPauseFactor*time.Since(startTime)
+		pause = interval + reclamationPauseFactor*f.index.scheduler.measureEnabledTime(startTime)
 	}
 }
 
@@ -171,12 +175,25 @@ func (f *flusher) reclaimIndexSpace(ctx context.Context) error {
 	}
 	minEntryCount := countEntries(levels)/unmergedEntryDivisor + 1
 	switch {
-	case countEntries(levels[:len(levels)-1]) >= minEntryCount:
+	case countEntries(levels[:len(levels)-1]) >= minEntryCount || hasLargeUnmergedTables(levels):
 		return f.index.compactByRanges(ctx, levels)
 	case f.index.countBufferBytes() >= minEntryCount*minBufferEntryBytes:
 		return f.flushBuffer()
 	}
 	return nil
+}
+
+// hasLargeUnmergedTables reports whether over one byte in unmergedEntryDivisor is above the last level. Admission counts those bytes,
+// so a few large entries would otherwise block the tombstones and their removal for good.
+func hasLargeUnmergedTables(levels [][]pebble.SSTableInfo) bool {
+	return sumTableBytes(levels[:len(levels)-1]) > sumTableBytes(levels)/unmergedEntryDivisor
+}
+
+func sumTableBytes(levels [][]pebble.SSTableInfo) (byteCount uint64) {
+	for _, table := range slices.Concat(levels...) {
+		byteCount += table.Size
+	}
+	return byteCount
 }
 
 func countEntries(levels [][]pebble.SSTableInfo) (entryCount int64) {

@@ -1,9 +1,14 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
+	"path"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/testing/testutil"
@@ -84,17 +89,41 @@ func TestWritesResumeAfterTombstonesHaveFilledDevice(t *testing.T) {
 	closeFullDevice(t, device)
 }
 
-// The index has 4 MiB, none of it in the last level, and no compaction changes it.
+// editIndex changes the index of a closed device, without automatic compactions.
+func editIndex(t *testing.T, options Options, edit func(database *pebble.DB) error) {
+	t.Helper()
+	database := testutil.MustSucceed(pebble.Open(path.Join(options.IndexDirectory, "index"), &pebble.Options{
+		FS: options.FS, Logger: pebble.DefaultLogger, DisableWAL: true, DisableAutomaticCompactions: true, L0StopWritesThreshold: 2 * flushCount,
+	}))
+	testutil.RequireNoError(t, errors.Join(edit(database), database.Close()))
+}
+
+func mergeIndex(database *pebble.DB) error {
+	return database.Compact(context.Background(), []byte{0}, []byte{0xff}, false)
+}
+
+// The index has 4 MiB, all or none of it in the last level, and no compaction changes it. Tables of level 0 that span all keys
+// are compacted together, so that compaction can need the size of all unmerged entries.
 func TestSpaceThatTombstonesAndTheirRemovalLeaveToCompactions(t *testing.T) {
 	type admissions struct{ takesTombstone, takesLeasedTombstone, takesRemoval bool }
-	for freeBytes, expected := range map[int]admissions{
-		768 << 10: {},
-		2 << 20:   {takesLeasedTombstone: true},
-		4 << 20:   {takesTombstone: true, takesLeasedTombstone: true},
-		6 << 20:   {takesTombstone: true, takesLeasedTombstone: true, takesRemoval: true},
+	for _, testCase := range []struct {
+		isMerged  bool
+		freeBytes int
+		expected  admissions
+	}{
+		{true, 768 << 10, admissions{takesRemoval: true}},
+		{true, 2 << 20, admissions{takesLeasedTombstone: true, takesRemoval: true}},
+		{true, 4 << 20, admissions{takesTombstone: true, takesLeasedTombstone: true, takesRemoval: true}},
+		{false, 768 << 10, admissions{}},
+		{false, 2 << 20, admissions{}},
+		{false, 4 << 20, admissions{}},
+		{false, 6 << 20, admissions{takesTombstone: true, takesLeasedTombstone: true, takesRemoval: true}},
 	} {
 		filesystem, options := buildUnmergedIndex(t)
-		filesystem.capacityBytes = filesystem.countUsedBytes() + freeBytes
+		if testCase.isMerged {
+			editIndex(t, options, mergeIndex)
+		}
+		filesystem.capacityBytes = filesystem.countUsedBytes() + testCase.freeBytes
 		resumed := make(chan struct{})
 		options.FS = delayedCompactionFS{filesystem, resumed}
 		device := openDevice(t, options)
@@ -103,23 +132,39 @@ func TestSpaceThatTombstonesAndTheirRemovalLeaveToCompactions(t *testing.T) {
 			takesTombstone: space.hasSpareReserve(1, false), takesLeasedTombstone: space.hasSpareReserve(1, true),
 			takesRemoval: space.canCompactDeletions(1),
 		}
-		if actual != expected {
-			t.Errorf("free_bytes=%d: %+v, expected %+v", freeBytes, actual, expected)
+		if actual != testCase.expected {
+			t.Errorf("%+v: actual=%+v", testCase, actual)
 		}
 		close(resumed)
 		closeFullDevice(t, device)
 	}
 }
 
-// Tables of level 0 that span all keys are compacted together, so that compaction can need the size of all unmerged entries.
-func TestTombstonesLeaveSpaceToCompactLevel0(t *testing.T) {
+// One table of level 0 has a fifth of the bytes, but a 160th of the entries. Pebble alone never compacts it.
+func TestFullDeviceCompactsFewLargeEntries(t *testing.T) {
 	filesystem, options := buildUnmergedIndex(t)
-	filesystem.capacityBytes = filesystem.countUsedBytes() + 2<<20
-	resumed := make(chan struct{})
-	options.FS = delayedCompactionFS{filesystem, resumed}
+	editIndex(t, options, func(database *pebble.DB) error {
+		err := mergeIndex(database)
+		for index := range 6 {
+			err = errors.Join(err, database.Set(makeScatteredKey(-1-index), generateIncompressibleValue(160<<10), pebble.NoSync))
+		}
+		return errors.Join(err, database.Flush())
+	})
+	filesystem.capacityBytes = filesystem.countUsedBytes() + 6<<20
 	device := openDevice(t, options)
-	testutil.ExpectFailure(t, "a device takes tombstones that it cannot compact or remove",
-		device.space.hasSpareReserve(1, true) && !device.space.canCompactDeletions(1))
-	close(resumed)
+	testutil.RequireNoError(t, waitUntil("all entries are in the last level", func() bool {
+		return device.Status().IsFull && device.space.unmergedBytes.Load() == 0
+	}))
 	closeFullDevice(t, device)
+}
+
+func TestWaitForSpaceDoesNotDelayNextReclamation(t *testing.T) {
+	device := openDevice(t, buildFaultOptions(newFaultFS()))
+	scheduler, pausedAt := device.index.scheduler, time.Now()
+	scheduler.pauseCompactions(time.Millisecond)
+	testutil.RequireNoError(t, waitUntil("the pause has ended", scheduler.isEnabled.Load))
+	if duration := scheduler.measureEnabledTime(pausedAt.Add(-24 * time.Hour)); duration > time.Since(pausedAt) {
+		t.Errorf("duration=%v includes the time before the pause", duration)
+	}
+	testutil.RequireNoError(t, device.Close())
 }

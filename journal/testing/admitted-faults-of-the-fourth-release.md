@@ -133,7 +133,7 @@ and the journal of cluster version 5, by reading. Rows that described one fault 
 | A canceled purge has ended a link or import | Limit | `status` reports it, and no version is lost. |
 | Deletes get 503 during an index compaction | Fixed | [Entry](../storage/deletes-refused-during-index-compaction.md) |
 | Tombstones exhaust the reserve | Fixed | [Entry](../storage/tombstones-exhausted-the-reserve.md) |
-| Very many missed tombstones keep a device full | Open | Those of [one partition](../storage/tombstones-refill-freed-device.md) or [many](../storage/open-level-0-of-missed-tombstones.md): `TestPartitionWhoseTombstonesExceedHeadroom`, `TestTombstonesLeaveSpaceToCompactLevel0` |
+| Very many missed tombstones keep a device full | Open | Those of [one partition](../storage/tombstones-refill-freed-device.md): `TestPartitionWhoseTombstonesExceedHeadroom`. Those of [many](../storage/open-level-0-of-missed-tombstones.md) are fixed |
 | Deletes and reads end if another program takes all freed space | Open | `TestElectionsCommitAfterDeletesHaveUsedTheirShare` |
 | The expiry of many versions pauses on full devices | Fixed | [Entry](../storage/trash-pages-on-full-disks.md) |
 | A replicated bucket that logs to itself grows every 5 s | Fixed | [Entry](../gateway/replicated-bucket-logs-to-itself.md) |

@@ -58,6 +58,8 @@ var storageGroups = []mutationGroup{
 		{"cancelled-compaction-is-discarded", "storage", "runWrite", "f.cancelErr = errCompactionLacksSpace", ""},
 		{"spare-batch-leaves-reserve-file", "storage", "hasSpareReserve", "e.getFreeBytes() > 0", "true"},
 		{"tombstones-leave-headroom", "storage", "hasSpareReserve", "if precedesReclamation {", "if true {"},
+		{"tombstones-leave-space-for-level-0", "storage", "hasSpareReserve", "keptBytes, unmergedBytes+", "keptBytes, 0*unmergedBytes+"},
+		{"large-unmerged-tables-are-compacted", "storage", "reclaimIndexSpace", " || hasLargeUnmergedTables(levels)", ""},
 		{"removals-yield-to-compaction", "storage", "canCompactDeletions", "e.indexFreeBytes > 0", "true"},
 		{"small-filesystem-has-small-tables", "storage", "selectTableBytes", "err != nil", "true || err != nil"},
 		{"trash-pages-leave-reserve", "storage", "commit", "batch.FreesNoSpace && queued.dataBytes > 0", "false"},
