@@ -62,6 +62,7 @@ var registerGroups = []mutationGroup{
 		{"headroom-has-one-holder", "replication/register", "tryAcquire", "l.holder != nil &&", "false &&"},
 		{"headroom-lease-awaits-reclamation", "replication/register", "isNeededLocked",
 			" && !held.ReclaimedThrough.Less(l.highestTombstone)", ""},
+		{"waiter-bounds-headroom-lease", "replication/register", "recordCopies", "l.hasWaiter &&", "false &&"},
 		{"copy-credit-is-spent", "replication/register", "chargeCopy", "c.byteCount -= size", ""},
 		{"missed-record-tombstone-leaves-reserve", "replication/register", "isSpareTombstone", "held.Version.IsZero()", "false"},
 		{"handoff-accepts-every-tombstone", "replication/register", "isSpareTombstone", "isPrimary || isAbsentKey", "true || isAbsentKey"},
@@ -157,6 +158,7 @@ var registerGroups = []mutationGroup{
 		{"rebuild-permits-one-loss", "replication/register", "rebuildPartition", "surveyed.floor.Ballot.Epoch == c.ballot.Epoch", "false"},
 		{"missed-rebuild-needs-checkpoint", "replication/register", "hasMissedRebuild", "checkpoint.Ballot.Epoch < order.Epoch", "false"},
 		{"active-quorum-has-checkpoint", "replication/register", "hasCompleteActiveQuorum", "makeSurvey(active)", "makeSurvey(statuses)"},
+		{"election-needs-checkpoint", "replication/register", "runPreVote", "if err != nil ||", "if true ||"},
 		{"only-node-names-ballot", "replication/register", "checkReadHeader", "if caller.Role != rpc.RoleNode &&", "if false &&"},
 	}},
 	{[]string{"internal/replication/quorum"}, []mutation{

@@ -13,7 +13,8 @@ const headroomLeaseTimeout = 2 * pressureTombstoneRetention
 // headroomLease selects the one replica of a device whose copies may set storage.Batch.PrecedesReclamation.
 //
 // A checkpoint needs all records that its partition has missed. If all partitions shared that space, it could run out before any
-// had them. The lease passes on once the holder has freed what it has stored.
+// had them. The lease passes on once the holder has freed what it had stored when another replica began to wait. Later copies
+// do not extend it, because continuous deletes would do so forever.
 type headroomLease struct {
 	mutex  sync.Mutex
 	holder *replica
@@ -22,17 +23,21 @@ type headroomLease struct {
 	// highestCopy and highestTombstone are the highest versions that the holder has stored under the lease.
 	highestCopy, highestTombstone version.Version
 	expiresAt                     time.Time
+	// hasWaiter means that the lease has been refused to another replica.
+	hasWaiter bool
 }
 
 // tryAcquire reports whether r holds the lease. If so, the caller must call recordCopies.
 func (l *headroomLease) tryAcquire(r *replica) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.holder != r {
-		if l.holder != nil && l.isNeededLocked(r.device.runtime.Now()) {
-			return false
-		}
-		l.holder, l.highestCopy, l.highestTombstone = r, version.Version{}, version.Version{}
+	now := r.device.runtime.Now()
+	if l.holder != r && l.holder != nil && l.isNeededLocked(now) {
+		l.hasWaiter = true
+		return false
+	}
+	if l.holder != r || l.runningCount == 0 && !now.Before(l.expiresAt) {
+		l.holder, l.highestCopy, l.highestTombstone, l.hasWaiter = r, version.Version{}, version.Version{}, false
 	}
 	l.runningCount++
 	return true
@@ -49,7 +54,7 @@ func (l *headroomLease) recordCopies(entries []Entry, areStored bool, now time.T
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.runningCount--
-	if !areStored {
+	if !areStored || l.hasWaiter && !l.highestCopy.IsZero() {
 		return
 	}
 	l.expiresAt = now.Add(headroomLeaseTimeout)

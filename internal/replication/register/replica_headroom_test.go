@@ -1,6 +1,7 @@
 package register
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,8 +39,8 @@ func TestHeadroomServesOnePartitionUntilItsTombstonesAreReclaimed(t *testing.T) 
 	first, second := newReplicasWithLowHeadroom(t)
 	older, newer := makeVersion(1, 1), makeVersion(1, 2)
 	RequireCode(t, first.storeCopies(makeNamedTombstones(older, "a"), true), 0)
-	RequireCode(t, second.storeCopies(makeNamedTombstones(older, "a"), true), rpc.CodeNoSpace)
 	RequireCode(t, first.storeCopies(makeNamedTombstones(newer, "b"), true), 0)
+	RequireCode(t, second.storeCopies(makeNamedTombstones(older, "a"), true), rpc.CodeNoSpace)
 	first.setMarkers(record.Markers{Floor: newer, CompleteThrough: newer, ReclaimedThrough: older})
 	RequireCode(t, second.storeCopies(makeNamedTombstones(older, "a"), true), rpc.CodeNoSpace)
 	first.setMarkers(record.Markers{Floor: newer, CompleteThrough: newer, ReclaimedThrough: newer})
@@ -64,4 +65,27 @@ func TestHeadroomServesNeitherHandoffsNorLiveRecordsWithoutCredit(t *testing.T) 
 	RequireCode(t, first.storeCopies(makeNamedTombstones(makeVersion(1, 1), "a"), false), rpc.CodeNoSpace)
 	RequireCode(t, first.storeCopies(makeNamedEntries(makeVersion(1, 2), "b"), true), rpc.CodeNoSpace)
 	RequireCode(t, second.storeCopies(makeNamedTombstones(makeVersion(1, 1), "a"), true), 0)
+}
+
+func TestContinuousDeletesDoNotExtendHeadroomLease(t *testing.T) {
+	first, second := newReplicasWithLowHeadroom(t)
+	// Each round copies a tombstone, takes a checkpoint, and reclaims the tombstone of the round before.
+	for index, expected := range []rpc.Code{rpc.CodeNoSpace, 0} {
+		previous, latest := makeVersion(1, uint64(index)), makeVersion(1, uint64(index+1))
+		RequireCode(t, first.storeCopies(makeNamedTombstones(latest, fmt.Sprint(index)), true), 0)
+		first.setMarkers(record.Markers{Floor: latest, CompleteThrough: latest, ReclaimedThrough: previous})
+		RequireCode(t, second.storeCopies(makeNamedTombstones(latest, "a"), true), expected)
+	}
+}
+
+func TestHolderOfExpiredHeadroomLeaseAcquiresItAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second := newReplicasWithLowHeadroom(t)
+		for index := range 2 {
+			tombstones := makeNamedTombstones(makeVersion(1, uint64(index+1)), fmt.Sprint(index))
+			RequireCode(t, first.storeCopies(tombstones, true), 0)
+			RequireCode(t, second.storeCopies(tombstones, true), rpc.CodeNoSpace)
+			time.Sleep(headroomLeaseTimeout)
+		}
+	})
 }
