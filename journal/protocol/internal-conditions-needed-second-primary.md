@@ -11,7 +11,8 @@
 |---|---|
 | PUT, copy or completion with `If-Match` or `If-None-Match`; DELETE with a condition | Yes, and so does its abandonment after a refusal |
 | Log objects, and the implicit condition of an append-only key | No longer |
-| Other abandonments, also of transitions and anchors, and fences | No longer |
+| Other abandonments, also of transitions and anchors | No longer |
+| Fences | No longer, but [later again](silent-record-loss-without-other-primaries.md) |
 | Imports, links, transitions, removals, parts, copies within one key | Never did. Their conditions are other fields of the command |
 
 A coordinator now also refuses such a write at once while no second primary is reachable. It had held the key's lock for 2 s in each attempt, and failed the plain writes that shared its batch.

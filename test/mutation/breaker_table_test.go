@@ -56,6 +56,7 @@ var breakerGroups = []mutationGroup{
 		{"unused-permit-is-refunded", "domain/removal", "withPermit", "defer r.refundUnused(permit.ID, request.Removals)", ""},
 		{"used-permit-is-not-refunded", "domain/removal", "executeVersion", "r.markUsed(planned.Key.Bucket(), planned.Size)", ""},
 		{"orphan-is-charged-once", "domain/removal", "raiseFenceBatch", "if !wasAlreadyRaised ||", "if !wasAlreadyRaised || true ||"},
+		{"refused-fence-is-not-charged", "domain/removal", "raiseFenceBatch", "== rpc.CodeUnreachable", "== rpc.CodeUnreachable && false"},
 		{"lost-part-needs-permit", "domain/removal", "judgeLostPart", "!i.permittedOwners[c.Owner]", "false"},
 		{"parts-of-rebuild-are-orphans", "domain/removal", "mayHaveLostUpload", "i.precedesRebuild(c)", "false"},
 		{"rebuild-keeps-orphan-age", "domain/removal", "findFencedOrphans", " && !i.precedesRebuild(c)", ""},

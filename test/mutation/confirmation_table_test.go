@@ -14,6 +14,7 @@ var confirmationGroups = []mutationGroup{
 		{"write-confirms-access", "replication/register", "applyUpdates", "current, d.accesses,", "current, nil,"},
 		{"condition-needs-second-primary", "replication/register", "applyCommand", "outcome.IsConditional && ", "false && "},
 		{"abandonment-needs-second-primary", "replication/register", "recordAbandoned", "request.IsUnconfirmed", "false"},
+		{"fence-needs-second-primary", "replication/register", "handleRaiseFence", "request.Key, true", "request.Key, false"},
 		{"condition-waits-for-second-primary", "replication/register", "fetchWithAccess", "c.hasSecondPrimary(replies.Contains)", "true"},
 		{"write-outvotes-older-record", "replication/register", "applyUpdates", "new(current.markers.CompleteThrough)", "nil"},
 		{"confirmation-outvotes-older-record", "replication/register", "applyUpdates", "case restored != nil:", "case restored != nil && false:"},

@@ -105,7 +105,11 @@ func (r *removal) raiseFenceBatch(class controlapi.RemovalClass, fences []*candi
 				return
 			}
 			// The read that follows shows whether the update was applied. Only the first holder of a blob is charged.
-			wasAlreadyRaised, _ := r.Records.RaiseFence(c.Owner, c.headers[0].Origin)
+			wasAlreadyRaised, err := r.Records.RaiseFence(c.Owner, c.headers[0].Origin)
+			// This refusal has no effect, and repeats for as long as a second primary is absent.
+			if rpc.GetCode(err) == rpc.CodeUnreachable {
+				return
+			}
 			if !wasAlreadyRaised || c.isAlwaysCharged {
 				r.markUsed(c.Owner.Bucket(), c.sumExtentSizes())
 			}

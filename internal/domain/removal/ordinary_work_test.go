@@ -6,6 +6,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/removal"
 	"ringstore/internal/replication/blob"
@@ -88,6 +89,28 @@ func TestOrphanIsChargedOnceForAllItsHolders(t *testing.T) {
 		c.applyAdminChange(controlapi.AdminChange{OrderPurge: &controlapi.PurgeSelector{Bucket: c.bucket}})
 		c.waitUntil("all versions are purged", func() bool { return c.countTrashedVersions(object.PurgeVersion) == 12 })
 	})
+}
+
+func TestOrphanAwaitsSecondPrimaryWithoutTrippingTheBreaker(t *testing.T) {
+	c := newTestCluster(t, 1, ring.Hot)
+	c.changeSettings("trash-retention=1s", "orphan-age=1m", "tenant-breaker-minimum=2")
+	c.putObjects(1)
+	c.uploadOrphan(makeName(0))
+	// The checkpoint then lies above the record of that key.
+	c.putObject("later")
+	c.startDaemons()
+	c.World.RunFor(20 * time.Second)
+	absent := []ring.NodeID{c.getNodeID(1), c.getNodeID(2)}
+	for _, id := range absent {
+		c.pauseNode(id)
+	}
+	c.World.RunFor(4 * time.Minute)
+	requireEqual(c, "trashed_count", len(c.queryLog(removal.ActionTrashed, removal.ReasonOrphan)), 0)
+	requireEqual(c, "is_tripped", c.Map().IsBreakerTripped(1), false)
+	for _, id := range absent {
+		c.resumeNode(id)
+	}
+	c.waitUntil("the orphan is trashed", func() bool { return len(c.queryLog(removal.ActionTrashed, removal.ReasonOrphan)) > 0 })
 }
 
 func TestOrphansFromBeforeARebuildTripTheBreaker(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
@@ -192,6 +193,18 @@ func TestAbandonedCreationReplacesNoSilentlyLostRecord(t *testing.T) {
 	}
 }
 
+func (c *scriptedCluster) raiseFence(key catalog.Key) error {
+	write, node := c.beginWrite(key), &c.Node(4).Client
+	return c.runTask(node, func() error { _, err := node.Records.RaiseFence(key, write.Origin); return err })
+}
+
+func TestFenceReplacesNoSilentlyLostRecord(t *testing.T) {
+	value := runWithoutOtherPrimaries(t, func(c *scriptedCluster) { c.requireCode(c.raiseFence(firstKey), rpc.CodeUnreachable) })
+	if value != 2 {
+		t.Errorf("value=%d, expected 2", value)
+	}
+}
+
 func TestOtherUpdatesNeitherNeedNorAwaitSecondPrimary(t *testing.T) {
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
@@ -199,8 +212,9 @@ func TestOtherUpdatesNeitherNeedNorAwaitSecondPrimary(t *testing.T) {
 	c.requireNoError(c.takeCheckpoint())
 	c.omitNodes(2, 3)
 	c.World.RunFor(time.Second)
-	write, node := c.beginWrite(secondKey), &c.Node(4).Client
-	c.requireNoError(c.runTask(node, func() error { _, err := node.Records.RaiseFence(secondKey, write.Origin); return err }))
+	// The fence of a key that has changed since the checkpoint depends on no primary.
+	c.writeValue(secondKey, 2)
+	c.requireNoError(c.raiseFence(secondKey))
 	for range 4 {
 		c.gateway.Process.Go(func() {
 			_, _ = executeOperation(c.gateway, firstKey, operation{isWrite: true, isConditional: true, expected: 1, value: 2})
@@ -235,4 +249,15 @@ func TestReadAfterSilentRecordLossWithoutOtherPrimaries(t *testing.T) {
 	runWithoutOtherPrimaries(t, func(c *scriptedCluster) {
 		testutil.ExpectFailure(t, "a key counts as absent if the only running primary has silently lost its record", c.readValue(firstKey) == 0)
 	})
+}
+
+func TestWriteAfterSilentRecordLossWithoutOtherPrimaries(t *testing.T) {
+	var replaced uint64
+	runWithoutOtherPrimaries(t, func(c *scriptedCluster) {
+		c.requireNoError(c.runTask(c.gateway, func() (err error) {
+			replaced, err = executeOperation(c.gateway, firstKey, operation{isWrite: true, value: 3})
+			return err
+		}))
+	})
+	testutil.ExpectFailure(t, "a write without a condition replaces a record that the only running primary has silently lost", replaced == 0)
 }

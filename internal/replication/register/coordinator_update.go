@@ -376,7 +376,8 @@ func (s *Server) handleRaiseFence(caller rpc.Peer, request *fenceRequest) (*fenc
 	}
 	reply := &fenceReply{}
 	return reply, c.withKeysLocked([]catalog.Key{request.Key}, s.environment.Runtime.Now().Add(callTimeout), func() error {
-		views, err := c.loadForUpdate(request.Key, false)
+		// If the disk has returned to an older record, the blobs of the lost one look like orphans, and this proposal would replace it.
+		views, err := c.loadForUpdate(request.Key, true)
 		if err != nil {
 			return err
 		}
