@@ -12,4 +12,7 @@ The earlier attempt had no such bound, and could have stopped the deletes of cli
 **Cost.** A hot trash page no longer travels with its record, so it takes one more round trip. Deletes can have a quarter less of the reserve.
 Beyond that quarter, 128 MiB on a device of 4 GiB or more, the expiry still pauses: what can be undone takes space until `trash-retention` has passed.
 
+**That remainder is an open bug.** `TestExpiryOfManyVersionsAtEndOfReserve` is expected to fail. Three ways out were considered, and none was built.
+A larger share, or more trash in the record, only moves the limit and takes the space that deletes need. An expiry without the trash could not be undone.
+
 **Tests.** `TestExpiryOfManyVersionsOnFullDevices`, which was an expected failure, `TestTrashPagesLeaveEndOfReserve` and `TestBlobsThatFreeNoSpaceTakeQuarterOfReserve`.

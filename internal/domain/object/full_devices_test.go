@@ -95,6 +95,17 @@ func TestTrashPagesLeaveEndOfReserve(t *testing.T) {
 	})
 }
 
+func TestExpiryOfManyVersionsAtEndOfReserve(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		f.putDueVersions(30)
+		for _, node := range f.cluster.Nodes {
+			node.Store.LowerReserve()
+		}
+		_ = f.expireVersions() // The remaining versions show the result.
+		testutil.ExpectFailure(t, "due versions stay while no page of the trash fits into the reserve", len(f.listVersions()) > 1)
+	})
+}
+
 func TestDeleteIsNotRefusedWithAPutOnFullDevices(t *testing.T) {
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.putObject(f.makeData(100))
