@@ -24,6 +24,7 @@ var gatewayGroups = []mutationGroup{
 		{"purge-is-confirmed", "service/s3", "findBucket", "bucket.State == catalog.BucketPurging", "false"},
 		{"comparison-needs-read", "service/s3", "authorizeComparison", "action: action, bucket", "action: a.action, bucket"},
 		{"comparison-is-reauthorized", "service/s3", "authorizeComparison", "a.comparisonReader = reader", ""},
+		{"copy-source-is-reauthorized", "service/s3", "checkCatalog", "a.copySource.checkCatalog(m)", "nil"},
 		{"compared-access-is-unchanged", "service/s3", "authorizeComparison", "case isAbsent:", "case true:\nreturn nil, nil\ncase isAbsent:"},
 		{"dropped-bucket-is-deleted", "service/s3", "findEntry", "return &dropped", "return nil"},
 		{"invalid-request-is-confirmed", "service/s3", "confirmRefusal", "t.requester.confirmEntry(t.bucket)", "nil"},

@@ -144,8 +144,8 @@ type CopySource struct {
 	Target
 	VersionID  VersionID
 	Conditions ReadConditions
-	// OnOpen, unless it is nil, receives the ID of the version that each attempt reads. An error ends the copy without effect.
-	OnOpen func(VersionID) error
+	// OnOpen, unless it is nil, receives the version that each attempt reads. An error ends the copy without effect.
+	OnOpen func(VersionID, *Attributes) error
 }
 
 // CopyInput is the input of Copy.

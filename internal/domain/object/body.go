@@ -2,6 +2,7 @@ package object
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 
 	"ringstore/internal/base/buffer"
@@ -105,6 +106,8 @@ type sectionReader struct {
 	section section
 	chunk   *buffer.Buffer
 	unread  []byte
+	// checkEnd, unless it is nil, runs after the last byte. Its error replaces io.EOF.
+	checkEnd func() error
 }
 
 func (r *sectionReader) makePayload(algorithm checksum.Algorithm) Payload {
@@ -117,7 +120,10 @@ func (r *sectionReader) Read(destination []byte) (count int, err error) {
 		next := r.section
 		next.length = min(next.length, copyChunkSize)
 		if next.length == 0 {
-			return 0, io.EOF
+			if r.checkEnd != nil {
+				err = r.checkEnd()
+			}
+			return 0, cmp.Or(err, io.EOF)
 		}
 		if r.chunk, err = next.readBytes(); err != nil {
 			return 0, err

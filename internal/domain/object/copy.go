@@ -6,6 +6,7 @@ import (
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/domain/event"
 	"ringstore/internal/domain/object/machine"
+	"ringstore/internal/replication/register"
 )
 
 // maxCopyAttemptCount bounds the transfers of one copy whose source keeps changing.
@@ -49,7 +50,7 @@ func (s *Service) attemptCopy(input CopyInput) (CopyOutput, error) {
 	}
 	h.reservation = input.Reservation
 	h.reservation.startTransfer(s.estimateTimestamp())
-	source, reader, err := s.openCopySource(&input.Source, nil)
+	source, reader, err := s.openCopySource(&input.Source, nil, &input.Target)
 	if err != nil {
 		return CopyOutput{}, err
 	}
@@ -91,7 +92,7 @@ type sourceInfo struct {
 }
 
 // openCopySource selects byteRange, or all bytes if it is nil. The caller releases the reader's buffer.
-func (s *Service) openCopySource(source *CopySource, byteRange *Range) (sourceInfo, *sectionReader, error) {
+func (s *Service) openCopySource(source *CopySource, byteRange *Range, destination *Target) (sourceInfo, *sectionReader, error) {
 	h, err := s.openTarget(source.Target)
 	if err != nil {
 		return sourceInfo{}, nil, err
@@ -111,7 +112,7 @@ func (s *Service) openCopySource(source *CopySource, byteRange *Range) (sourceIn
 		return sourceInfo{}, nil, machine.NewPreconditionError("x-amz-copy-source-if-none-match or -if-modified-since")
 	}
 	if source.OnOpen != nil {
-		if err := source.OnOpen(info.VersionID); err != nil {
+		if err := source.OnOpen(info.VersionID, &version.Attributes); err != nil {
 			return sourceInfo{}, nil, err
 		}
 	}
@@ -133,5 +134,14 @@ func (s *Service) openCopySource(source *CopySource, byteRange *Range) (sourceIn
 	if version.IsSmall() {
 		selected.copies = copies
 	}
-	return sourceInfo{info, version}, &sectionReader{section: selected}, err
+	reader := &sectionReader{section: selected}
+	if destination.Authorizer != nil && destination.Bucket != source.Bucket && !version.IsSmall() {
+		// The nodes of the commit check only the destination's bucket. This read shows a gateway with an outdated catalog
+		// every change of the source's bucket during the transfer. The read above does that for a small version.
+		reader.checkEnd = func() error {
+			_, err := h.records.Read(h.key, register.ReadOptions{Authorizer: destination.Authorizer})
+			return convertError(err, CodeSlowDown)
+		}
+	}
+	return sourceInfo{info, version}, reader, err
 }

@@ -140,7 +140,7 @@ func (s *Service) UploadPartCopy(input UploadPartCopyInput) (UploadPartCopyOutpu
 	if err != nil {
 		return UploadPartCopyOutput{}, err
 	}
-	source, reader, err := s.openCopySource(&input.Source, input.Range)
+	source, reader, err := s.openCopySource(&input.Source, input.Range, &input.Target)
 	if err != nil {
 		return UploadPartCopyOutput{}, err
 	}

@@ -35,6 +35,8 @@ type authorizer struct {
 	needsVersion bool
 	// comparisonReader, if set, authorizes the read of the version that a conditional write compares.
 	comparisonReader *authorizer
+	// copySource is set once a copy has opened its source.
+	copySource *sourceAccess
 	// comparedETag is the If-Match condition of a write on the current version, or "".
 	comparedETag string
 	// uploadHeaders, if set, replaces the request's uploadConditionHeaders with those of the upload that it continues.
@@ -140,6 +142,9 @@ func (a *authorizer) checkCatalog(m *catalog.Map) error {
 	}
 	if object.GetCode(err) == object.CodeAccessDenied {
 		a.requester.denyingBucket.Store(bucket)
+	}
+	if err == nil && a.copySource != nil {
+		err = a.copySource.checkCatalog(m)
 	}
 	if err != nil {
 		return err

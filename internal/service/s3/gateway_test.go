@@ -105,6 +105,7 @@ func TestGateway(t *testing.T) {
 		"resumed-deletion": testRequestsAfterAbandonedDeletion, "transfer-limit": testListingAtTransferLimit,
 		"commit-attributes": testUploadAttributesAtCompletion, "unstored-headers": testCompletionWithUnstoredHeaders,
 		"inconclusive-listing":   testDeletionWithInconclusiveListing,
+		"commit-copy-source":     testCopySourceIsAuthorizedAtCommit,
 		"stale-absence":          testAbsenceAtStaleGateway,
 		"required-upload-header": testRequiredUploadHeader,
 		"denied-grant":           testLaterDenialOfGrant, "denied-upload-header": testLaterDenialOfUploadHeader, "quota-message": testQuotaErrorHidesUsage,

@@ -121,13 +121,17 @@ func (u uploader) admitCopySource(byteRange *object.Range) (source object.CopySo
 		VersionID: versionID, Conditions: u.request.parseReadConditions(copySourceHeader + "-"),
 	}
 	source.Encryption = u.request.sourceEncryption
+	var tagAction access.Action
 	if u.request.operation.subresource == "" && u.request.header(taggingDirectiveHeader) != "REPLACE" {
-		source.Authorizer = tagCopyAuthorizer{
-			authorizer: sourceAuthorizer, destination: &u.target.authorizer, readAction: access.GetObjectTagging.ForVersion(string(versionID)),
-		}
+		tagAction = access.GetObjectTagging.ForVersion(string(versionID))
+		source.Authorizer = tagCopyAuthorizer{authorizer: sourceAuthorizer, destination: &u.target.authorizer, readAction: tagAction}
 	}
 	headers := &copyHeaders{objects: u.objects, target: u.target.makeObjectTarget(), uploadID: u.request.parameter("uploadId")}
-	u.response.copyHeaders, source.OnOpen = headers, headers.setSourceVersion
+	u.response.copyHeaders = headers
+	source.OnOpen = func(id object.VersionID, version *object.Attributes) error {
+		u.target.authorizer.copySource = &sourceAccess{reader: sourceAuthorizer, version: version, tagAction: tagAction}
+		return headers.setSourceVersion(id)
+	}
 	if u.request.isFromCppSDK() {
 		// The first keep-alive of this client cannot wait for a quorum.
 		headers.describeEncryption()
