@@ -25,6 +25,8 @@ var gatewayGroups = []mutationGroup{
 		{"comparison-needs-read", "service/s3", "authorizeComparison", "action: action, bucket", "action: a.action, bucket"},
 		{"comparison-is-reauthorized", "service/s3", "authorizeComparison", "a.comparisonReader = reader", ""},
 		{"copy-source-is-reauthorized", "service/s3", "checkCatalog", "a.copySource.checkCatalog(m)", "nil"},
+		{"charge-follows-last-decision", "service/s3", "applyRateLimits", " && !c.request.needsFurtherPermissions()", ""},
+		{"invalid-request-is-charged", "service/s3", "run", "c.target.chargeInvalidRequest(err)", "nil"},
 		{"compared-access-is-unchanged", "service/s3", "authorizeComparison", "case isAbsent:", "case true:\nreturn nil, nil\ncase isAbsent:"},
 		{"dropped-bucket-is-deleted", "service/s3", "findEntry", "return &dropped", "return nil"},
 		{"invalid-request-is-confirmed", "service/s3", "confirmRefusal", "t.requester.confirmEntry(t.bucket)", "nil"},

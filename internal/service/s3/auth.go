@@ -33,8 +33,8 @@ type requester struct {
 	isAuthenticated bool
 	// payer is the owner of the bucket, or without one the requester's tenant. It is 0 until the request is authorized.
 	payer catalog.TenantID
-	// deferredCharge is nil unless the rate limits and the payer wait for a later grant. It takes the bucket of each grant.
-	deferredCharge func(catalog.BucketID) error
+	// deferredCharge is nil unless the rate limits and the payer wait for a later grant.
+	deferredCharge func() error
 	// verifiedSubject is that of the ID token of AssumeRoleWithWebIdentity.
 	verifiedSubject string
 	// catalog is the Map under which the request was authorized.

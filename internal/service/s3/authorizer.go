@@ -29,6 +29,8 @@ type authorizer struct {
 	entryETag string
 	// isProvisional leaves the policy to a later decision that knows the request's document.
 	isProvisional bool
+	// isPrimary means that action is that of the request's operation, whose decision on a version is the request's last.
+	isPrimary bool
 
 	// extraActions holds the permissions that headers of the request require besides action.
 	extraActions []access.Action
@@ -56,15 +58,15 @@ func (a *authorizer) start() error {
 	tenant := a.requester.tenant()
 	a.needsVersion = sharing.DependsOnVersion(tenant, a.action) ||
 		a.action.UsesVersion() && (tenant != a.bucket.Tenant || a.requester.isSubjectToPolicy(&sharing.Rules) && !a.mayListKey(&sharing.Rules))
-	if _, err = a.Authorize(a.requester.catalog); err != nil || a.requester.deferredCharge == nil || a.isDeferred() {
-		return err
-	}
-	return a.requester.deferredCharge(a.bucket.ID)
+	_, err = a.Authorize(a.requester.catalog)
+	return err
 }
 
 // isDeferred reports whether start has left the decision to the request's document or to AuthorizeVersion.
 func (a *authorizer) isDeferred() bool {
-	return a.isProvisional && a.requester.isSubjectToPolicy(&a.sharing.Rules) || a.sharing.DependsOnVersion(a.requester.tenant(), a.action) ||
+	tenant := a.requester.tenant()
+	return a.isProvisional && (a.requester.isSubjectToPolicy(&a.sharing.Rules) || a.requester.credential.IsRestricted() || tenant != a.bucket.Tenant) ||
+		a.sharing.DependsOnVersion(tenant, a.action) ||
 		a.needsVersion && a.checkRules(&a.sharing.Rules, nil) != nil
 }
 
@@ -76,10 +78,13 @@ func (a *authorizer) getSharing(bucket *catalog.Bucket) (*sharing, error) {
 	return a.requester.handler.getSharing(bucket)
 }
 
-// finishProvisional makes the decision that waited for the request's document.
+// finishProvisional makes the decision that waited for the request's document. Only AuthorizeVersion may follow it.
 func (a *authorizer) finishProvisional() error {
 	a.isProvisional = false
-	return a.start()
+	if err := a.start(); err != nil || a.isDeferred() {
+		return err
+	}
+	return a.requester.finishAuthorization()
 }
 
 func (a *authorizer) requireAction(action access.Action) error {
@@ -203,8 +208,8 @@ func (a *authorizer) AuthorizeVersion(version *object.Attributes) error {
 	} else if !a.mayListKey(&sharing.Rules) {
 		err = a.newDenial(a.action)
 	}
-	if err == nil && a.requester.deferredCharge != nil {
-		return a.requester.deferredCharge(a.bucket.ID)
+	if err == nil && a.isPrimary {
+		return a.requester.finishAuthorization()
 	}
 	return err
 }

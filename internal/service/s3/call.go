@@ -117,6 +117,7 @@ func (c *call) run() (err error) {
 	if err := c.applyRateLimits(); err != nil {
 		return err
 	}
+	defer func() { err = cmp.Or(c.target.chargeInvalidRequest(err), err) }()
 	if c.request.operation.isAnsweredFromCatalog() {
 		if err := c.requester.confirmCatalog(c.target.bucket); err != nil {
 			return err

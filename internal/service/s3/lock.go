@@ -98,11 +98,11 @@ func (h objectHandler) putObjectRetention() error {
 		return err
 	}
 	h.request.lock.Retention = retention
-	if err := h.target.authorizer.finishProvisional(); err != nil {
-		return err
-	}
 	bypassGovernance, err := h.target.authorizer.parseBypass()
 	if err != nil {
+		return err
+	}
+	if err := h.target.authorizer.finishProvisional(); err != nil {
 		return err
 	}
 	if err := h.objects.PutRetention(h.target.makeObjectTarget(), versionID, retention, bypassGovernance); err != nil {

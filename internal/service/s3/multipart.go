@@ -42,6 +42,9 @@ func (h multipartHandler) createUpload() error {
 	if err := cmp.Or(errs[:]...); err != nil {
 		return err
 	}
+	if err := h.requester.finishAuthorization(); err != nil {
+		return err
+	}
 	if err := h.quotas.checkQuotas(object.UnknownSize); err != nil {
 		return err
 	}
@@ -154,6 +157,9 @@ func (h multipartHandler) completeUpload() error {
 	input.ChecksumType, errs[3] = h.request.parseChecksumType()
 	input.Size, errs[4] = parseOptionalSize(h.request.Headers, "x-amz-mp-object-size")
 	if err := cmp.Or(errs[:]...); err != nil {
+		return err
+	}
+	if err := h.requester.finishAuthorization(); err != nil {
 		return err
 	}
 	if input.Checksum.Digest == nil {

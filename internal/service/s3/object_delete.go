@@ -2,7 +2,6 @@ package s3
 
 import (
 	"cmp"
-	"errors"
 
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/access"
@@ -49,6 +48,9 @@ func (h objectHandler) deleteObject() error {
 	if err := h.target.authorizer.authorizeDeleteConditions(&input); err != nil {
 		return err
 	}
+	if err := h.requester.finishAuthorization(); err != nil {
+		return err
+	}
 	output, err := h.objects.Delete(input)
 	if err != nil {
 		return h.target.authorizer.hideAbsence(err)
@@ -86,12 +88,17 @@ func (h objectHandler) deleteObjects() error {
 		return err
 	}
 	for index := range deletions {
-		if entry := &deletions[index]; entry.Err == nil {
+		entry := &deletions[index]
+		if entry.Err == nil {
 			entry.Err = h.authorizeDeletion(&entry.Input)
 		}
-		// The first grant has applied the rate limits. Clients repeat only a request that fails as a whole.
-		if errors.Is(deletions[index].Err, errRateExceeded) {
-			return errRateExceeded
+		// The first grant applies the rate limits. Clients repeat only a request that fails as a whole.
+		chargeErr := h.target.chargeInvalidRequest(entry.Err)
+		if entry.Err == nil {
+			chargeErr = h.requester.finishAuthorization()
+		}
+		if chargeErr != nil {
+			return chargeErr
 		}
 	}
 	if err := h.requester.confirmDenyingBucket(); err != nil {

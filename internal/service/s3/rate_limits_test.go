@@ -1,6 +1,8 @@
 package s3
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -70,4 +72,92 @@ func testDeniedRequestsTakeNoTokens(f *fixture) {
 		})
 	}
 	tasks.Wait()
+}
+
+// exhaustBandwidth makes the gateway refuse every request that it charges to the bucket, for an hour.
+func (f *fixture) exhaustBandwidth() {
+	f.setBucketQuota(catalog.Quota{MaxBytesPerSecond: catalog.MinBytesPerSecond})
+	bucket, limiter := f.fetchBucket(), f.dependencies.RateLimiter
+	owner := f.dependencies.Catalog.Current().FindTenant(bucket.Tenant)
+	pacer, isAdmitted := limiter.AdmitRequest(owner, bucket, false)
+	go func() {
+		// A reservation waits for the previous one in its token bucket, which is the node's or, after a timeout, the gateway's.
+		for range 3 {
+			_ = pacer.WaitForBytes(3600*catalog.MinBytesPerSecond, func() error { return nil })
+		}
+	}()
+	for ; isAdmitted; time.Sleep(time.Millisecond) {
+		_, isAdmitted = limiter.AdmitRequest(owner, bucket, false)
+	}
+}
+
+// testChargeFollowsLastDecision sends each request for a key on which its action is permitted, but the further permission is not,
+// and for one on which both are.
+func testChargeFollowsLastDecision(f *fixture) {
+	const (
+		bypass    = bypassHeader + ": true"
+		deletion  = "<Delete><Object><Key>KEY</Key></Object></Delete>"
+		retention = "<Retention><Mode>GOVERNANCE</Mode><RetainUntilDate>2100-01-01T00:00:00Z</RetainUntilDate></Retention>"
+	)
+	f = f.withBucket(f.bucket + "-locked")
+	f.send("PUT", "", "", "x-amz-bucket-object-lock-enabled: true").expect("200")
+	upload, partList := f.prepareCompletion()
+	_, uploadQuery, _ := strings.Cut(upload, "?")
+	for _, key := range []string{"denied", "permitted"} {
+		f.send("PUT", "/"+key, "content", "x-amz-tagging: state="+key).expect("200")
+	}
+	guest, source := f.withNewTenant("guest"), copySourceHeader+": "+f.bucket+"/KEY"
+	permitsActions := `"Effect":"Allow","Action":["s3:PutObject","s3:DeleteObject","s3:PutObjectRetention"],"Resource":"BUCKET/*"`
+	permitsAll := `"Effect":"Allow","Action":"s3:*","Resource":"BUCKET/permitted"`
+	permitsTaggedReads := formatObjectStatement("Allow", "GetObject", `"StringEquals":{"s3:ExistingObjectTag/state":"permitted"}`)
+	f.exhaustBandwidth()
+	checkCharge := func(client *fixture, method, target, body string, headers ...string) {
+		f.Helper()
+		send := func(key string) *reply {
+			replacer := strings.NewReplacer("KEY", key)
+			headers := slices.Clone(headers)
+			for index := range headers {
+				headers[index] = replacer.Replace(headers[index])
+			}
+			return client.send(method, replacer.Replace(target), replacer.Replace(body), headers...)
+		}
+		checkEqual(f, fmt.Sprint("the code of ", method, target, headers), send("denied").joinElements("Code"), "AccessDenied")
+		send("permitted").expect("503 SlowDown", "exceeds the quota")
+	}
+	checkCharge(f.withNewKey(catalog.AccessKey{Buckets: []catalog.BucketID{f.findBucketID()}, Prefixes: []string{"permitted"}}),
+		"POST", "?delete", deletion)
+
+	for _, statements := range [][]string{{permitsActions, permitsAll}, {permitsActions, permitsAll, permitsTaggedReads}} {
+		f.setBucketQuota(catalog.Quota{})
+		f.putPolicy(statements...)
+		f.setBucketQuota(catalog.Quota{MaxBytesPerSecond: catalog.MinBytesPerSecond})
+		for _, headers := range [][]string{
+			{"x-amz-tagging: a=b"}, {"x-amz-acl: public-read"}, {"x-amz-grant-read: id=" + guest.key.Tenant.String()}, {legalHoldHeader + ": ON"},
+		} {
+			checkCharge(guest, "PUT", "/KEY", "content", headers...)
+			checkCharge(guest, "POST", "/KEY?uploads", "", headers...)
+		}
+		checkCharge(guest, "PUT", "/KEY", "content", "if-match: *")
+		checkCharge(guest, "POST", "/KEY?"+uploadQuery, partList, "if-match: *")
+		checkCharge(guest, "PUT", "/permitted", "", source)
+		checkCharge(guest, "PUT", "/permitted?partNumber=1&"+uploadQuery, "", source)
+		checkCharge(guest, "DELETE", "/KEY", "", bypass)
+		checkCharge(guest, "DELETE", "/KEY", "", "x-amz-if-match-size: 7")
+		checkCharge(guest, "POST", "?delete", deletion, bypass)
+		checkCharge(guest, "PUT", "/KEY?retention", retention, bypass)
+		// An invalid request for a permitted action counts too.
+		guest.send("PUT", "/permitted", "", copySourceHeader+": invalid").expect("503 SlowDown", "exceeds the quota")
+	}
+}
+
+func testDeferredChargeIncludesDocument(f *fixture) {
+	f.putPolicy(`"Effect":"Deny","Action":"s3:DeleteObject","Resource":"BUCKET/denied"`)
+	f.setBucketQuota(catalog.Quota{MaxBytesPerSecond: catalog.MinBytesPerSecond})
+	padding := strings.Repeat("<Object><Key>denied</Key></Object>"+strings.Repeat(" ", 10_000), 3*catalog.MinBytesPerSecond/10_000)
+	startedAt := time.Now()
+	f.send("POST", "?delete", "<Delete><Object><Key>key</Key></Object>"+padding+"</Delete>").expect("200", "<Deleted>")
+	// As in testBandwidthLimit.
+	if elapsed := time.Since(startedAt); elapsed < 750*time.Millisecond {
+		f.Errorf("elapsed=%v, expected at least 750ms", elapsed)
+	}
 }

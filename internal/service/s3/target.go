@@ -42,6 +42,7 @@ func (t *target) authorize() (err error) {
 	}
 	t.authorizer = authorizer{
 		requester: t.requester, action: action, bucket: t.bucket, key: t.request.key, isProvisional: t.request.operation.authorizesDocument,
+		isPrimary: true,
 	}
 	if action == access.PutObject && t.request.operation.subresource == "uploadId" {
 		t.authorizer.uploadHeaders = pendingUploadHeaders

@@ -66,6 +66,9 @@ func (u uploader) getContentPolicy() ring.Policy {
 
 // admitPayload returns the body of PutObject or UploadPart once there are quota and memory for it.
 func (u uploader) admitPayload() (object.Payload, error) {
+	if err := u.requester.finishAuthorization(); err != nil {
+		return object.Payload{}, err
+	}
 	payload, err := u.request.openPayload(u.permit)
 	switch {
 	case err != nil:
@@ -136,11 +139,17 @@ func (u uploader) admitCopySource(byteRange *object.Range) (source object.CopySo
 		// The first keep-alive of this client cannot wait for a quorum.
 		headers.describeEncryption()
 	}
-	// This read only sizes the reservation, and serves a response that starts early. The copy reads the source again and reports its errors.
+	// This read makes the decisions that depend on the version, sizes the reservation, and serves a response that starts early.
+	// The copy reads the source again and reports its other errors.
 	size, sourcePolicy := int64(object.UnknownSize), bucket.Policy
 	if current, err := u.objects.Head(object.GetInput{Target: source.Target, VersionID: versionID}); err == nil {
 		size, sourcePolicy = current.Size, object.GetContentPolicy(bucket, current.StorageClass)
 		headers.sourceVersion = current.VersionID
+	} else if isDenial(err) {
+		return source, err
+	}
+	if err := u.requester.finishAuthorization(); err != nil {
+		return source, err
 	}
 	if byteRange != nil {
 		size = min(size, byteRange.Last-byteRange.First+1)
