@@ -18,7 +18,8 @@ type sourceAccess struct {
 // checkCatalog repeats the decision if the source's bucket has changed in m. The destination's authorizer checks the credential.
 func (s *sourceAccess) checkCatalog(m *catalog.Map) error {
 	reader := *s.reader
-	switch reader.bucket = findEntry(m, s.reader.bucket); {
+	reader.bucket = findEntry(m, s.reader.bucket)
+	switch {
 	case reader.bucket.Revision == s.reader.bucket.Revision:
 		return nil
 	case reader.bucket.IsFinished() || reader.bucket.State == catalog.BucketPurging:
