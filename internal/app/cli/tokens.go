@@ -42,7 +42,10 @@ func newTokenCreateCommand() *cobra.Command {
 }
 
 func listTokens(in *invocation) error {
-	tokens, silentAddresses := in.client.ListTokens()
+	tokens, silentAddresses, err := in.client.ListTokens()
+	if err != nil {
+		return fmt.Errorf("list the tokens: %w", err)
+	}
 	if len(silentAddresses) > 0 {
 		fmt.Fprintf(os.Stderr, "The list omits the tokens of controllers=%v, which did not answer.\n", silentAddresses)
 	}
@@ -56,7 +59,9 @@ func listTokens(in *invocation) error {
 
 func revokeToken(in *invocation) error {
 	id := in.arguments[0]
-	switch revoked, silentAddresses := in.client.RevokeToken(id); {
+	switch revoked, silentAddresses, err := in.client.RevokeToken(id); {
+	case err != nil:
+		return fmt.Errorf("revoke token_id=%.12q: %w", id, err)
 	case len(revoked) > 0:
 		return printMessage(in.Command, changeResult{IsApplied: true}, "The token is revoked.")
 	case len(silentAddresses) > 0:

@@ -2,6 +2,7 @@ package controlapi
 
 import (
 	"crypto/ed25519"
+	"errors"
 
 	"ringstore/internal/transport/rpc"
 )
@@ -57,17 +58,18 @@ func (c *Client) CreateToken(spec TokenSpec) (*CreatedToken, error) {
 }
 
 // ListTokens returns the tokens of the controllers that answer, and the addresses of the others.
-func (c *Client) ListTokens() (tokens []TokenStatus, silentAddresses []string) {
+// It fails if none answers, or if one refuses the caller.
+func (c *Client) ListTokens() (tokens []TokenStatus, silentAddresses []string, err error) {
 	return collectTokens(c, ListTokensMethod, &rpc.Empty{})
 }
 
 // RevokeToken returns the token that it deleted, if any, and the addresses of the controllers that did not answer.
-func (c *Client) RevokeToken(id string) (tokens []TokenStatus, silentAddresses []string) {
+func (c *Client) RevokeToken(id string) (tokens []TokenStatus, silentAddresses []string, err error) {
 	return collectTokens(c, RevokeTokenMethod, &TokenRevocation{id})
 }
 
 func collectTokens[Request rpc.Message](c *Client, method *rpc.Method[Request, *TokenList],
-	request Request) (tokens []TokenStatus, silentAddresses []string) {
+	request Request) (tokens []TokenStatus, silentAddresses []string, _ error) {
 	// A token may be at a controller that has joined since the last command.
 	for _, id := range c.listControllerIDs() {
 		set, err := ListControllersMethod.Call(c.runtime, c.transport, ControllerPeer(id), &rpc.Empty{}, c.runtime.Now().Add(peerFetchTimeout))
@@ -75,12 +77,20 @@ func collectTokens[Request rpc.Message](c *Client, method *rpc.Method[Request, *
 			c.learnControllers(*set)
 		}
 	}
-	for _, id := range c.listControllerIDs() {
+	var errs []error
+	ids := c.listControllerIDs()
+	for _, id := range ids {
 		if reply, err := method.Call(c.runtime, c.transport, ControllerPeer(id), request, c.runtime.Now().Add(changeAttemptTimeout)); err == nil {
 			tokens = append(tokens, reply.Tokens...)
+		} else if rpc.GetCode(err) == rpc.CodeForbidden {
+			// The other controllers may not have applied the caller's revocation yet.
+			return nil, nil, err
 		} else {
-			silentAddresses = append(silentAddresses, c.formatController(id))
+			silentAddresses, errs = append(silentAddresses, c.formatController(id)), append(errs, err)
 		}
 	}
-	return tokens, silentAddresses
+	if len(errs) == len(ids) {
+		return nil, silentAddresses, errors.Join(errs...)
+	}
+	return tokens, silentAddresses, nil
 }
