@@ -59,6 +59,8 @@ var siteHistoryGroups = []mutationGroup{
 		{"deleted-successor-keeps-expiry", "domain/object/machine", "ListRemovedSuccessors", "&& wasAbove {", "&& wasAbove && false {"},
 		{"expired-successor-is-a-conflict", "domain/object", "planExpiredVersion", "len(expired) > 0", "len(expired) < 0"},
 		{"adopted-marker-outlasts-deleted-version", "domain/object", "CheckDeletionOrder", "!exposed.IsDeleteMarker && ", "false && "},
+		{"possible-undelete-needs-no-date", "domain/object/machine", "DescribeLatestWrite", "removed.mayBeUndelete()",
+			"removed.mayBeUndelete() && removed.ModifiedAt >= expiry.ModifiedAt"},
 		{"missed-write-defers-deletions", "domain/importer", "checkMissedWrite", "d.deferDeletions(errEarlierMarkerWaits)", ""},
 		{"sender-states-possible-undelete", "domain/importer", "DeliverEvents", "write.ModifiedAt, write.UndeletedAt", "write.ModifiedAt, 0"},
 		{"absent-marker-may-be-an-undelete", "domain/object/machine", "noteAbsentDeletion", "removedByClient, true", "removedByClient, false"},

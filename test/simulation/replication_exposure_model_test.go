@@ -8,7 +8,7 @@ import (
 	"ringstore/internal/domain/object"
 )
 
-const exposureCause = "the other site has expired it and then deleted a newer one"
+const exposureCause = "the other site has expired it and then deleted another one"
 
 // siteListings holds the versions of each key at both sites, newest first.
 type siteListings map[string][2][]object.Info

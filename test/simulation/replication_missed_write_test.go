@@ -330,3 +330,20 @@ func TestFailbackUndoesExpiryThatHasFollowedAnUndelete(t *testing.T) {
 	s.adoptVersions()
 	s.waitForVersions(1, undeleted)
 }
+
+// The first failback puts the version below a marker with an earlier date.
+func TestFailbackReportsExpiryBelowDeletedMarkerWithEarlierDate(t *testing.T) {
+	s := newHistoryScenario(t)
+	s.sites.isCut = true
+	s.failOver()
+	marker := s.addWrite(s.putMarker, 1, siteKey)
+	s.world.RunFor(time.Second)
+	expired := s.addVersion(0)
+	s.failBack()
+	s.switchRoles()
+	s.waitForBothSites(expired, marker)
+	s.failOver()
+	s.deleteAfterExpiry(0, marker)
+	s.requireDeferredAdoption(exposureCause)
+	s.waitForVersions(1, expired, marker)
+}

@@ -54,7 +54,7 @@ func (k *KeyImport) CheckMissedWrite(expiredWrite machine.LatestWrite, history [
 	case !isMissed && expiredWrite.UndeletedAt != 0 && k.isRemovedAtOtherSite(current, history):
 		// That client may have relied on the expiry, as one does that removes the last delete marker of a key.
 		return current.FormatID(), machine.NewError(CodeImportConflict,
-			"the version would be current here, although the other site has expired it and then deleted a newer one: delete it here, or overwrite the key")
+			"the version would be current here, although the other site has expired it and then deleted another one: delete it here, or overwrite the key")
 	}
 	for _, deletion := range deletions {
 		if !deletion.IsExpiry || k.FindDeletionTarget(deletion.ID, deletion.Time) == nil {

@@ -11,7 +11,7 @@ type LatestWrite struct {
 	// Digest is the source digest.
 	Digest     uint64
 	ModifiedAt int64
-	// UndeletedAt, unless it is 0, is the first time since its expiry at which a client or a restore has removed a newer version.
+	// UndeletedAt, unless it is 0, is the first time since its expiry at which a client or a restore has removed a version.
 	// An older one may have become current then.
 	UndeletedAt int64
 }
@@ -22,10 +22,8 @@ func (r removedSource) isByClientOrRestore() bool {
 
 func (r removedSource) isAbsentExpiry() bool { return r.WasAbsent && r.IsMirrored }
 
-// mayBeUndeleteAbove reports whether no rule has caused r, and its version may be newer than one with modifiedAt.
-func (r removedSource) mayBeUndeleteAbove(modifiedAt int64) bool {
-	return (r.isByClientOrRestore() || r.hasUnknownCause()) && r.ModifiedAt >= modifiedAt
-}
+// mayBeUndelete is false if a rule has caused r.
+func (r removedSource) mayBeUndelete() bool { return r.isByClientOrRestore() || r.hasUnknownCause() }
 
 // isDeletedOwnWrite is false for a version that has come from the other site, or that may exist only there.
 func (r removedSource) isDeletedOwnWrite() bool {
@@ -59,13 +57,13 @@ func (v *Value) ListRemovedSuccessors(digest uint64) (expired, deleted []Expired
 	return slices.DeleteFunc(v.ListExpiredWrites(), isOther), deleted
 }
 
-// DescribeLatestWrite takes an element of ListExpiredWrites. A mark drops its entries by their dates, so that of v lists
-// the removal of each newer version.
+// DescribeLatestWrite takes an element of ListExpiredWrites. The removal of any version counts, because a failback can put one
+// above another that has a later date.
 func (v *Value) DescribeLatestWrite(write ExpiredWrite) LatestWrite {
 	expiry := v.findLatestExpiry(write.Digest)
 	latest := LatestWrite{Digest: write.Digest, ModifiedAt: expiry.ModifiedAt}
 	for _, removed := range v.ImportMark.Removed {
-		if removed.mayBeUndeleteAbove(expiry.ModifiedAt) && removed.DeletedAt >= expiry.DeletedAt {
+		if removed.mayBeUndelete() && removed.DeletedAt >= expiry.DeletedAt {
 			latest.UndeletedAt = min(cmp.Or(latest.UndeletedAt, removed.DeletedAt), removed.DeletedAt)
 		}
 	}
@@ -86,6 +84,6 @@ func (v *Value) MayBeUndeleted(write LatestWrite, expiredAt int64) bool {
 	mark := cmp.Or(v.ImportMark, &ImportMark{})
 	return write.UndeletedAt != 0 && write.UndeletedAt <= expiredAt || mark.OwnRemovedThrough > write.ModifiedAt ||
 		slices.ContainsFunc(mark.Removed, func(removed removedSource) bool {
-			return !removed.IsMirrored && !removed.isDeletedOwnWrite() && removed.mayBeUndeleteAbove(write.ModifiedAt)
+			return !removed.IsMirrored && !removed.isDeletedOwnWrite() && removed.mayBeUndelete() && removed.ModifiedAt >= write.ModifiedAt
 		})
 }
