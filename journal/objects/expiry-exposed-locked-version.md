@@ -6,8 +6,8 @@
 
 **Cause.** Only a delete marker waited above a version that the primary had removed.
 
-**Fix.** Every expiry waits there. A failback in that state undoes both expiries.
+**Fix.** Every expiry waits there. A failback in that state undoes both expiries. A second tester showed the same with a client's DELETE of the newer version. That waits too if the primary's latest write has expired.
 
-**Cost.** The replica serves the expired, newest version until the lock below it ends.
+**Cost.** The replica serves the removed, newest version until the lock below it ends.
 
-**Test.** `TestReplicaKeepsExpiredVersionAboveLockedOne`.
+**Test.** `TestReplicaKeepsExpiredVersionAboveLockedOne` and `TestReplicaKeepsDeletedVersionAboveLockedExpiredOne`.

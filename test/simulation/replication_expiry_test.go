@@ -427,3 +427,18 @@ func TestReplicaKeepsExpiredVersionAboveLockedOne(t *testing.T) {
 	s.runRequest(func() error { return s.objects.PutLegalHold(s.makeTarget(1, siteKey), held, false) })
 	s.waitForVersions(1)
 }
+
+func TestReplicaKeepsDeletedVersionAboveLockedExpiredOne(t *testing.T) {
+	s := newHistoryScenario(t)
+	held, deleted := s.addVersion(0), s.addVersion(0)
+	s.site.setLegalHold(held, true)
+	s.waitForSite(1)
+	s.sites.isCut = true
+	s.site.setLegalHold(held, false)
+	s.deleteAfterExpiry(0, deleted)
+	s.sites.isCut = false
+	s.world.RunFor(time.Minute)
+	s.waitForVersions(1, held, deleted)
+	s.runRequest(func() error { return s.objects.PutLegalHold(s.makeTarget(1, siteKey), held, false) })
+	s.waitForVersions(1)
+}
