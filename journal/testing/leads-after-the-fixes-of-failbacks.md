@@ -18,6 +18,9 @@ Model testers left these suspicions. None was reproduced, unless its row says so
 | Gateway | A read-ahead of tiny segments outlasted the 10 minutes of a stop. Reproduced and [fixed](../s3/backlog-outlasted-the-stop.md). |
 | Voters | `register.fetch` runs at most 64 handlers and sheds only above 64, so fetches alone now queue. A hung read can occupy all 64. |
 | Repair | `CodeOverloaded` from a slow holder does not shorten the retry delay. Late synchronizations of moves bypass the pacer. |
-| Full disks | Continuous deletes may renew one partition's `headroomLease` forever. Two runs were inconclusive. |
-| Breakers | After a deferral, a mistake across several buckets may exceed one limit. |
-| Restore of the controllers | One that cancels the rebuild order of a replacement cold ring may let its voters serve as empty. |
+| Full disks | Continuous deletes renewed one partition's `headroomLease` forever. Reproduced and [fixed](../storage/continuous-deletes-renewed-headroom-lease.md). |
+| Breakers | After a deferral, a mistake across several buckets may exceed one limit. Refuted once: a rule in six buckets tripped at 884 of 1,000. By reading, a deferral by the cluster's breaker keeps no counts of tenants. |
+| Restore of the controllers | One that cancels the rebuild order of a replacement cold ring let its voters serve as empty. Reproduced and [fixed](../controller/replacement-cold-ring.md). |
+| Upgrade | Seen once under faults: cluster version 5 became active almost five minutes late, and `status` blamed an upgraded node. A half-open connection may have kept its old version in `ListPeerVersions`. |
+| `locate` | It appeared to report 503 for an empty multipart object with lost fragments, although a GET succeeded. |
+| Failback | `isRemovedAtOtherSite` may report false conflicts on divided histories. Once, a missed write that had long expired caused later conflicts. |
