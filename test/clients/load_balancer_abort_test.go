@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,10 +17,10 @@ import (
 	"ringstore/internal/testing/testutil"
 )
 
-// startNginx passes each PUT whose body is complete to handleUpload.
+// startNginx passes each PUT or DELETE whose body is complete to handleUpload.
 func startNginx(t *testing.T, handleUpload func(*http.Request)) (sendRequest func([]byte) net.Conn) {
 	gateway := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		if _, err := io.Copy(io.Discard, request.Body); err == nil && request.Method == http.MethodPut {
+		if _, err := io.Copy(io.Discard, request.Body); err == nil && request.Method != http.MethodGet {
 			handleUpload(request)
 		}
 	}))
@@ -41,10 +42,40 @@ func TestNginxForwardsUploadsOfFFmpegAfterItsClose(t *testing.T) {
 			receivedCount.Add(1)
 		}
 	})
-	for range uploadCount {
-		testutil.RequireNoError(t, sendRequest(bytes.Replace(formatFFmpegUpload(1), []byte("/media/segment"), []byte(target), 1)).Close())
+	for _, connectionHeader := range []string{"close", "keep-alive"} {
+		upload := strings.NewReplacer("/media/segment", target, "keep-alive", connectionHeader).Replace(string(formatFFmpegUpload(1)))
+		for range uploadCount {
+			testutil.RequireNoError(t, sendRequest([]byte(upload)).Close())
+		}
 	}
-	testutil.WaitUntil(t, time.Minute, "the gateway has all uploads", func() bool { return receivedCount.Load() == uploadCount })
+	testutil.WaitUntil(t, time.Minute, "the gateway has all uploads", func() bool { return receivedCount.Load() == 2*uploadCount })
+}
+
+// The last request gets a response in each case, and ends the connection.
+func TestNginxOmitsOnlyResponsesToPipelinedWritesOfFFmpeg(t *testing.T) {
+	t.Parallel()
+	const lastRequest = "GET /-/ready HTTP/1.1\r\nHost: h\r\nConnection: close\r\n\r\n"
+	sendRequest := startNginx(t, func(*http.Request) {})
+	for _, testCase := range []struct {
+		original, replacement string
+		expectedCount         int
+	}{
+		{"PUT", "PUT", 1},
+		{"PUT", "DELETE", 1},
+		{"PUT", "GET", 2},
+		{"Lavf/", "other/", 2},
+		{"Host: h", "Host: h\r\nExpect: 100-continue", 2},
+		{"Host: h", "Host: h\r\nVia: 1.1 proxy", 2},
+		{"Host: h", "Host: h\r\nX-Forwarded-For: 192.0.2.1", 2},
+	} {
+		socket := sendRequest([]byte(strings.Replace(string(formatFFmpegUpload(1)), testCase.original, testCase.replacement, 1) + lastRequest))
+		testutil.RequireNoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+		output := testutil.MustSucceed(io.ReadAll(socket))
+		testutil.RequireNoError(t, socket.Close())
+		if responseCount := bytes.Count(output, []byte("HTTP/1.1 200")); responseCount != testCase.expectedCount {
+			t.Errorf("replacement=%q response_count=%d, expected %d", testCase.replacement, responseCount, testCase.expectedCount)
+		}
+	}
 }
 
 // A gateway cancels the write of such a client.

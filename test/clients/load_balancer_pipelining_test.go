@@ -63,6 +63,12 @@ func TestPipelinedUploadsThroughTCPPortOutlastTheirClient(t *testing.T) {
 	}
 }
 
+func TestPipelinedUploadsBehindNginxOutlastTheirClient(t *testing.T) {
+	t.Parallel()
+	hasAllUploads, _ := pipelineUploads(t, "nginx", readExample("nginx.conf"), nil)
+	testutil.WaitUntil(t, time.Minute, "the gateway has all uploads", hasAllUploads)
+}
+
 func TestPipelinedUploadsBehindHAProxyOutlastTheirClient(t *testing.T) {
 	for name, start := range map[string]slowStart{"no earlier response": nil, "unread response": keepResponseUnread} {
 		t.Run(name, func(t *testing.T) {
@@ -77,33 +83,33 @@ func TestPipelinedUploadsBehindHAProxyOutlastTheirClient(t *testing.T) {
 // A stopping gateway ends each connection after one response.
 func TestLiveStreamOutlastsTheConnectionToItsGateway(t *testing.T) {
 	t.Parallel()
-	checkLiveStream(t, "haproxy", readExample("haproxy.cfg"), "close", 3)
-}
-
-func TestLiveStreamOutlastsDefaultRequestLimitOfNginx(t *testing.T) {
-	t.Parallel()
-	checkLiveStream(t, "nginx", readExample("nginx.conf"), "keep-alive", 1001)
-}
-
-// checkLiveStream sends uploadCount uploads on one connection. The gateway answers each with connectionHeader.
-func checkLiveStream(t *testing.T, program, configuration, connectionHeader string, uploadCount int) {
 	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body) // A failure shows in the response.
-		writer.Header().Set("Connection", connectionHeader)
+		writer.Header().Set("Connection", "close")
 	}))
 	t.Cleanup(gateway.Close)
-	address := startLoadBalancer(t, program, configuration, slices.Repeat([]string{gateway.Listener.Addr().String()}, 3))
+	address := startLoadBalancer(t, "haproxy", readExample("haproxy.cfg"), slices.Repeat([]string{gateway.Listener.Addr().String()}, 3))
 	socket := testutil.MustSucceed(new(net.Dialer).DialContext(t.Context(), "tcp", address))
 	defer socket.Close()
 	testutil.RequireNoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
 	reader := bufio.NewReader(socket)
-	for index := range uploadCount {
+	for index := range 3 {
 		testutil.MustSucceed(socket.Write(formatFFmpegUpload(1)))
 		response, err := http.ReadResponse(reader, nil)
 		if err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusOK {
 			t.Fatalf("upload_index=%d response=%v error=%v", index, response, err)
 		}
 	}
+}
+
+func TestLiveStreamOutlastsDefaultRequestLimitOfNginx(t *testing.T) {
+	t.Parallel()
+	var receivedCount atomic.Int64
+	sendRequest := startNginx(t, func(*http.Request) { receivedCount.Add(1) })
+	const uploadCount = 1001
+	socket := sendRequest(bytes.Repeat(formatFFmpegUpload(1), uploadCount))
+	defer socket.Close()
+	testutil.WaitUntil(t, 3*time.Minute, "the gateway has all uploads", func() bool { return receivedCount.Load() == uploadCount })
 }
 
 // pipelineUploads behaves as `ffmpeg -http_persistent 1`: it pipelines uploads, and closes its socket without reading.
