@@ -14,6 +14,12 @@ func (m *Map) GetRestoreEpoch() ring.Epoch {
 	return m.SkippedEpochs[len(m.SkippedEpochs)-1].Before
 }
 
+// MayHoldNeededCopies reports whether device is not drained, or may have received copies since its drain. A restore keeps
+// Device.IsDrained although it can discard later placements on the device, so the flag then counts only if the device is removed and down.
+func (m *Map) MayHoldNeededCopies(device *Device) bool {
+	return !device.IsDrained || m.GetRestoreEpoch() > 0 && (!device.IsRemoved || !m.IsDeviceDown(device.ID))
+}
+
 // IsEpochSkipped reports whether a restore has skipped epoch. A placement has such an epoch only if its ring replaces one that the
 // restore has lost, and no rebuild order has followed. Its voters may then never have held the partition.
 func (m *Map) IsEpochSkipped(epoch ring.Epoch) bool {

@@ -157,7 +157,7 @@ func (c *Client) listPossibleHolders(excluded ring.List, includesUnreachable boo
 	m := c.environment.Maps.Current()
 	for device := range m.AllDevices() {
 		isSelected := c.environment.IsReachable(m, device.ID) || includesUnreachable && !device.IsRemoved
-		if isSelected && device.Incarnation > 0 && !device.IsDrained && !slices.Contains(excluded, device.ID) {
+		if isSelected && device.Incarnation > 0 && m.MayHoldNeededCopies(device) && !slices.Contains(excluded, device.ID) {
 			devices = append(devices, device.ID)
 		}
 	}

@@ -70,7 +70,8 @@ func listPossibleHolders(m *catalog.Map, placement ring.Placement, statuses quor
 		case slices.Contains(voters, device.ID) || device.Incarnation == 0 || device.IsDeclaredLost:
 		case !m.IsDeviceDown(device.ID):
 			running = append(running, device.ID)
-		case isDiscarded && device.IsInService():
+		case isDiscarded && !device.IsRemoved:
+			// The restore may also have discarded a later weight or approval of the device.
 			absent = append(absent, device.ID)
 		}
 	}

@@ -191,3 +191,24 @@ func TestRebuildAfterRandomDiscardedMovesLosesNoWrite(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { checkRandomDiscardedMoves(t, seed) })
 	}
 }
+
+func TestRebuildWaitsForHoldersThatWereDrainedInTheBackup(t *testing.T) {
+	c := newCheckpointedCluster(t)
+	c.replaceRing(ring.List{6, 7, 8, 9, 10})
+	c.omitNodes(1, 2, 3)
+	for id := ring.DeviceID(1); id <= 3; id++ {
+		c.Publisher.Publish(catalogtest.UpdateDevice(c.Map(), id, func(device *catalog.Device) {
+			device.Weight, device.IsDrained, device.IsRemoved = 0, true, id == 1
+		}))
+	}
+	c.orderRebuild()
+	c.requireUnavailable(firstKey)
+	if absent := c.listAbsentHolders(); !slices.Equal(absent, ring.List{2, 3}) {
+		t.Errorf("absent_holders=%v, expected 2 and 3", absent)
+	}
+	c.restartNodes(2, 3)
+	c.SetDown(2, false)
+	c.SetDown(3, false)
+	c.World.RunFor(10 * time.Second)
+	c.requireValue(firstKey, 1)
+}

@@ -37,8 +37,8 @@ func makeCopyProber(stack *client.Stack) copyProber {
 // and list no stopping device. After the abort of a move, its targets hold the only copies of the blobs that were written meanwhile.
 func (j *stopJudge) listUnlistedHolders(runtime sched.Runtime, placements []ring.Placement, mayHoldCopies copyProber) []string {
 	devices := slices.DeleteFunc(slices.Collect(j.m.AllDevices()), func(device *catalog.Device) bool {
-		// A draining device is an obstacle of its own, and the copies of a drained one have been verified elsewhere.
-		return device.IsDraining() || device.IsDrained || !j.isDeviceStopping(device.ID)
+		// A draining device is an obstacle of its own.
+		return device.IsDraining() || !j.m.MayHoldNeededCopies(device) || !j.isDeviceStopping(device.ID)
 	})
 	names := make([]string, len(devices))
 	sched.ForEach(runtime, len(devices), nodeQueryConcurrency, func(index int) {

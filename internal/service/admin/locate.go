@@ -255,11 +255,11 @@ func listSilentDevices(m *catalog.Map, inspected *repair.Object) (devices ring.L
 	return devices
 }
 
-// listNodeNames returns the distinct names in order. It omits drained devices, which may be switched off.
+// listNodeNames returns the distinct names in order. It omits devices that hold no needed copy, which may be switched off.
 func listNodeNames(m *catalog.Map, devices ring.List) []string {
 	names := []string{}
 	for _, id := range devices {
-		if device := m.FindDevice(id); device != nil && !device.IsDrained {
+		if device := m.FindDevice(id); device != nil && m.MayHoldNeededCopies(device) {
 			names = append(names, m.FindNode(device.Node).Name)
 		}
 	}
