@@ -60,6 +60,10 @@ func (h bucketHandler) parseStoragePolicy(root *s3xml.Element) (ring.Policy, err
 		return ring.Hot, newError("InvalidLocationConstraint", "LocationConstraint is %.64q, expected hot, cold or %s.",
 			location, h.requester.catalog.Region)
 	case !h.requester.catalog.HasRing(ring.Cold):
+		// The gateway may have missed the creation of the ring.
+		if err := h.requester.syncCatalog(); err != nil || h.requester.catalog.HasRing(ring.Cold) {
+			return ring.Cold, err
+		}
 		return ring.Hot, newError("InvalidLocationConstraint", "The cluster has too few nodes for a cold bucket, or waits for a node after a restore.")
 	}
 	return ring.Cold, nil

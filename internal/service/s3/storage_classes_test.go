@@ -32,6 +32,23 @@ func TestColdStorageClasses(t *testing.T) {
 	f.send("PUT", "/key", "", copySourceHeader+": classes/key").expect("200")
 	f.send("GET", "/key", "").expect("200", "contents").expectHeader(storageClassHeader, "")
 	checkTransitionSyntax(f)
+	checkColdCreationAtRinglessGateway(f.withBucket("cold-bucket"))
+}
+
+func checkColdCreationAtRinglessGateway(f *fixture) {
+	const document = "<CreateBucketConfiguration><LocationConstraint>cold</LocationConstraint></CreateBucketConfiguration>"
+	ringless := *f.dependencies.Catalog.Current()
+	ringless.Rings[ring.Cold] = nil
+	disconnected := f.withStaleGateway()
+	disconnected.dependencies.Catalog.(*staleCatalog).cached.Store(&ringless)
+	disconnected.send("PUT", "", document).expect("503 ServiceUnavailable")
+
+	lagging := &frozenCatalog{Catalog: f.dependencies.Catalog}
+	lagging.frozen.Store(&ringless)
+	f.dependencies.Catalog = lagging
+	f.startServer(ServerOptions{})
+	f.send("PUT", "", document).expect("200")
+	f.send("HEAD", "", "").expect("200").expectHeader("x-ringstore-storage-policy", "cold")
 }
 
 func checkTransitionSyntax(f *fixture) {
