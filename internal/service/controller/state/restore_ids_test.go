@@ -98,6 +98,7 @@ func TestForcedRestorePassesTheIDsOfEarlierRestores(t *testing.T) {
 				if !d.Map().IsBucketDropped(bucket) || d.CreateBucket(1, "later") <= bucket || d.ReduceReport(1, report) != nil {
 					t.Errorf("one report has not skipped bucket_id=%d", bucket)
 				}
+				testutil.ExpectFailure(t, "the tenant counter is below the ID of a lost tenant", d.CreateTenant("later") <= tenant)
 			} else if !d.Map().IsBucketDropped(bucket) || d.CreateTenant("later") <= tenant {
 				t.Errorf("the forced restore has not skipped both bucket_id=%d and tenant_id=%d", bucket, tenant)
 			}
