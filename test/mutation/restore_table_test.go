@@ -19,10 +19,14 @@ var restoreGroups = []mutationGroup{
 		{"rebuild-proposes-before-install", "replication/register", "rebuildPartition", "checkpoint := c.observeVersion()",
 			"_ = c.installPrimaries(surveyed, quorum.Votes[*statusReply]{source}); checkpoint := c.observeVersion()"},
 		{"rebuild-waits-for-drained-holders", "replication/register", "listPossibleHolders", "!device.IsRemoved", "device.IsInService()"},
-		{"survey-asks-restored-drained-device", "replication/blob", "listPossibleHolders", "m.MayHoldNeededCopies(device)", "!device.IsDrained"},
-		{"stop-probes-restored-drained-device", "service/admin", "listUnlistedHolders", "!j.m.MayHoldNeededCopies(device)", "device.IsDrained"},
 		{"rebuild-waits-for-down-holders", "replication/register", "findDiscardedHolders", "len(absent) > 0", "false"},
 		{"skipped-placement-is-reported", "service/admin", "inspectDoubtfulQuorums", " || m.HasSkippedPlacement()", ""},
+	}},
+	{[]string{"internal/replication/blob"}, []mutation{
+		{"survey-asks-restored-drained-device", "replication/blob", "listPossibleHolders", "m.MayHoldNeededCopies(device)", "!device.IsDrained"},
+	}},
+	{[]string{"internal/service/admin"}, []mutation{
+		{"stop-probes-restored-drained-device", "service/admin", "listUnlistedHolders", "!j.m.MayHoldNeededCopies(device)", "device.IsDrained"},
 	}},
 	{[]string{"internal/service/controller/state"}, []mutation{
 		{"disks-raise-bucket-ids", "service/controller/state", "adoptEvidence", "t.isBucketUnknown(report.UnknownBucket)", "false"},
