@@ -157,6 +157,23 @@ func TestFailbackCommand(t *testing.T) {
 	a.requireRoles(admin.RoleFenced, admin.RolePrimary)
 	a.requireCommand("failback", "--yes")
 
+	t.Log("the old site starts no backfill while the other has a backlog")
+	deleted = a.putVersion("deleted", s3.PutObjectInput{})
+	b.waitForVersion("deleted", deleted)
+	b.requireCommand("failover", "--yes")
+	testutil.MustSucceed(b.client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new(linkedBucket), Key: new("deleted"), VersionId: deleted}))
+	testutil.MustSucceed(a.runAdminCommand("removals", "pause"))
+	if output, err := a.runCommand("failback", "--yes"); err == nil || !a.openSite().Bucket.Import.IsDryRun {
+		t.Fatalf("error=%v, expected a failure that leaves only a comparison:\n%s", err, output)
+	}
+	a.requireRoles(admin.RoleReplica, admin.RolePrimary)
+	testutil.MustSucceed(a.runAdminCommand("removals", "resume"))
+	b.waitForCondition("the delete has arrived", func() bool {
+		queue := testutil.MustSucceed(b.openSite().Inspect(t.Context())).Queue
+		return queue != nil && queue.EventCount == 0
+	})
+	a.requireCommand("failback", "--yes")
+
 	t.Log("after a failover, either site can repeat the link, which keeps the roles")
 	b.requireCommand("failover", "--yes")
 	for _, site := range []*linkedSite{a, b} {

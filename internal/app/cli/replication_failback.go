@@ -92,6 +92,7 @@ func (f *failback) waitForRun(site *admin.Site, result **admin.Link) func() erro
 
 var (
 	modeReplica   = controlapi.LinkMode{}
+	modeFollowing = controlapi.LinkMode{IsDryRun: true}
 	modeFenced    = controlapi.LinkMode{IsPaused: true}
 	modePrimary   = controlapi.LinkMode{IsPrimary: true, IsPaused: true}
 	modeAdopting  = controlapi.LinkMode{IsPrimary: true}
@@ -124,10 +125,10 @@ func (f *failback) planSteps(staysReplica bool) (steps []func() error, _ error) 
 		if err := f.runSteps(f.compareAtPeer, f.countUndelivered); err != nil {
 			return nil, err
 		}
-		steps = append(steps, f.setMode(local, modeFenced), func() error { return f.adoptChanges(local, peer) })
+		steps = append(steps, f.setMode(local, modeFenced), func() error { return f.adoptChanges(local, peer) }, f.setMode(local, modeFollowing))
 	}
-	// The backfill follows the backlog of peer, because it would report each version whose deletion is still queued.
-	steps = append(steps, f.setMode(local, modeReplica), f.waitForDelivery(peer), f.restartBackfill, f.waitForBackfill(local, &f.Backfill))
+	// The backfill follows the backlog of peer. It would otherwise apply queued expiries without the evidence that a restore needs.
+	steps = append(steps, f.waitForDelivery(peer), f.restartBackfill, f.waitForBackfill(local, &f.Backfill))
 	if staysReplica {
 		return steps, nil
 	}
