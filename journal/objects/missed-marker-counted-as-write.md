@@ -12,4 +12,6 @@
 
 **Cost.** One field in each deletion. A marker whose entry has left the sender's mark counts as a write, so its version needs `--undelete`.
 
+**Still open.** A second tester showed that one site's marker still blocks a restore if it predates the other's. A fix needs a new field in the mark: without it, such a marker looks like a write that has left the trash, and ignoring both could revive a version. `TestMarkerOfOtherSiteBlocksRestore` expects that failure.
+
 **Test.** `TestMissedMarkerOfAnExpiryBlocksNoLaterRestore` and `TestRestoreLeavesVersionThatALaterMissedWriteHasReplaced`.

@@ -10,6 +10,6 @@
 
 **Rejected.** Recording which bucket has tripped the breaker. One mistake can span several buckets.
 
-**Cost.** That runbook needs `--undelete`, which also returns the expired versions that clients have deleted since. If the deletes were intended, the command does its work and still fails until the breaker is reset.
+**Cost.** That runbook needs `--undelete`, which also returns the expired versions that clients have deleted since, or below a marker that never arrived. If the deletes were intended, the command does its work and still fails until the breaker is reset.
 
 **Test.** `TestRestoreAfterFailoverDuringTripNeedsUndelete` and `TestRestoreLeavesMirroredDeletesAndKnowsFailoverDuringTrip`.

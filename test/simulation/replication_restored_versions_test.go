@@ -202,3 +202,17 @@ func TestRestoreLeavesVersionThatALaterMissedWriteHasReplaced(t *testing.T) {
 	s.changeMode(1, modeReplica)
 	s.waitForBothSites(id, marker)
 }
+
+func TestMarkerOfOtherSiteBlocksRestore(t *testing.T) {
+	s := newHistoryScenario(t)
+	first := s.addVersion(0)
+	s.waitForSite(1)
+	s.failOver()
+	s.expireAt(1, 1, 0, first, "expiry")
+	s.expireAt(0, 1, 0, first, "expiry")
+	s.expireAt(0, 1, 1)
+	s.expireAt(1, 1, 1)
+	s.failBack()
+	s.restoreTrash(0)
+	testutil.ExpectFailure(t, "the other site's marker of an expiry counts as a missed write", len(s.listVersions(0, siteKey)) == 0)
+}

@@ -271,6 +271,24 @@ func TestRemovalThatIsCompletedLateGetsWholeRetention(t *testing.T) {
 	})
 }
 
+func TestRemovalThatIsCompletedAfterStoppedClocksGetsNoNewRetention(t *testing.T) {
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		update := f.prepareUpdate("purge-version")
+		o := f.prepareOutage(f.partition.Policy().QuorumSize() - 1)
+		f.cluster.Node(f.listVoters()[len(o.holders)]).Process.Pause()
+		o.startDuring(update)
+		stoppedAt := f.gateway.maps.ClusterTime()
+		for _, id := range o.holders {
+			f.cluster.Node(id).Source.StoppedClusterTime, f.cluster.Node(id).Source.KeepsCatalogLease = stoppedAt, true
+		}
+		f.runtime.Sleep(2 * trashRetention)
+		o.endOutage()
+		trash := f.readValue().Trash
+		checkEqual(t, "trash_count", len(trash), 1)
+		testutil.ExpectFailure(t, "the retention starts when the clocks have stopped", trash[0].TrashedAt <= stoppedAt.UnixMilli())
+	})
+}
+
 func TestVotersRefuseRemovalThatArrivesLate(t *testing.T) {
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		update := f.prepareUpdate("empty-trash")
