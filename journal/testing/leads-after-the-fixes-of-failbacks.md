@@ -11,8 +11,8 @@ Model testers left these suspicions. None was reproduced, unless its row says so
 | Restore of the trash | A version that expired before it was replicated, and is restored only at the site that is now the replica, cannot reach the primary. Reproduced, and nothing is lost: it stays there, and the backfill and a switch fail. After a switch with `--accept-differences`, both sites had it. |
 | Restore of the trash | A `failover` while another bucket has tripped the breaker lets a plain restore undo mirrored deletes. A `link` to an empty bucket before that restore has the opposite effect. Both were reproduced, and [fixed](../objects/restore-guessed-intent-of-deletes.md). |
 | Restore of the trash | After a switch, a plain restore at the new primary leaves some versions that expired during an outage. Reproduced in about 15 of 400 random keys per restore, and not changed. `HasOnlyLocalExpiries` proves nothing once the key has had a restore, a delete or a mirrored removal. The versions stay in the trash. A narrower proof would compare the dates of two sites, and a wrong one revives a version. |
-| Restore of the trash | A retagged version that has expired at both sites returns with its earlier tags where the edit never arrived. A tester saw it. Not fixed: the edit has left the queue by then, and no record of the other site shows it. |
-| Restore of the trash | Seen once in 400 random keys, and not fixed. A failback put the old site's write below an earlier one of the new primary, which had expired before it arrived. After the switch back, a restore made the former current. The replica restored both, and the backfill failed. `hasMissedSuccessor` compares dates, and not positions. |
+| Restore of the trash | A retagged version that has expired at both sites returns with its earlier tags where the edit never arrived. Reproduced by `TestRestoreReturnsEarlierTagsOfVersionThatBothSitesHaveExpired`, and not fixed: the edit has left the queue by then, and no record of the other site shows it. |
+| Restore of the trash | Seen about once in 400 random keys, reproduced by `TestRestoreMissesExpiredWriteWithEarlierDate`, and not fixed. A failback put the old site's write below an earlier one of the new primary, which had expired before it arrived. After the switch back, a restore made the former current. The replica restored both, and the backfill failed. `hasMissedSuccessor` compares dates, because the mark has no position of an absent version. |
 | Links | After an overload on busy keys, one link took almost five minutes to drain. Not reproduced: with 6 keys of 1,200 writes and about 2,000 deferred deletes, both queues drained in 4 s, and the sites were equal. That run did not overload the nodes. |
 | Gateway | With TLS, a pause between a response and the next read made a large, late PUT look new. Reproduced and [fixed](../gateway/pause-after-response-hid-late-write.md). |
 | Gateway | A read-ahead of tiny segments outlasted the 10 minutes of a stop. Reproduced and [fixed](../s3/backlog-outlasted-the-stop.md). |

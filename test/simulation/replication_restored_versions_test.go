@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/importer"
 	"ringstore/internal/domain/object"
@@ -215,4 +216,50 @@ func TestMarkerOfOtherSiteBlocksRestore(t *testing.T) {
 	s.failBack()
 	s.restoreTrash(0)
 	testutil.ExpectFailure(t, "the other site's marker of an expiry counts as a missed write", len(s.listVersions(0, siteKey)) == 0)
+}
+
+// The failback puts the later write of site 0 below the expired one of site 1, which site 0 never gets.
+func TestRestoreMissesExpiredWriteWithEarlierDate(t *testing.T) {
+	s := newHistoryScenario(t)
+	s.sites.isCut = true
+	s.failOver()
+	missed := s.addVersion(1)
+	s.expireAt(1, 1, 0, missed, "expiry")
+	s.expireAt(1, 0, 1, "expiry")
+	replaced := s.addVersion(0)
+	s.failBack()
+	s.switchRoles()
+	s.waitForBothSites(replaced, "expiry")
+	s.restoreTrash(0)
+	s.restoreTrash(1)
+	s.waitForVersions(1, replaced, missed)
+	testutil.ExpectFailure(t, "a restore makes a replaced version current", s.listVersions(0, siteKey)[0].VersionID == replaced)
+}
+
+func TestRestoreReturnsEarlierTagsOfVersionThatBothSitesHaveExpired(t *testing.T) {
+	s := newHistoryScenario(t)
+	retagged, current := s.addVersion(0), s.addVersion(0)
+	s.setClassTag(0, retagged, "earlier")
+	s.waitForSite(1)
+	s.failOver()
+	s.setClassTag(0, retagged, "later")
+	s.expireAt(0, 0, 1, current)
+	s.expireAt(1, 0, 1, current)
+	s.failBack()
+	s.restoreTrash(1)
+	s.waitForVersions(1, retagged, current)
+	testutil.ExpectFailure(t, "the version returns with its earlier tags", s.listVersions(1, siteKey)[1].Tags[0].Value == "earlier")
+}
+
+// The runbook for a tripped breaker needs --undelete for the deletes by ID, and cannot limit it to those.
+func TestUndeleteAtOtherSiteAlsoUndoesMissedDelete(t *testing.T) {
+	s := newHistoryScenario(t)
+	s.addVersion(0)
+	s.expireDuringOutage(func() { s.addWrite(s.putMarker, 0, siteKey) })
+	s.failOver()
+	node, key := s.hosts[0].node, catalog.MakeObjectKey(s.sites.buckets[1], siteKey)
+	node.Run(time.Minute, func() {
+		testutil.MustSucceed(s.newUnobservedObjects(s.newClients(node)).Restore(key, true, object.RestoreCondition{}))
+	})
+	testutil.ExpectFailure(t, "a version returns without the delete marker that hid it", len(s.listVersions(1, siteKey)) == 1)
 }
