@@ -20,6 +20,10 @@ func TestHolesFreeSpaceOfFullFilesystem(t *testing.T) {
 		t.Run(command, func(t *testing.T) {
 			t.Parallel()
 			f := &loopFilesystem{t: t, imagePath: filepath.Join(t.TempDir(), "image"), directory: t.TempDir()}
+			if command == "mkfs.xfs" {
+				// losePower mounts a copy, while another mount namespace may keep the original.
+				f.mountOptions = ",nouuid"
+			}
 			if err := errors.Join(runCommand("truncate", "-s", "320M", f.imagePath), runCommand(command, "-q", f.imagePath), f.mount()); err != nil {
 				t.Skip("the test needs ", command, " and the right to mount a loop device: ", err)
 			}

@@ -24,6 +24,8 @@ import (
 
 // loopFilesystem is a small ext4 filesystem in a file. The tests on it run the system calls of production.
 type loopFilesystem struct {
+	// mountOptions is empty, or starts with a comma.
+	mountOptions         string
 	t                    *testing.T
 	imagePath, directory string
 }
@@ -46,7 +48,7 @@ func mountLoopFilesystem(t *testing.T, size string) *loopFilesystem {
 }
 
 func (f *loopFilesystem) mount() error {
-	return runCommand("mount", "-o", "loop", f.imagePath, f.directory)
+	return runCommand("mount", "-o", "loop"+f.mountOptions, f.imagePath, f.directory)
 }
 
 func (f *loopFilesystem) openDevice() *Device {
