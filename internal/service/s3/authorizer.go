@@ -64,8 +64,13 @@ func (a *authorizer) start() error {
 
 // isDeferred reports whether start has left the decision to the request's document or to AuthorizeVersion.
 func (a *authorizer) isDeferred() bool {
+	return a.isProvisional && a.requester.credential.IsRestricted() || a.isDeferredByRules()
+}
+
+// isDeferredByRules is isDeferred without the prefixes of the access key, which leave it some permitted request.
+func (a *authorizer) isDeferredByRules() bool {
 	tenant := a.requester.tenant()
-	return a.isProvisional && (a.requester.isSubjectToPolicy(&a.sharing.Rules) || a.requester.credential.IsRestricted() || tenant != a.bucket.Tenant) ||
+	return a.isProvisional && (a.requester.isSubjectToPolicy(&a.sharing.Rules) || tenant != a.bucket.Tenant) ||
 		a.sharing.DependsOnVersion(tenant, a.action) ||
 		a.needsVersion && a.checkRules(&a.sharing.Rules, nil) != nil
 }

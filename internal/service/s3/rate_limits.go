@@ -44,7 +44,7 @@ func (t *target) chargeInvalidRequest(err error) error {
 	if err == nil || t.requester.deferredCharge == nil {
 		return nil
 	}
-	if status := getStatus(convertError(err).Code); status == 403 || status >= 500 && status != 501 || t.authorizer.isDeferred() {
+	if status := getStatus(convertError(err).Code); status == 403 || status >= 500 && status != 501 || t.authorizer.isDeferredByRules() {
 		return nil
 	}
 	return t.requester.finishAuthorization()

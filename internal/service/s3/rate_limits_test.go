@@ -126,6 +126,8 @@ func testChargeFollowsLastDecision(f *fixture) {
 	}
 	checkCharge(f.withNewKey(catalog.AccessKey{Buckets: []catalog.BucketID{f.findBucketID()}, Prefixes: []string{"permitted"}}),
 		"POST", "?delete", deletion)
+	f.withNewKey(catalog.AccessKey{Buckets: []catalog.BucketID{f.findBucketID()}}).
+		send("POST", "?delete", "<invalid").expect("503 SlowDown", "exceeds the quota")
 
 	for _, statements := range [][]string{{permitsActions, permitsAll}, {permitsActions, permitsAll, permitsTaggedReads}} {
 		f.setBucketQuota(catalog.Quota{})
