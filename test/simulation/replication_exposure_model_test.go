@@ -33,13 +33,23 @@ func (m *historyModel) isRemovedAndHidden(listings siteListings, name string, id
 	return false
 }
 
-func (m *historyModel) hasDeletedSuccessor(name string, id object.VersionID) bool {
-	index := slices.IndexFunc(m.writes[name], func(write *modelWrite) bool { return write.id == id })
-	return index >= 0 && slices.ContainsFunc(m.writes[name][index+1:], func(write *modelWrite) bool { return write.isDeleted })
+// isExposureConflict reports whether the version id of the key name is the documented conflict: the former primary has expired it
+// before a client there deleted another, and it would be current at the new one. before is the state at the start of the failback.
+func (m *historyModel) isExposureConflict(before siteListings, name string, id object.VersionID) bool {
+	findWrite := func(id object.VersionID) *modelWrite {
+		if index := slices.IndexFunc(m.writes[name], func(write *modelWrite) bool { return write.id == id }); index >= 0 {
+			return m.writes[name][index]
+		}
+		return &modelWrite{}
+	}
+	former, versions := 1-m.primary, before[name][m.primary]
+	index := slices.IndexFunc(versions, func(info object.Info) bool { return !findWrite(info.VersionID).isDeleted })
+	return index >= 0 && versions[index].VersionID == id && !versions[index].IsDeleteMarker &&
+		findWrite(id).hasExpiredBeforeDelete[former] && !containsVersion(before[name][former], id)
 }
 
 // waitForAdoption requires that no version becomes current for which isRemovedAndHidden holds in before, the state at the start of
-// the failback. It accepts a conflict only for a version that the former primary has removed below a deleted write, and then deletes it.
+// the failback. It accepts a conflict only if isExposureConflict holds, and then deletes its version.
 func (m *historyModel) waitForAdoption(before siteListings) {
 	type keyVersion struct {
 		name string
@@ -50,12 +60,14 @@ func (m *historyModel) waitForAdoption(before siteListings) {
 		m.waitForSiteExcept(m.primary, func(cause string) bool {
 			var exposed keyVersion
 			_, err := fmt.Sscanf(cause, "key=%q version_id=%24s", &exposed.name, &exposed.id)
-			if err == nil && strings.Contains(cause, exposureCause) && m.hasDeletedSuccessor(exposed.name, exposed.id) &&
-				!containsVersion(before[exposed.name][1-m.primary], exposed.id) && !slices.Contains(conflicts, exposed) {
+			if err == nil && strings.Contains(cause, exposureCause) && m.isExposureConflict(before, exposed.name, exposed.id) &&
+				!slices.Contains(conflicts, exposed) {
 				conflicts = append(conflicts, exposed)
 			}
-			// The other deletions of the key wait for its conflict.
-			return slices.ContainsFunc(conflicts, func(conflict keyVersion) bool { return conflict.name == exposed.name })
+			isWaiting := strings.HasSuffix(cause, "an earlier change of the key has not arrived")
+			return slices.ContainsFunc(conflicts, func(conflict keyVersion) bool {
+				return conflict == exposed && strings.Contains(cause, exposureCause) || isWaiting && conflict.name == exposed.name
+			})
 		})
 		if len(conflicts) == 0 {
 			break

@@ -41,6 +41,9 @@ type modelWrite struct {
 	wasSeen [2]bool
 	// mayBeAbsent means that it has expired as a noncurrent version before a client deleted its successor, or at both sites.
 	mayBeAbsent bool
+	// hasExpiredBeforeDelete means that the site had had the write and had expired it when a client there deleted another of the key.
+	// A failback resets it.
+	hasExpiredBeforeDelete [2]bool
 }
 
 // historyModel knows the order that the writes of two sites must have, without their dates: the order of the acknowledgments, except
@@ -128,6 +131,9 @@ func (m *historyModel) excuseExpiredWrites(site int, name string) {
 	for _, write := range m.writes[name] {
 		isAbsent := [2]bool{!containsVersion(listed[0], write.id), !containsVersion(listed[1], write.id)}
 		write.mayBeAbsent = write.mayBeAbsent || isAbsent[0] && isAbsent[1] || site >= 0 && write.wasSeen[site] && isAbsent[site]
+		if site >= 0 && write.wasSeen[site] && isAbsent[site] && !write.isDeleted {
+			write.hasExpiredBeforeDelete[site] = true
+		}
 	}
 }
 
@@ -162,6 +168,11 @@ func (m *historyModel) failBack() {
 	m.changeMode(former, modeReplica)
 	m.waitForSite(former)
 	m.divergedCounts = nil
+	for _, writes := range m.writes {
+		for _, write := range writes {
+			write.hasExpiredBeforeDelete = [2]bool{}
+		}
+	}
 }
 
 // switchRoles has the last steps of `replication failback`.
