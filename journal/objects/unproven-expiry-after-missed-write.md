@@ -15,9 +15,10 @@
 
 **Fix.** A failback no longer uses that inference. Each site answers for its own clients, from its complete mark, and the message has the date of the write and the old site's answer. If a delete of a newer version may have been an undelete, the version stays and is a conflict.
 The new primary's delete of a newer version that had arrived still ends the missed write. It now also fences an expiry that is in progress.
+Seed 304 of the simulation showed that the first form also refused the expiry of a delete marker, which loses nothing.
 
 **Rejected.** A conflict after any delete of the key needs no new field. But it would stop at each key that had ever lost a version by its ID or as a replica, and an operator would accept thousands of revived keys to get past them.
 
 **Cost.** Two fields in the message. The failback also fails, where it used to keep the version, if the old site's undelete had arrived earlier.
 
-**Test.** `TestFailbackReportsExpiryThatMayFollowAnUndelete`, `TestFailbackAppliesExpiryThatNoDeleteCanHaveUndone`, `TestUndeleteDuringAdoptionFencesExpiry`, `TestWriteStaysMissedAfterItsExpiry` and `TestOnlyImportedMarkerEndsMissedWriteAtThisSite`.
+**Test.** `TestFailbackReportsExpiryThatMayFollowAnUndelete`, `TestFailbackAppliesExpiryThatNoDeleteCanHaveUndone`, `TestUndeleteDuringAdoptionFencesExpiry`, `TestExpiryOfDeleteMarkerConflictsWithNoUndelete`, `TestWriteStaysMissedAfterItsExpiry` and `TestOnlyImportedMarkerEndsMissedWriteAtThisSite`.

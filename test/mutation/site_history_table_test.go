@@ -48,7 +48,7 @@ var siteHistoryGroups = []mutationGroup{
 		{"locked-version-never-returns-as-current", "domain/object", "planExpiredVersion", "gap.presentUpper == math.MaxInt64", "false && math.MaxInt64 > 0"},
 		{"missed-write-exposes-no-older-version", "domain/object", "CheckMissedWrite", "case isMissed && ", "case false && "},
 		{"missed-write-anticipates-deletions", "domain/object", "CheckMissedWrite", "k.findCurrentAfter(deletions)", "k.findCurrentAfter(nil)"},
-		{"missed-write-expires-no-retagged-version", "domain/object", "CheckMissedWrite", "!target.IsDeleteMarker && ", "false && "},
+		{"missed-write-expires-no-retagged-version", "domain/object", "CheckMissedWrite", "if k.value.MayHave", "if false && k.value.MayHave"},
 		{"expiry-marker-is-no-missed-write", "domain/object/machine", "mirrorDeletion", " && !mirror.IsExpiryMarker", ""},
 		{"restore-checks-later-missed-write", "domain/object/machine", "planTrash", "entry.TrashedBy == ExpireVersion", "false"},
 		{"adopted-undelete-restarts-noncurrent-age", "domain/object/machine", "mirrorDeletion", "u.restartNoncurrentAges(removed.Timestamp)", ""},

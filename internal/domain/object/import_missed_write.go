@@ -63,12 +63,14 @@ func (k *KeyImport) CheckMissedWrite(expiredWrite machine.LatestWrite, history [
 		if err := k.CheckDeletionLock(deletion.ID, deletion.Time); err != nil {
 			return deletion.ID, err
 		}
+		if k.findDeletedVersion(deletion.ID).IsDeleteMarker {
+			continue
+		}
 		if k.value.MayBeUndeleted(expiredWrite, deletion.Time) {
 			return deletion.ID, machine.NewError(CodeImportConflict,
 				"the other site has replaced and expired the version, and a client may have undeleted it: delete it here, or accept that it stays")
 		}
-		target := k.findDeletedVersion(deletion.ID)
-		if !target.IsDeleteMarker && k.value.MayHaveUnconfirmedTags(k.request.configuration.Link, target) {
+		if k.value.MayHaveUnconfirmedTags(k.request.configuration.Link, k.findDeletedVersion(deletion.ID)) {
 			return deletion.ID, machine.NewError(CodeImportConflict,
 				"the other site has replaced and expired the version, and its tags may have changed here: delete it here, or accept that it stays")
 		}

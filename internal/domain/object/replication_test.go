@@ -243,3 +243,15 @@ func TestRepeatedExpiryOfNullVersionIsNoMissedWrite(t *testing.T) {
 		f.checkHistory(version)
 	})
 }
+
+func TestExpiryOfDeleteMarkerConflictsWithNoUndelete(t *testing.T) {
+	runWithImport(t, VersioningEnabled, func(f *fixture) {
+		f.setImport(catalog.Import{Run: importRun, Link: &catalog.Link{}})
+		marker := SourceVersion{ID: "marker", ModifiedAt: sourceDate + 1, IsDeleteMarker: true}
+		f.importHistory("", marker)
+		f.setImport(catalog.Import{Run: importRun, Link: &catalog.Link{IsPrimary: true}})
+		write := machine.LatestWrite{Digest: 1, ModifiedAt: sourceDate, UndeletedAt: sourceDate + 2}
+		_, err := f.openImport().CheckMissedWrite(write, nil, []SiteDeletion{{ID: marker.ID, Time: sourceDate + 3, IsExpiry: true}})
+		checkCode(t, err, "")
+	})
+}
