@@ -6,8 +6,8 @@
 
 **Cause.** Only a replica let a marker wait above a version that the other site had removed.
 
-**Fix.** A primary does so too, except above an expiry that the failback undoes.
+**Fix.** A primary does so too, except above an expiry that the failback undoes. The delete of a version waits there like that of a marker: seed 1561 of the simulation showed that the deletes of two sites together can expose an expired version.
 
 **Cost.** The marker's delete waits as long as the version's.
 
-**Test.** `TestAdoptionKeepsMarkerAboveLockedDeletedVersion` and `TestFailbackUndoesExpiryThatHasFollowedAnUndelete`.
+**Test.** `TestAdoptionKeepsMarkerAboveLockedDeletedVersion`, `TestAdoptedDeleteExposesNoVersionThatWasCurrentAtNeitherSite` and `TestFailbackUndoesExpiryThatHasFollowedAnUndelete`.

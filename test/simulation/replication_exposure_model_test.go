@@ -8,7 +8,10 @@ import (
 	"ringstore/internal/domain/object"
 )
 
-const exposureCause = "the other site has expired it and then deleted another one"
+const (
+	exposureCause = "the other site has expired it and then deleted another one"
+	hidingCause   = "which the other site has removed"
+)
 
 // siteListings holds the versions of each key at both sites, newest first.
 type siteListings map[string][2][]object.Info
@@ -25,7 +28,10 @@ func (m *historyModel) listBothSites() siteListings {
 func (m *historyModel) isRemovedAndHidden(listings siteListings, name string, id object.VersionID) bool {
 	for site, versions := range listings[name] {
 		other := listings[name][1-site]
-		wasSeen := slices.ContainsFunc(m.writes[name], func(write *modelWrite) bool { return write.id == id && write.wasSeen[site] })
+		wasSeen := slices.ContainsFunc(m.writes[name], func(write *modelWrite) bool {
+			// A failback undoes the former primary's expiry of a version that a client there had made current again.
+			return write.id == id && write.wasSeen[site] && (site == m.primary || !write.wasUndeleted[site])
+		})
 		if wasSeen && !containsVersion(versions, id) && (len(other) == 0 || other[0].VersionID != id) {
 			return true
 		}
@@ -33,9 +39,10 @@ func (m *historyModel) isRemovedAndHidden(listings siteListings, name string, id
 	return false
 }
 
-// isExposureConflict reports whether the version id of the key name is the documented conflict: the former primary has expired it
-// before a client there deleted another, and it would be current at the new one. before is the state at the start of the failback.
-func (m *historyModel) isExposureConflict(before siteListings, name string, id object.VersionID) bool {
+// isExposureConflict reports whether the version id of the key name is a documented conflict: the former primary has had it and expired
+// it, and it would be current at the new one. If isHidden, it must lie below a deleted version there. Otherwise a client of the former
+// primary must have deleted another since that expiry. before is the state at the start of the failback.
+func (m *historyModel) isExposureConflict(before siteListings, name string, id object.VersionID, isHidden bool) bool {
 	findWrite := func(id object.VersionID) *modelWrite {
 		if index := slices.IndexFunc(m.writes[name], func(write *modelWrite) bool { return write.id == id }); index >= 0 {
 			return m.writes[name][index]
@@ -45,7 +52,8 @@ func (m *historyModel) isExposureConflict(before siteListings, name string, id o
 	former, versions := 1-m.primary, before[name][m.primary]
 	index := slices.IndexFunc(versions, func(info object.Info) bool { return !findWrite(info.VersionID).isDeleted })
 	return index >= 0 && versions[index].VersionID == id && !versions[index].IsDeleteMarker &&
-		findWrite(id).hasExpiredBeforeDelete[former] && !containsVersion(before[name][former], id)
+		findWrite(id).wasSeen[former] && !containsVersion(before[name][former], id) &&
+		(isHidden && index > 0 || !isHidden && findWrite(id).hasExpiredBeforeDelete[former])
 }
 
 // waitForAdoption requires that no version becomes current for which isRemovedAndHidden holds in before, the state at the start of
@@ -60,14 +68,19 @@ func (m *historyModel) waitForAdoption(before siteListings) {
 		m.waitForSiteExcept(m.primary, func(cause string) bool {
 			var exposed keyVersion
 			_, err := fmt.Sscanf(cause, "key=%q version_id=%24s", &exposed.name, &exposed.id)
-			if err == nil && strings.Contains(cause, exposureCause) && m.isExposureConflict(before, exposed.name, exposed.id) &&
-				!slices.Contains(conflicts, exposed) {
-				conflicts = append(conflicts, exposed)
+			_, hidden, isHidden := strings.Cut(cause, "it hides version_id=")
+			isHidden = isHidden && strings.HasSuffix(cause, hidingCause)
+			if isHidden {
+				exposed.id = object.VersionID(strings.TrimSuffix(hidden, ", "+hidingCause))
 			}
-			isWaiting := strings.HasSuffix(cause, "an earlier change of the key has not arrived")
-			return slices.ContainsFunc(conflicts, func(conflict keyVersion) bool {
-				return conflict == exposed && strings.Contains(cause, exposureCause) || isWaiting && conflict.name == exposed.name
-			})
+			if err == nil && (isHidden || strings.Contains(cause, exposureCause)) && m.isExposureConflict(before, exposed.name, exposed.id, isHidden) {
+				if !slices.Contains(conflicts, exposed) {
+					conflicts = append(conflicts, exposed)
+				}
+				return true
+			}
+			return strings.HasSuffix(cause, "an earlier change of the key has not arrived") &&
+				slices.ContainsFunc(conflicts, func(conflict keyVersion) bool { return conflict.name == exposed.name })
 		})
 		if len(conflicts) == 0 {
 			break

@@ -42,8 +42,8 @@ type modelWrite struct {
 	// mayBeAbsent means that it has expired as a noncurrent version before a client deleted its successor, or at both sites.
 	mayBeAbsent bool
 	// hasExpiredBeforeDelete means that the site had had the write and had expired it when a client there deleted another of the key.
-	// A failback resets it.
-	hasExpiredBeforeDelete [2]bool
+	// wasUndeleted means that the write was current at the site after its latest such delete. A failback resets both.
+	hasExpiredBeforeDelete, wasUndeleted [2]bool
 }
 
 // historyModel knows the order that the writes of two sites must have, without their dates: the order of the acknowledgments, except
@@ -134,6 +134,9 @@ func (m *historyModel) excuseExpiredWrites(site int, name string) {
 		if site >= 0 && write.wasSeen[site] && isAbsent[site] && !write.isDeleted {
 			write.hasExpiredBeforeDelete[site] = true
 		}
+		if site >= 0 {
+			write.wasUndeleted[site] = !isAbsent[site] && listed[site][0].VersionID == write.id
+		}
 	}
 }
 
@@ -170,7 +173,7 @@ func (m *historyModel) failBack() {
 	m.divergedCounts = nil
 	for _, writes := range m.writes {
 		for _, write := range writes {
-			write.hasExpiredBeforeDelete = [2]bool{}
+			write.hasExpiredBeforeDelete, write.wasUndeleted = [2]bool{}, [2]bool{}
 		}
 	}
 }

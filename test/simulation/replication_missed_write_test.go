@@ -347,3 +347,19 @@ func TestFailbackReportsExpiryBelowDeletedMarkerWithEarlierDate(t *testing.T) {
 	s.requireDeferredAdoption(exposureCause)
 	s.waitForVersions(1, expired, marker)
 }
+
+// The old site has expired the first version below its last write, which a client of the new primary has deleted.
+func TestAdoptedDeleteExposesNoVersionThatWasCurrentAtNeitherSite(t *testing.T) {
+	runWithSuccessors(t, func(s historyScenario, addSuccessor func(int) object.VersionID) {
+		expired, deleted, last := s.addVersion(0), addSuccessor(0), s.addVersion(0)
+		s.waitForSite(1)
+		s.failOver()
+		s.deleteWrite(0, siteKey, deleted)
+		s.expireAt(0, 0, 1, last)
+		s.deleteWrite(1, siteKey, last)
+		s.requireDeferredAdoption(hidingCause)
+		s.waitForVersions(1, expired, deleted)
+		s.failBack()
+		s.waitForBothSites()
+	})
+}

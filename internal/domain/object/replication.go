@@ -144,7 +144,7 @@ func (k *KeyImport) CheckDeletionOrder(deletion SiteDeletion, history []SourceVe
 		return nil
 	}
 	if !k.request.bucket.Import.IsReplica() {
-		if !target.IsDeleteMarker || count == 1 {
+		if count == 1 {
 			return nil
 		}
 		// CheckMissedWrite has decided whether expiredWrite may become current.

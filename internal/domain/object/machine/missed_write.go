@@ -11,7 +11,7 @@ type LatestWrite struct {
 	// Digest is the source digest.
 	Digest     uint64
 	ModifiedAt int64
-	// UndeletedAt, unless it is 0, is the first time since its expiry at which a client or a restore has removed a version.
+	// UndeletedAt, unless it is 0, is the first time since its expiry at which a client or a restore of that site has removed a version.
 	// An older one may have become current then.
 	UndeletedAt int64
 }
@@ -63,7 +63,7 @@ func (v *Value) DescribeLatestWrite(write ExpiredWrite) LatestWrite {
 	expiry := v.findLatestExpiry(write.Digest)
 	latest := LatestWrite{Digest: write.Digest, ModifiedAt: expiry.ModifiedAt}
 	for _, removed := range v.ImportMark.Removed {
-		if removed.mayBeUndelete() && removed.DeletedAt >= expiry.DeletedAt {
+		if !removed.IsMirrored && removed.mayBeUndelete() && removed.DeletedAt >= expiry.DeletedAt {
 			latest.UndeletedAt = min(cmp.Or(latest.UndeletedAt, removed.DeletedAt), removed.DeletedAt)
 		}
 	}

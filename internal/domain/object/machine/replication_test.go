@@ -59,3 +59,13 @@ func TestRestoreReturnsNullVersionThatWasFetchedAgain(t *testing.T) {
 		t.Errorf("restored=%+v, expected only the entry with timestamp=%d", plan.Restored, fetched.Timestamp)
 	}
 }
+
+func TestMirroredDeleteWithLaterDateIsNoUndelete(t *testing.T) {
+	value := Value{ImportMark: &ImportMark{Removed: []removedSource{
+		{Digest: 1, DeletedAt: 900, Cause: removedByClient, IsMirrored: true},
+		{Digest: 2, DeletedAt: 100, Expiry: expiredLocalWrite},
+	}}}
+	if write := value.DescribeLatestWrite(ExpiredWrite{Digest: 2}); write.UndeletedAt != 0 {
+		t.Errorf("undeleted_at=%d is from the clock of the other site, expected 0", write.UndeletedAt)
+	}
+}
