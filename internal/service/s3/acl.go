@@ -152,6 +152,10 @@ func (t *target) prepareVersionACL(acl access.ACL) ([]byte, error) {
 	}
 	t.authorizer.constraints.acl, t.authorizer.constraints.setsACL = acl, true
 	if err = t.checkACLSettings(current, acl); err == nil && !acceptsSharedVersions(t.bucket) && acl.IsShared(current.Owner) {
+		// The rate limits precede every effect, so this one request of a bucket is charged before its remaining decisions.
+		if err := t.requester.finishAuthorization(); err != nil {
+			return nil, err
+		}
 		err = t.changeDocument(controlapi.SharedVersionsDocument, func(*object.Configuration) ([]byte, error) {
 			return []byte(controlapi.PendingContent), nil
 		})

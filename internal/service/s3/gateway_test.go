@@ -107,6 +107,7 @@ func TestGateway(t *testing.T) {
 		"inconclusive-listing": testDeletionWithInconclusiveListing,
 		"last-decision":        testChargeFollowsLastDecision, "charged-document": testDeferredChargeIncludesDocument,
 		"commit-copy-source":     testCopySourceIsAuthorizedAtCommit,
+		"refused-shared-acl":     testRateRefusalPrecedesSharedVersionsDocument,
 		"stale-absence":          testAbsenceAtStaleGateway,
 		"required-upload-header": testRequiredUploadHeader,
 		"denied-grant":           testLaterDenialOfGrant, "denied-upload-header": testLaterDenialOfUploadHeader, "quota-message": testQuotaErrorHidesUsage,

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
 )
 
 func testRequestLimit(f *fixture) {
@@ -150,6 +151,16 @@ func testChargeFollowsLastDecision(f *fixture) {
 		// An invalid request for a permitted action counts too.
 		guest.send("PUT", "/permitted", "", copySourceHeader+": invalid").expect("503 SlowDown", "exceeds the quota")
 	}
+}
+
+func testRateRefusalPrecedesSharedVersionsDocument(f *fixture) {
+	f.send("PUT", "/source", "content").expect("200")
+	f.exhaustBandwidth()
+	const sharedACL = "x-amz-acl: public-read"
+	f.send("PUT", "/key", "content", sharedACL).expect("503 SlowDown", "exceeds the quota")
+	f.send("POST", "/key?uploads", "", sharedACL).expect("503 SlowDown", "exceeds the quota")
+	f.send("PUT", "/key", "", sharedACL, copySourceHeader+": "+f.bucket+"/source").expect("503 SlowDown", "exceeds the quota")
+	checkEqual(f, "the shared-versions document", string(f.fetchBucket().Configurations[controlapi.SharedVersionsDocument]), "")
 }
 
 func testDeferredChargeIncludesDocument(f *fixture) {
