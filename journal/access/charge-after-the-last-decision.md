@@ -8,7 +8,7 @@ By reading, such a DeleteObjects was also billed, because its status is 200, and
 **Cause.** The [charge](charge-after-the-grant.md) followed the first final grant of any action. Further decisions could follow that grant.
 
 **Fix.** A request with further decisions is charged after the last one, by `finishAuthorization`. That charge includes the document, and frees the request's slots while it waits.
-A request that ends as invalid before then is still charged.
+A request that ends as invalid before then is still charged, unless [the bucket's rules may deny its sender](invalid-documents-of-restricted-keys.md).
 
 **Rejected.** A refund: the denied requests would hold their tokens meanwhile. A charge in the object service: each request would wait for tokens with its memory reserved.
 

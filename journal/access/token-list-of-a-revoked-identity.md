@@ -12,5 +12,6 @@ and the tokens of the followers that had not yet applied the revocation.
 **Cost.** None.
 
 **What remains.** A follower serves both calls until it has applied the revocation, because they must work without a Raft group. The list holds no secret.
+So does a [controller that has restarted without a majority](token-calls-at-restarted-controller.md).
 
 **Test.** `TestTokenListNeedsAnAnswerAndNoRefusal`.

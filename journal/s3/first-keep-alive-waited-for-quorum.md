@@ -12,4 +12,4 @@
 
 **A quorum that is absent at the start.** A second model tester saw 6 s of silence if the nodes were paused before the request, and that repeats. It was left unchanged.
 The headers name the source's version and the new one, and no gateway knows those without a quorum. A HEAD was silent for 4 s in the same run.
-A client that left after 3 s, as that SDK does, had no effect.
+A client that left after 3 s, as that SDK does, had no effect. It is an open bug, and `testKeepAliveDuringFirstSourceRead` expects it.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/enrollment"
 	"ringstore/internal/service/controller/state"
@@ -55,6 +56,21 @@ func TestRevokedAdministratorGetsNothingFromALoneController(t *testing.T) {
 	c.startControllers(2)
 	_, err = client.WithTimeout(testTimeout).CreateToken(adminTokenSpec)
 	requireCode(t, err, rpc.CodeForbidden)
+}
+
+func TestTokenCallsOfRevokedAdministratorAtRestartedController(t *testing.T) {
+	t.Parallel()
+	c, revoked := startIssuingCluster(t), pki.NewIdentity(rpc.RoleAdmin)
+	c.administer(controlapi.AdminChange{RevokeIdentity: revoked.String()})
+	c.stopControllers(c.listByRole()...)
+	c.startControllers(1)
+	endpoint := c.newEndpoint(revoked)
+	var err error
+	testutil.WaitUntil(t, testTimeout, "the controller answered", func() bool {
+		_, err = controlapi.ListTokensMethod.Call(sched.System{}, endpoint, controlapi.ControllerPeer(1), &rpc.Empty{}, time.Now().Add(testTimeout))
+		return err == nil || rpc.GetCode(err) == rpc.CodeForbidden
+	})
+	testutil.ExpectFailure(t, "a controller that has restarted without a majority lists tokens for a revoked administrator", err == nil)
 }
 
 func TestTokenEndsWithTheRevocationOfItsCreator(t *testing.T) {

@@ -108,6 +108,9 @@ func TestGateway(t *testing.T) {
 		"last-decision":        testChargeFollowsLastDecision, "charged-document": testDeferredChargeIncludesDocument,
 		"commit-copy-source":     testCopySourceIsAuthorizedAtCommit,
 		"refused-shared-acl":     testRateRefusalPrecedesSharedVersionsDocument,
+		"changed-copy-bucket":    testSourceBucketChangeBeforeCopyOpens,
+		"stale-copy-source":      testCopyCommitAtStaleGateway,
+		"slow-copy-source":       testKeepAliveDuringFirstSourceRead,
 		"stale-absence":          testAbsenceAtStaleGateway,
 		"required-upload-header": testRequiredUploadHeader,
 		"denied-grant":           testLaterDenialOfGrant, "denied-upload-header": testLaterDenialOfUploadHeader, "quota-message": testQuotaErrorHidesUsage,
@@ -128,7 +131,8 @@ func connectGateway(t *testing.T, cluster *devcluster.Cluster) Dependencies {
 }
 
 // connectGatewayThrough gives the object service the result of wrapRecords.
-func connectGatewayThrough(t *testing.T, cluster *devcluster.Cluster, wrapRecords func(object.Records) object.Records) Dependencies {
+func connectGatewayThrough(t *testing.T, cluster *devcluster.Cluster, wrapRecords func(object.Records) object.Records,
+	adjustments ...func(*catalog.Environment)) Dependencies {
 	var administrator config.Admin
 	testutil.RequireNoError(t, config.Load(cluster.Describe().AdminConfigPath, &administrator, nil))
 	authority, err := pki.LoadAuthority(administrator.AuthorityPath)
@@ -140,6 +144,9 @@ func connectGatewayThrough(t *testing.T, cluster *devcluster.Cluster, wrapRecord
 	connection, err := clustermember.Connect(t.Context(), settings, rpc.RoleGateway, "")
 	testutil.RequireNoError(t, err)
 	t.Cleanup(connection.Close)
+	for _, adjustEnvironment := range adjustments {
+		adjustEnvironment(&connection.Environment)
+	}
 	blobs := blob.NewClient(connection.Environment)
 	records := register.NewClient(connection.Environment, blobs)
 	objects := object.NewService(connection.Environment, wrapRecords(records), blobs)
