@@ -96,3 +96,28 @@ func TestNginxForwardsCloseOfOtherClients(t *testing.T) {
 	// nginx would also close after its proxy_read_timeout of 60 s.
 	testutil.WaitUntil(t, 45*time.Second, "the gateway has seen the close", isCanceled.Load)
 }
+
+// DASH starts the PUT of a segment before it has the body. A lingering close would accept and discard the next 30 s of the stream.
+func TestNginxResetsFFmpegConnectionAfterGatewayFailure(t *testing.T) {
+	t.Parallel()
+	var hasFailed atomic.Bool
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			testutil.MustSucceed(io.ReadFull(request.Body, make([]byte, 1)))
+			connection, _, _ := http.NewResponseController(writer).Hijack()
+			hasFailed.Store(connection.Close() == nil)
+		}
+	}))
+	t.Cleanup(gateway.Close)
+	// These timeouts exceed the test's, so that the end of a lingering close cannot satisfy it.
+	configuration := strings.Replace(readExample("nginx.conf"), "merge_slashes off;",
+		"merge_slashes off; lingering_time 1h; lingering_timeout 1h;", 1)
+	address := startLoadBalancer(t, "nginx", configuration, slices.Repeat([]string{gateway.Listener.Addr().String()}, 3))
+	socket := sendOnNewConnection(address, strings.TrimSuffix(string(formatFFmpegUpload(1)), "0\r\n\r\n"))
+	defer socket.Close()
+	testutil.WaitUntil(t, time.Minute, "the gateway has closed its connection", hasFailed.Load)
+	testutil.WaitUntil(t, time.Minute, "a write of the incomplete body fails", func() bool {
+		_, err := io.WriteString(socket, "1\r\nx\r\n")
+		return err != nil
+	})
+}
