@@ -383,3 +383,28 @@ func TestAbandonmentWaitsForAChangeThatAFullShardLacks(t *testing.T) {
 		return nil
 	})
 }
+
+// The deletes exceed the size of the blocks, but each new session resets reserveByteCount.
+func TestEmptiedFullShardCompactsAfterRestart(t *testing.T) {
+	const entryCount, batchSize = 2000, 1500
+	for _, hasRestart := range []bool{false, true} {
+		c := newLargeFullCluster(t, entryCount)
+		// The first batch includes absent names, so that the last one removes entries.
+		for _, firstIndex := range []int{batchSize, 0} {
+			if hasRestart {
+				c.restartShardWithoutFeeders()
+			}
+			c.writeConcurrently(batchSize, func(index int) { c.writeSummary(formatLongName(firstIndex+index), object.Summary{}) })
+			c.world.RunFor(5 * time.Second)
+		}
+		c.checkIndex()
+		c.world.RunFor(time.Minute)
+		blockCount, logRecordCount := c.countLiveRecords(string(blockTag)), c.countLiveRecords(string(logTag))
+		t.Logf("has_restart=%t entry_count=%d block_count=%d log_record_count=%d", hasRestart, len(c.sizes), blockCount, logRecordCount)
+		if hasRestart {
+			testutil.ExpectFailure(t, "an empty shard keeps its blocks and its log on full devices", blockCount > 0 && logRecordCount > 0)
+		} else if blockCount != 0 {
+			t.Errorf("block_count=%d without a restart, expected 0", blockCount)
+		}
+	}
+}

@@ -107,6 +107,7 @@ func TestGateway(t *testing.T) {
 		"inconclusive-listing": testDeletionWithInconclusiveListing,
 		"last-decision":        testChargeFollowsLastDecision, "charged-document": testDeferredChargeIncludesDocument,
 		"commit-copy-source":     testCopySourceIsAuthorizedAtCommit,
+		"invalid-lock-document":  testInvalidLockDocumentsUnderPolicyAreCharged,
 		"refused-shared-acl":     testRateRefusalPrecedesSharedVersionsDocument,
 		"changed-copy-bucket":    testSourceBucketChangeBeforeCopyOpens,
 		"stale-copy-source":      testCopyCommitAtStaleGateway,

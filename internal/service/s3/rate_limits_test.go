@@ -10,6 +10,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/testing/testutil"
 )
 
 func testRequestLimit(f *fixture) {
@@ -172,5 +173,22 @@ func testDeferredChargeIncludesDocument(f *fixture) {
 	// As in testBandwidthLimit.
 	if elapsed := time.Since(startedAt); elapsed < 750*time.Millisecond {
 		f.Errorf("elapsed=%v, expected at least 750ms", elapsed)
+	}
+}
+
+func testInvalidLockDocumentsUnderPolicyAreCharged(f *fixture) {
+	f = f.withBucket(f.bucket + "-locked")
+	f.send("PUT", "", "", "x-amz-bucket-object-lock-enabled: true").expect("200")
+	f.send("PUT", "/key", "content").expect("200")
+	guest := f.withNewTenant("guest")
+	f.putPolicy(`"Effect":"Allow","Action":["s3:PutObjectRetention","s3:PutObjectLegalHold"],"Resource":"BUCKET/*"`)
+	f.exhaustBandwidth()
+	for target, document := range map[string]string{
+		"/key?retention":  "<Retention><Mode>GOVERNANCE</Mode><RetainUntilDate>2100-01-01T00:00:00Z</RetainUntilDate></Retention>",
+		"/key?legal-hold": "<LegalHold><Status>ON</Status></LegalHold>",
+	} {
+		guest.send("PUT", target, document).expect("503 SlowDown", "exceeds the quota")
+		code := guest.send("PUT", target, "<invalid").joinElements("Code")
+		testutil.ExpectFailure(f, "an invalid document for "+target+" escapes the rate limits under a policy", code == "MalformedXML")
 	}
 }
