@@ -11,5 +11,6 @@ the connection's input for `lingering_time`, so ffmpeg's writes succeed.
 **Fix.** `lingering_close off` in `location @ffmpeg`. The next write of ffmpeg fails.
 
 **Cost.** The reset can discard an error response that ffmpeg has not read. The segment in progress is still lost.
+In the rerun, DASH streams with `-ignore_io_errors 1` kept 14 or 15 of 16 segments, and those without it ended with an error.
 
 **Test.** `TestNginxResetsFFmpegConnectionAfterGatewayFailure`.
