@@ -13,12 +13,15 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An append-only key replaced the parts of other uploads](access/append-only-parts.md)
 - [Catalog lease](access/catalog-lease.md)
 - [Denied requests used the owner's rate and were billed](access/charge-after-the-grant.md)
+- [Requests that a later decision denied used the owner's rate](access/charge-after-the-last-decision.md)
 - [A conditional write kept a read permission that had been withdrawn](access/comparison-access-at-commit.md)
 - [CompleteMultipartUpload ignored a later denial of a header](access/completion-ignored-denied-header.md)
 - [CompleteMultipartUpload committed attributes that the policy denied](access/completion-ignored-new-denial.md)
 - [Policy conditions did not see what a request does](access/condition-key-values.md)
 - [If-Match disclosed objects to a requester who may not read them](access/conditional-write-disclosure.md)
 - [A running console kept an expired certificate](access/console-certificate-renewal.md)
+- [A gateway that missed a withdrawal commits a copy (open)](access/copy-commit-at-stale-gateway.md)
+- [A copy committed after its source had denied the read](access/copy-source-at-commit.md)
 - [After stopped clocks, a gateway denied requests by an old catalog](access/denial-under-a-stopped-clock.md)
 - [Denied calls of STS and IAM used the tenant's request rate](access/denied-query-calls-used-the-rate.md)
 - [GetObjectAcl reported grants that were not in effect](access/disabled-acls-were-reported.md)
@@ -26,6 +29,8 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [An SSE-KMS version arrived as SSE-S3 or as plaintext](access/encryption-of-copies.md)
 - [A custom claim replaced `sub` or `aud`](access/exact-claims.md)
 - [An interrupted join used up its token](access/interrupted-join-used-token.md)
+- [Invalid documents of a restricted key escaped the rate limits](access/invalid-documents-of-restricted-keys.md)
+- [Invalid retention and legal-hold documents escape the rate limits](access/invalid-lock-documents-escape-rate-limits.md)
 - [A request with an invalid escape was missing from the bucket log](access/invalid-path-missing-from-bucket-log.md)
 - [Joining hosts, and the life of their certificates](access/join-tokens.md)
 - [SSE-KMS: one cached wrapping key per gateway and named key](access/key-service.md)
@@ -41,6 +46,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Presigned URLs reached the logs as a copy source or a bucket name](access/presigned-urls-in-copy-sources.md)
 - [Signing keys were fetched over plain HTTP](access/provider-transport.md)
 - [QuotaExceeded disclosed the owner's usage](access/quota-error-disclosed-usage.md)
+- [An upload that the rate limit refused changed its bucket](access/rate-refusal-changed-the-bucket.md)
 - [Above the request rate, DeleteObjects got 200 and deleted nothing](access/rate-refusal-of-delete-objects.md)
 - [A copy with invalid credentials was missing from the source's log](access/refused-copies-in-logs.md)
 - [A repeated catalog change succeeded before it was in force](access/repeated-change-was-not-in-force.md)
@@ -74,6 +80,8 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [STS refused parameters in the query string](access/sts-parameters-in-the-query.md)
 - [The holder of a key could put any subject into the access log](access/subject-of-a-computed-session.md)
 - [Temporary credentials without stored state](access/temporary-credentials.md)
+- [A restarted controller serves the token calls of a revoked administrator (open)](access/token-calls-at-restarted-controller.md)
+- [`token list` succeeded for a revoked administrator](access/token-list-of-a-revoked-identity.md)
 - [One use of a token admitted several hosts](access/token-reused-by-hosts.md)
 - [Gateways report traffic and key uses to the controllers once a minute](access/traffic-accounting.md)
 - [The client of a trusted proxy is resolved once, before anything reads it](access/trusted-proxies.md)
@@ -82,6 +90,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Two unchecked subjects of sessions](access/unchecked-session-subjects.md)
 - [The packaged gateway could read the node's credentials](access/units-shared-credentials.md)
 - [Address conditions failed open behind an unlisted proxy](access/unknown-client-address.md)
+- [An unrelated change of the source's bucket fails a waiting copy (open)](access/unrelated-change-fails-waiting-copy.md)
 - [The usage of a tenant included a bucket that denied it](access/usage-of-denied-buckets.md)
 - [Unsigned downloads made a gateway refuse valid ID tokens](access/web-identity-share.md)
 - [Writes were acknowledged under a Vault key that was gone](access/write-under-deleted-vault-key.md)
@@ -96,6 +105,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Why 385 MB of bucket documents cost 4 to 6 GB](controller/catalog-memory.md)
 - [An earlier release could receive a catalog of cluster version 3](controller/catalog-reply-after-activation.md)
 - [A node exited if it needed a catalog snapshot on a full filesystem](controller/catalog-snapshot-on-full-filesystem.md)
+- [A gateway that had missed the cold ring refused a cold bucket](controller/cold-bucket-at-stale-gateway.md)
 - [A gateway that had missed the cold ring stored cold classes as STANDARD](controller/cold-class-write-at-stale-gateway.md)
 - [A gateway without the controllers could not pass the creation of the cold ring](controller/cold-ring-at-stale-gateway.md)
 - [A controller exited on a full filesystem](controller/controller-full-filesystem.md)
@@ -136,11 +146,13 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Finding nodes that run but cannot be reached](controller/node-reachability.md)
 - [The nodes are witnesses of the controllers' history](controller/nodes-as-witnesses.md)
 - [One missed probe made a voter count as failed](controller/one-missed-probe-counted-as-a-failure.md)
+- [Open bugs of forced restores](controller/open-limits-of-forced-restores.md)
 - [Open: faults after a restore without the nodes' catalogs](controller/open-unconfirmed-restores.md)
 - [Original disks restore no quorum after a restore of the controllers](controller/original-disks-after-restore.md)
 - [A pending bucket creation was never confirmed](controller/pending-creation-was-never-confirmed.md)
 - [Concurrent heartbeats could lower the Raft term](controller/raft-heartbeat-term-race.md)
 - [Random bucket IDs exceeded the gap of a restore](controller/random-ids-above-restore-gap.md)
+- [A rebuild dropped acknowledged writes while it installed its source](controller/rebuild-dropped-changes-in-its-install.md)
 - [A rebuild after a restore omitted intact records](controller/rebuild-omitted-discarded-records.md)
 - [A refused command forked the catalog in an upgrade](controller/refused-commands-in-the-log.md)
 - [Refused bucket documents passed through Raft](controller/refused-documents-in-raft.md)
@@ -155,6 +167,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A second restore lowered the revision, and a gateway accepted a revoked key](controller/restore-lowered-revision.md)
 - [The restore of a newer backup stayed below the epochs of an earlier restore](controller/restore-of-newer-backup.md)
 - [All nodes crashed after a restore that predated the cold ring](controller/restore-without-cold-ring.md)
+- [A restored catalog hid the copies on drained devices](controller/restored-drained-devices.md)
 - [An abort after a restore let the former voters serve old objects](controller/restored-moves.md)
 - [A restored backup reopened imports, links, purges and lifecycle rules](controller/restored-orders.md)
 - [A restored rebuild order permitted a second rebuild](controller/restored-rebuild-order.md)
@@ -174,6 +187,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Two old controller logs elect a leader](controller/two-old-controller-logs.md)
 - [A working node stayed marked unreachable](controller/unreachable-mark-after-start.md)
 - [Open: a twelfth node makes 12 the minimum](controller/unused-cold-ring.md)
+- [A node that ran through a forced restore destroyed a null version](controller/versioning-at-running-nodes.md)
 - [A recovered bucket with Object Lock lost its versioning](controller/versioning-of-recovered-lock-buckets.md)
 - [A dropped bucket returned without its versioning for a moment](controller/versioning-of-returned-buckets.md)
 - [One rack held most witnesses](controller/witnesses-across-racks.md)
@@ -306,6 +320,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A partition without a quorum blocked the splits of other shards](listing/split-target-without-quorum.md)
 - [Listings were wrong with status 200 after a partition rebuild](listing/stale-index-after-partition-rebuild.md)
 - [A stopping node acknowledged writes that no shard had](listing/stopping-node-acknowledged-unlisted-writes.md)
+- [Uncompacted deletes keep small devices full](listing/uncompacted-deletes-keep-devices-full.md)
 - [An undecided key blocked the listing feed of other keys](listing/undecided-key-blocked-listing-feed.md)
 - [Undecided keys blocked a merge of many uncertain keys](listing/undecided-keys-blocked-a-merge.md)
 - [A failed read of the usage disabled a quota](listing/unknown-usage.md)
@@ -321,7 +336,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [240 machines, and the last runs on smaller clusters](measurements/240-machines.md)
 - [48 nodes under load, of which three are slow](measurements/48-nodes-with-slow-ones.md)
 - [Cluster version 4 with encryption costs about 6% at the archive's rate](measurements/cost-of-cluster-version-4.md)
-- [The fixes of cluster version 5 cost about 4% at saturation](measurements/cost-of-cluster-version-5.md)
+- [The fixes of cluster version 5 cost about a tenth at saturation, within a wide spread](measurements/cost-of-cluster-version-5.md)
 - [Safety results of earlier commits](measurements/earlier-safety-results.md)
 - [Storage figures of earlier commits](measurements/earlier-storage-figures.md)
 - [Measuring faults, overload and repair](measurements/final-fault-measurements.md)
@@ -348,8 +363,11 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 - [An undone failover revived a version whose expiry was deferred](objects/acknowledged-write-had-no-effect.md)
 - [An undelete at the old site shortened a noncurrent age](objects/adopted-undelete-kept-noncurrent-date.md)
+- [A failback served a deleted version that a lock kept](objects/adoption-exposed-locked-deleted-version.md)
 - [A failback reverted a tag edit that only the former primary had made](objects/adoption-of-tags.md)
 - [A source's late clock shortened lifecycle ages](objects/age-under-late-source-clock.md)
+- [Open: a backfill exposes a locked version that the primary has expired](objects/backfill-exposes-locked-version.md)
+- [A failback made the new primary's expiries unrestorable](objects/backfill-overtook-queued-expiries.md)
 - [A backfill released the holds that the primary had lost](objects/backfill-released-lost-holds.md)
 - [A small cold PUT became visible without all data fragments](objects/cold-put-visible-without-data-fragment.md)
 - [A replica that had lost the bytes of versions passed a comparison](objects/compare-ignored-lost-bytes.md)
@@ -400,6 +418,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The last step of a failback could skip the adoption](objects/last-step-skipped-the-adoption.md)
 - [A failed PUT was completed after its fragments were gone](objects/late-put-without-blob.md)
 - [`link` and `failback` refused each other](objects/link-and-failback-refused-each-other.md)
+- [A repeated `link` skipped the adoption of deletes](objects/link-skipped-adoption-of-deletes.md)
 - [A failback reverted the only tag edit after a lock edit at the new primary](objects/lock-edit-is-no-tag-edit.md)
 - [One site's wrong clock ended a retention early at the other](objects/lock-under-foreign-clock.md)
 - [After a restore, records contradicted their bucket's configuration](objects/lost-bucket-configuration.md)
@@ -564,6 +583,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A coordinator without controllers stamped versions early](protocol/cut-off-coordinator-stamps.md)
 - [A disk image voted to drop a proposal](protocol/disk-image-voted-to-drop-a-proposal.md)
 - [Two primaries without a link deposed each other](protocol/election-contention-without-third-primary.md)
+- [Retried writes kept the only rebuilt primary from recovering](protocol/elections-preempted-recovery-after-rebuild.md)
 - [An emptied handoff ends the wait of a checkpoint (open)](protocol/emptied-handoff-ends-checkpoint-wait.md)
 - [A device that failed to load ended its node](protocol/failed-load-ended-node.md)
 - [Freeing the blob of a failed write](protocol/failed-writes.md)
@@ -753,6 +773,8 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [`mc mv` took a failed long copy for a success](s3/mc-took-copy-error-for-success.md)
 - [The example nginx dropped the uploads that ffmpeg had closed](s3/nginx-dropped-uploads-after-close.md)
 - [Behind the example nginx, ffmpeg lost a segment after every 1,000 requests](s3/nginx-ended-connection-of-ffmpeg.md)
+- [The lingering close of nginx discarded a DASH stream](s3/nginx-lingering-close-discarded-uploads.md)
+- [Behind nginx, a live stream with `-http_persistent 1` lost its end](s3/nginx-response-discarded-pipelined-uploads.md)
 - [Serving ordinary clients](s3/ordinary-clients.md)
 - [GetObjectAttributes and partNumber numbered parts differently](s3/part-number-gaps.md)
 - [The checksum of an empty body in a URL was not verified](s3/presigned-empty-checksum.md)
@@ -783,6 +805,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Blob layout and hedging](storage/blob-layout.md)
 - [Containers for large blobs](storage/containers.md)
 - [Contiguous large transfers on hard disks](storage/contiguous-large-transfers.md)
+- [Continuous deletes kept one partition's lease of the headroom](storage/continuous-deletes-renewed-headroom-lease.md)
 - [Log replay found corrupt blobs and only logged them](storage/corruption-found-by-replay.md)
 - [A dead hard disk stayed online](storage/dead-hard-disk-stayed-online.md)
 - [A delete marker was refused on full disks](storage/delete-marker-on-full-disks.md)
@@ -816,7 +839,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The write-ahead log moves to the index's disk](storage/log-on-flash.md)
 - [The end of the blob migration was not logged](storage/migration-end-was-not-logged.md)
 - [A node exited if all its disks were slow at its start](storage/node-exited-on-slow-disks.md)
-- [Open: missed tombstones of many partitions keep a device full](storage/open-level-0-of-missed-tombstones.md)
+- [Missed tombstones of many partitions kept a device full](storage/open-level-0-of-missed-tombstones.md)
 - [An original index directory trusted containers that its image had reused](storage/open-reused-container-ids.md)
 - [Overwrites exhausted the reserve of a shard's full disks](storage/overwrites-exhausted-the-reserve.md)
 - [Parts used up the reserve of a full listing shard](storage/parts-exhaust-reserve.md)

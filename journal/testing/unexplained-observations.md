@@ -14,3 +14,4 @@ A model went through these, on one machine with 32 cores at a load average of ab
 | [A split waited for minutes](../measurements/scale-bottlenecks.md) | Read the report | It waits for the erasure of an abandoned target. Not reproduced. |
 | [Requests took 1 s beside a slow disk](../controller/failure-detection.md) | Read the report | No cause found. Not reproduced. |
 | Three listings were each wrong by one key around restarts in a cluster that mixed this release and the second. They converged. | 71 graceful restarts with only this release, and 15,776 listings | Not reproduced. The second release has such bugs. Mixed clusters were not tried again. |
+| Two rolling upgrades from the fourth release each had one 503 in about 80,000 requests, while a node restarted. One PUT had waited 26 s at a load of 300. The other, to a busy cold key, was refused after 11 s because its blob had "too few readable copies" | Read the messages | No cause found. Neither lost data or gave a wrong answer. Several earlier upgrades had no such error. |

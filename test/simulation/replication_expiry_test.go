@@ -9,6 +9,7 @@ import (
 
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/testing/testutil"
 )
 
 // historyScenario is a siteScenario whose writes the model orders.
@@ -428,8 +429,8 @@ func TestReplicaKeepsExpiredVersionAboveLockedOne(t *testing.T) {
 	s.waitForVersions(1)
 }
 
-func TestReplicaKeepsDeletedVersionAboveLockedExpiredOne(t *testing.T) {
-	s := newHistoryScenario(t)
+// deferDeletionAboveLockedVersion leaves both versions only at the replica, where the older one is locked.
+func (s historyScenario) deferDeletionAboveLockedVersion() (held object.VersionID) {
 	held, deleted := s.addVersion(0), s.addVersion(0)
 	s.site.setLegalHold(held, true)
 	s.waitForSite(1)
@@ -439,6 +440,20 @@ func TestReplicaKeepsDeletedVersionAboveLockedExpiredOne(t *testing.T) {
 	s.sites.isCut = false
 	s.world.RunFor(time.Minute)
 	s.waitForVersions(1, held, deleted)
+	return held
+}
+
+func TestReplicaKeepsDeletedVersionAboveLockedExpiredOne(t *testing.T) {
+	s := newHistoryScenario(t)
+	held := s.deferDeletionAboveLockedVersion()
 	s.runRequest(func() error { return s.objects.PutLegalHold(s.makeTarget(1, siteKey), held, false) })
 	s.waitForVersions(1)
+}
+
+func TestBackfillKeepsDeletedVersionAboveLockedExpiredOne(t *testing.T) {
+	s := newHistoryScenario(t)
+	held := s.deferDeletionAboveLockedVersion()
+	s.setMode(1, controlapi.LinkMode{})
+	s.world.RunFor(time.Minute)
+	testutil.ExpectFailure(t, "a backfill makes a locked, expired version current", s.listVersions(1, siteKey)[0].VersionID == held)
 }
