@@ -886,6 +886,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The chaos scenario waited for a node without changes](testing/chaos-waited-for-idle-node.md)
 - [The chaos scenario sent a write that the cluster must refuse](testing/chaos-without-second-primary.md)
 - [Daemon tests timed out on a deferred checkpoint](testing/checkpoint-timeout-in-daemon-tests.md)
+- [The last checks of cluster version 5](testing/checks-of-cluster-version-5.md)
 - [Where the docs of the fourth release promised less, or contradicted each other](testing/contradictions-of-the-fourth-release.md)
 - [Review of the control path and the disk](testing/control-path-review.md)
 - [An independent reading of the data path](testing/data-path-review.md)

@@ -156,7 +156,7 @@ func (m *historyModel) failOver() {
 	}
 }
 
-// failBack has the steps of `replication failback --stay-replica`.
+// failBack has the steps of `replication failback --stay-replica`, except the wait for the backlog before its backfill.
 func (m *historyModel) failBack() {
 	former := 1 - m.primary
 	m.changeMode(former, modeFenced)
