@@ -247,8 +247,10 @@ func TestReplacedIndexIsRefused(t *testing.T) {
 	filesystem := removeIndex(original)
 	testutil.RequireNoError(t, runRecovery(filesystem, nil))
 	filesystem.findInode("/flash").entries[indexDirectoryName] = original.findInode(recoveredIndexPath)
-	if _, err := Open(buildRecoveryOptions(filesystem).Options); !errors.Is(err, ErrCorrupt) {
-		t.Fatalf("error=%v, expected %v", err, ErrCorrupt)
+	// A later check also refuses this index as corrupt, without naming the cause.
+	const cause = "a recovery has replaced it"
+	if _, err := Open(buildRecoveryOptions(filesystem).Options); !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), cause) {
+		t.Fatalf("error=%v, expected %v and %q", err, ErrCorrupt, cause)
 	}
 }
 

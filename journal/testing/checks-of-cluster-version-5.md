@@ -5,12 +5,12 @@ Models ran these on one machine with 32 cores, which they shared. The commits di
 | Check | Commit | Result |
 |---|---|---|
 | `TestSimulation` | `aa1191a6` | 30,000 new seeds passed |
-| `TestSimulationWithDivergedHistories` | `bb111114` | 16,000 new seeds passed. The model accepts two documented conflicts, and lacks a failback's wait for the backlog |
+| `TestSimulationWithDivergedHistories` | `bb111114` | 20,000 new seeds passed. The model accepts two documented conflicts, and lacks a failback's wait for the backlog |
 | Recorded requests under faults, with a second site and an import | `ccb68658` | 84,000 operations without a violation |
 | Rolling upgrade from the third release | `ccb68658`; `bb111114` | One 503 while encryption was enabled; no error |
 | The same from the fourth | `ccb68658`; `bb111114` | [One 503 each](unexplained-observations.md). All four runs exclude the refusals of overtaken writes to contended keys |
 | ceph/s3-tests over HTTPS with Vault | `2d37fb42` | 677 passed, against 676 on the fourth release, and none was lost |
-| Mutants that were added since the fourth release | `c066f2e6` | 278 of 424 were run, and all were caught. The 364 older ones in changed functions were not run |
+| Mutants that were added since the fourth release | `c066f2e6` | 278 of 424 were run, and all were caught. The 364 older ones in changed functions were not run. A sample of all mutants had one survivor, `replaced-index-is-refused`: another check gave the same kind of error, so its test now requires the cause |
 | `go test ./...` on two cores without root | `2d37fb42` | Every package under `internal` passed. I stopped it after 56 minutes, during `test/cluster`, because other work shared those cores |
 
 ## Chaos
