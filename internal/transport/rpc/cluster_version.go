@@ -14,8 +14,10 @@ const (
 	ClusterVersion4 ClusterVersion = 4
 	// ClusterVersion5 opens the gates of the second block below.
 	ClusterVersion5 ClusterVersion = 5
+	// ClusterVersion6 opens GateVersion6.
+	ClusterVersion6 ClusterVersion = 6
 	// SupportedClusterVersion is the highest version that this build implements.
-	SupportedClusterVersion = ClusterVersion5
+	SupportedClusterVersion = ClusterVersion6
 )
 
 // Gate is a change of the messages, formats or protocol rules. Its value is the first ClusterVersion that permits it.
@@ -230,6 +232,9 @@ const (
 	// GateComparisonTimes makes the recovery from a rollback of the controllers keep the time of each partition's last comparison.
 	GateComparisonTimes = Gate(ClusterVersion5)
 )
+
+// GateVersion6 permits all messages, stored formats and rules that cluster version 6 adds. CHANGELOG.md lists them.
+const GateVersion6 = Gate(ClusterVersion6)
 
 // Permits reports whether a cluster whose active version is v may use gate.
 func (v ClusterVersion) Permits(gate Gate) bool { return v >= ClusterVersion(gate) }
