@@ -1,10 +1,12 @@
 #!/usr/bin/env bash
 # Runs each named case on a new local cluster with default settings, and prints one line for each.
-# Needs Linux, jq, curl and taskset; root for the faults of disks and packet-loss, and openssl for https. docs/benchmarks.md lists the cases.
+# Needs Linux, jq, curl and taskset; root for the faults of disks and packet-loss, openssl for https, and python3 for dense-rate.
+# docs/benchmarks.md lists the cases.
 # shellcheck disable=SC2317,SC2329 # The functions case_* are called by name.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source benchmarks/cluster.sh
+source benchmarks/dense.sh
 source benchmarks/faults.sh
 source benchmarks/listing.sh
 source benchmarks/outage.sh
@@ -128,14 +130,6 @@ case_range-hot() { measure_load 14 "${large[@]}" --workload range --connections 
 case_range-cold() { measure_load 14 "${large[@]}" --workload range --connections 256 --cold-share 1; }
 case_popular-key() { measure_load 5 "${small[@]}" --workload mix --distribution single; }
 case_uniform-keys() { measure_load 5 "${small[@]}" --workload mix --distribution uniform; }
-
-# An archive of 240 nodes serves 115,000 ops/s, which is 480 on each.
-case_archive-rate() {
-	local node_count=${NODES:-14}
-	start_cluster "$node_count" --max-threads 4
-	run_load result "${archive[@]}" --rate $((480 * node_count)) --warmup "${PEAK_WARMUP:-45}s"
-	format_report result
-}
 
 case_idle-client() {
 	local load=("${archive[@]}" --workload mix --size 4KiB --keys "${KEYS:-2000}" --state "$case_directory/state")

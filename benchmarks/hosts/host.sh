@@ -5,11 +5,14 @@
 #   BUNDLE/host.sh STEP WORK_DIRECTORY RESULT_DIRECTORY ARGUMENT...
 #
 # BASE_PORT, 7010 by default, is the first of a node's 4 ports: RPC, S3, and the metrics of the node and of its daemon.
+# CONTROLLER_PORT, 7000 by default, is the first of the controllers' 6. LISTEN_HOST restricts all servers to one address.
 set -euo pipefail
 shopt -s nullglob
 
 base_port=${BASE_PORT:-7010}
-controller_ports=(7000 7002 7004)
+controller_port=${CONTROLLER_PORT:-7000}
+controller_ports=("$controller_port" $((controller_port + 2)) $((controller_port + 4)))
+listen_host=${LISTEN_HOST:-}
 
 fail() {
 	echo "$*" >&2
@@ -22,7 +25,7 @@ retry() {
 	shift
 	until "$@" 2>"$work_directory/retry.log"; do
 		((SECONDS < deadline)) || fail "timeout of: $*: $(tail -n 3 "$work_directory/retry.log")"
-		sleep 1
+		sleep 0.5
 	done
 }
 
@@ -61,7 +64,7 @@ step_create() {
 			retry 60 join_cluster controller "$id" -o "$directory" --data-directory "$directory/data"
 		fi
 		start_process "controller-$id" "$ringstore" controller --config "$directory/controller.toml" --allow-empty \
-			--data-directory "$directory/data" --rpc-address ":${controller_ports[id - 1]}"
+			--data-directory "$directory/data" --rpc-address "$listen_host:${controller_ports[id - 1]}"
 	done
 	timeout 300 "$ringstore" --config "$work_directory/cluster/admin.toml" cluster init --wait-for-nodes "$@" 2>&1 | tail -n 3
 	echo "initialized after $SECONDS s"
@@ -72,7 +75,8 @@ step_create() {
 # step_seed NAME HOST ZONE joins a node and fills its device. No node may start before all have finished.
 step_seed() {
 	retry 120 join_cluster node --name "$1" --address "$2:$base_port" --zone "$3" -o "$work_directory/node" \
-		--device "$work_directory/disk" --state-directory "$work_directory/state" --rpc-address ":$base_port" --s3-address ":$((base_port + 1))"
+		--device "$work_directory/disk" --state-directory "$work_directory/state" \
+		--rpc-address "$listen_host:$base_port" --s3-address "$listen_host:$((base_port + 1))"
 	"$ringstore" seed devices "$bundle/dataset.json" --config "$work_directory/node/node.toml" --wait 5m --json \
 		>"$result_directory/seed.json" 2>"$work_directory/seed.log" || fail "$(tail -n 1 "$work_directory/seed.log")"
 	echo "$(du -sm "$work_directory/disk" | cut -f 1) MiB after $SECONDS s"
@@ -88,13 +92,14 @@ step_limit-memory() {
 	((excess_mib <= 0)) || fallocate --length "${excess_mib}MiB" "$directory/filler"
 }
 
-# step_start NODE_FLAG... starts the node, its daemon and the sampler.
+# step_start NODE_FLAG... starts the node and its daemon.
 step_start() {
 	start_process node "$ringstore" node --config "$work_directory/node/node.toml" --metrics-address "127.0.0.1:$((base_port + 2))" --profiling "$@"
 	start_process daemon "$ringstore" daemon --config "$work_directory/node/daemon.toml" --metrics-address "127.0.0.1:$((base_port + 3))"
-	start_process sampler run_sampler
 	retry 180 fetch_page $((base_port + 2)) -/ready >/dev/null
 }
+
+step_sample() { start_process sampler run_sampler; }
 
 fetch_page() { curl --silent --show-error --fail --max-time "${3:-1}" "http://127.0.0.1:$1/$2"; }
 
