@@ -3,9 +3,9 @@
 // Each archive in testdata is a local cluster with throwaway credentials, and the description of its
 // contents as its own release served them. An archive never changes. A release that changes a format adds one:
 //
-//	go test ./test/formats -run WriteArchive -archive testdata/formats-5.zip
+//	go test ./test/formats -run WriteArchive -archive testdata/formats-6.zip
 //
-// Each archive in testdata/sites is a pair of linked clusters with backlogs, open imports, and SSE-C and SSE-KMS objects:
+// Each archive in testdata/sites is a pair of linked clusters with backlogs, a failback, open imports, and SSE-C and SSE-KMS objects:
 //
 //	go test ./test/formats -run WriteSites -archive testdata/sites/formats-6.zip [-executable RELEASED_BINARY]
 package formats_test
@@ -61,6 +61,7 @@ func TestEarlierFormatsOpenWhole(t *testing.T) {
 					t.Errorf("the catalog has:\n%s\nexpected:\n%s", actual, expected)
 				}
 			}
+			checkVersion5Data(t, cluster, directory)
 			var counts map[string]any
 			output := testutil.MustSucceed(exec.Command(executable, "verify", "--json", "--config", cluster.Describe().AdminConfigPath).Output())
 			if err := json.Unmarshal(output, &counts); err != nil || counts["degraded_objects"] != 0.0 || counts["objects"] == 0.0 {
@@ -101,7 +102,10 @@ func describeContents(t *testing.T, client *s3.Client) string {
 	var text strings.Builder
 	ctx := t.Context()
 	for _, bucket := range testutil.MustSucceed(client.ListBuckets(ctx, &s3.ListBucketsInput{})).Buckets {
-		text.WriteString(describeBucket(t, client, bucket.Name))
+		// A purge order closes its bucket to clients.
+		if *bucket.Name != purgingBucket {
+			text.WriteString(describeBucket(t, client, bucket.Name))
+		}
 	}
 	rule := testutil.MustSucceed(client.GetBucketLifecycleConfiguration(ctx,
 		&s3.GetBucketLifecycleConfigurationInput{Bucket: new(lockedBucket)})).Rules[0]

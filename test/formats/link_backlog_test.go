@@ -29,23 +29,23 @@ const (
 	deferredKey = "deferred"
 )
 
-func linkSites(t *testing.T, primary, replica *site) {
+func linkSites(t *testing.T, primary, replica *site, bucket string) {
 	testutil.RequireNoError(t, executeCommandWithEnvironment(primary.Cluster,
-		append(primary.listKeyVariables("AWS"), replica.listKeyVariables("PEER")...), "replication", "link", linkedBucket,
+		append(primary.listKeyVariables("AWS"), replica.listKeyVariables("PEER")...), "replication", "link", bucket,
 		"--endpoint", primary.getEndpoint(), "--peer-endpoint", replica.getEndpoint(), "--peer-config", replica.Describe().AdminConfigPath))
-	runCommand(t, replica.Cluster, "replication", "compare", linkedBucket)
+	runCommand(t, replica.Cluster, "replication", "compare", bucket)
 }
 
 // setPeerEndpoint makes the change of `replication link` at s, without that command's requests to endpoint.
-func (s *site) setPeerEndpoint(t *testing.T, peer *site, endpoint string) {
-	own, other := testutil.MustSucceed(s.Admin.OpenSite(t.Context(), linkedBucket)), testutil.MustSucceed(peer.Admin.OpenSite(t.Context(), linkedBucket))
+func (s *site) setPeerEndpoint(t *testing.T, peer *site, bucket, endpoint string) {
+	own, other := testutil.MustSucceed(s.Admin.OpenSite(t.Context(), bucket)), testutil.MustSucceed(peer.Admin.OpenSite(t.Context(), bucket))
 	description, link := peer.Describe(), own.Bucket.Import.Link
 	address := s3source.Address{
-		Endpoint: endpoint, Bucket: linkedBucket, Region: description.Region, AccessKey: description.AccessKey, SecretKey: description.SecretKey,
+		Endpoint: endpoint, Bucket: bucket, Region: description.Region, AccessKey: description.AccessKey, SecretKey: description.SecretKey,
 		Identity: other.Map.FormatBucketIdentity(other.Bucket.ID),
 	}
 	testutil.RequireNoError(t, own.ApplyChange(t.Context(), controlapi.ImportChange{Start: &catalog.Import{
-		Endpoint: endpoint, SourceBucket: linkedBucket, Credential: address.MakeCredential(), Concurrency: own.Bucket.Import.Concurrency,
+		Endpoint: endpoint, SourceBucket: bucket, Credential: address.MakeCredential(), Concurrency: own.Bucket.Import.Concurrency,
 		IsPaused: own.Bucket.Import.IsPaused,
 		Link:     &catalog.Link{ID: link.ID, TimestampParity: link.TimestampParity, IsPrimary: link.IsPrimary},
 	}}))
@@ -72,7 +72,7 @@ func writeLinkBacklog(t *testing.T, primary, replica *site) {
 	primary.createBucket(t, linkedBucket, true)
 	replica.createBucket(t, linkedBucket, true)
 	primary.putVersion(t, linkedBucket, "backfilled", 10)
-	linkSites(t, primary, replica)
+	linkSites(t, primary, replica, linkedBucket)
 	versionIDs := map[string]*string{}
 	for _, key := range []string{"replicated-delete", "queued-delete", "hidden", "tagged", "held", "overwritten", deferredKey} {
 		versionIDs[key] = primary.putVersion(t, linkedBucket, key, 10)
@@ -88,8 +88,8 @@ func writeLinkBacklog(t *testing.T, primary, replica *site) {
 		primary.waitForQueue(t, linkTargetPrefix, hasDeferredEvent)
 	}
 
-	primary.setPeerEndpoint(t, replica, "http://"+unreachableAddress)
-	replica.setPeerEndpoint(t, primary, "http://"+unreachableAddress)
+	primary.setPeerEndpoint(t, replica, linkedBucket, "http://"+unreachableAddress)
+	replica.setPeerEndpoint(t, primary, linkedBucket, "http://"+unreachableAddress)
 	primary.putVersion(t, linkedBucket, "overwritten", 20)
 	primary.deleteVersion(t, linkedBucket, "transient", primary.putVersion(t, linkedBucket, "transient", 10))
 	testutil.MustSucceed(primary.client.CompleteMultipartUpload(t.Context(), uploadParts(t, primary.client, linkedBucket, "multipart", 1000)))
@@ -129,11 +129,11 @@ func checkLinkBacklog(t *testing.T, primary, replica *site) {
 		primary.waitForQueue(t, linkTargetPrefix, hasDeferredEvent)
 		replica.putRetention(t, deferredKey, types.ObjectLockRetention{})
 	}
-	replica.setPeerEndpoint(t, primary, startProxyWithoutListings(t, primary))
-	primary.setPeerEndpoint(t, replica, replica.getEndpoint())
+	replica.setPeerEndpoint(t, primary, linkedBucket, startProxyWithoutListings(t, primary))
+	primary.setPeerEndpoint(t, replica, linkedBucket, replica.getEndpoint())
 	waitUntilReplicated(t, primary, replica)
 
-	linkSites(t, primary, replica)
+	linkSites(t, primary, replica, linkedBucket)
 	for _, s := range []*site{primary, replica} {
 		testutil.RequireNoError(t, compareText(s.directory, describeBucket(t, s.client, new(linkedBucket)), expected))
 	}

@@ -64,6 +64,7 @@ func TestWriteSitesArchive(t *testing.T) {
 	writeExternalKeyObjects(t, primary)
 	writeOpenImports(t, primary, replica)
 	writeLinkBacklog(t, primary, replica)
+	writeFailback(t, primary, replica)
 	writeEventBacklogs(t, primary)
 	for _, s := range []*site{primary, replica} {
 		s.writeFile(t, descriptionName, s.describeBuckets(t))
@@ -90,6 +91,7 @@ func TestEarlierSitesOpenWholeAndResume(t *testing.T) {
 			checkEventBacklogs(t, primary)
 			checkRepeatedImports(t, primary, replica)
 			checkLinkBacklog(t, primary, replica)
+			checkFailback(t, primary, replica)
 		})
 	}
 }

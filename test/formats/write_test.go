@@ -50,6 +50,7 @@ func TestWriteArchive(t *testing.T) {
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(options.Directory, recoveriesName), []byte(describeRecoveries(t, cluster)), 0o600))
 	// A crash leaves these objects only in the tails of the logs.
 	writeObjects(t, newClient(cluster), "logged/")
+	writeVersion5Data(t, cluster, options.Directory)
 	writeVersion4Data(t, cluster, options.Directory)
 	crashNodeAfterWrites(t, cluster)
 	testutil.RequireNoError(t,
