@@ -10,6 +10,7 @@ var barrierGroups = []mutationGroup{
 		{"barrier-settles-after-move", "replication/register", "needsSettlement", "settled.Epoch < d.placement.Epoch", "settled.IsZero()"},
 		{"barrier-needs-quorums", "replication/register", "waitForReplies", " && p.hasConfirmedQuorums()", ""},
 		{"barrier-uses-one-epoch", "replication/register", "handleBarrier", "m.Epoch != request.Epoch", "false"},
+		{"clients-wait-for-first-barrier", "cluster/catalog", "CheckKey", "!m.IsMigrated()", "false"},
 		{"barrier-waits-for-skipped-key", "replication/register", "runSettlement",
 			"c.startCompletion(unsettledKeys,", "c.startCompletion(unsettledKeys[:0],"},
 		{"barrier-waits-for-dropped-range", "replication/register", "startCompletion", "len(ranges) > maxNewRangeCount", "false"},
@@ -31,7 +32,7 @@ var barrierGroups = []mutationGroup{
 		{"obsolete-reproposal-awaits-voter", "replication/register", "dropProposal", "c.mayRepeatObsolete(key, v.record, lower.record)", "false"},
 		{"barrier-confirms-suspicion", "replication/register", "pollVoters", "c.server.isSilentForLeader(device)", "false"},
 	}},
-	{[]string{"test/simulation"}, []mutation{
+	{[]string{"internal/domain/object", "test/simulation"}, []mutation{
 		{"deletion-without-barrier-blocks-reads", "domain/object", "checkBucketReadable", " && !m.IsDeletingWithoutBarrier(bucket)", ""},
 	}},
 	{[]string{"internal/service/controller"}, []mutation{

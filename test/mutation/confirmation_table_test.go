@@ -2,9 +2,8 @@ package mutation_test
 
 var confirmationGroups = []mutationGroup{
 	{[]string{"internal/replication/register/rules", "internal/replication/register"}, []mutation{
-		{"accept-confirms-only-with-barrier", "replication/register/rules", "NeedsConfirmation", "!evidence.HasBarrier || ", ""},
 		{"accept-confirms-only-with-revision", "replication/register/rules", "NeedsConfirmation",
-			" || evidence.Revision < evidence.PromisedRevision", ""},
+			"evidence.Revision < evidence.PromisedRevision || ", ""},
 		{"accept-confirms-only-with-lease", "replication/register", "needsConfirmation", "maps.HoldsCatalogLease() && ", ""},
 		{"promise-reports-revision", "replication/register", "handlePrepare", "s.environment.Maps.Current().Revision", "0"},
 		{"closed-ballot-returns-deferred-write", "replication/register", "deferUpdate", " && !c.isClosed.Load()", ""},

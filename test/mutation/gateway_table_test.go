@@ -129,8 +129,6 @@ var gatewayGroups = []mutationGroup{
 		{"arrival-never-decreases", "replication/register", "recordArrival", "previous != nil", "false"},
 		{"arrival-outlasts-tombstone", "replication/register", "getContents", "v.markers.ReclaimedWrittenAt != 0", "false"},
 		{"arrival-outlasts-install", "replication/register", "switchPartLocked", "request.ReclaimedWrittenAt", "0"},
-		{"arrival-needs-gate", "replication/register", "makeTiming", "!m.ClusterVersion.Permits(rpc.GateDelayedWriteCheck)",
-			"!m.ClusterVersion.Permits(rpc.GateDelayedWriteCheck - 1)"},
 	}},
 	{[]string{"internal/service/s3/http1"}, []mutation{
 		{"arrival-includes-handshake", "service/s3/http1", "run", "c.socket.readReceiptTime()", "time.Now()"},

@@ -27,7 +27,6 @@ var healthGroups = []mutationGroup{
 		{"survey-keeps-comparison-time", "service/controller/state", "ApplyReports", "survey.GetComparedAt()", "clusterTime"},
 		{"due-comparison-is-not-reported", "service/daemon", "hasUnreportedComparison", " && !progress.IsComparisonDue", ""},
 		{"lost-anchor-needs-object", "domain/repair", "dropRetiredBlobs", "entry.Record = nil", ""},
-		{"dropped-key-leaves-backlog", "domain/repair", "InspectKeys", "len(dropped) > 0", "false"},
 		{"blob-without-trace-is-lost", "domain/repair", "ComputeHealth", "max(o.partialHealth, o.unanchoredHealth)", "o.partialHealth"},
 		{"unconfirmed-partition-is-scanning", "domain/repair", "countScans", "p.UnconfirmedCount == 0 && ", ""},
 		{"missing-copy-is-confirmed", "domain/repair", "IsUnconfirmed", "!slices.Contains(status.SilentDevices, device) || ", ""},

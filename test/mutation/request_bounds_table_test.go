@@ -3,7 +3,6 @@ package mutation_test
 var requestBoundGroups = []mutationGroup{
 	{[]string{"internal/transport/rpc"}, []mutation{
 		{"request-carries-timeout", "transport/rpc", "fillBatch", "frame.timeoutUnits = encodeTimeout(outgoing.deadline - now)", ""},
-		{"earlier-release-gets-no-timeout", "transport/rpc", "fillBatch", "c.socket.peerVersion", "c.endpoint.supportedVersion"},
 		{"abandoned-handlers-are-bounded", "transport/rpc", "hasCapacityLocked", "q.abandonedCount < abandonedLimit", "abandonedLimit > 0"},
 		{"lagging-queue-is-short", "transport/rpc", "dropExpiredLocked", "q.group.recordExpiry()", ""},
 		{"blocking-handlers-are-bounded", "transport/rpc", "hasCapacityLocked", "maxAbandonedCount, maxBlockingCount", "maxAbandonedCount, runningLimit"},

@@ -161,8 +161,6 @@ var restoreGroups = []mutationGroup{
 		{"restore-discards-finished-buckets", "service/controller/state", "suspendOrders", "snapshot.FinishedDroppedBuckets = nil", ""},
 	}},
 	{[]string{"internal/service/daemon"}, []mutation{
-		{"dropped-bucket-is-repaired", "cluster/catalog", "IsBucketUnrepaired",
-			"!m.ClusterVersion.Permits(rpc.GateBucketRecovery) && ", "rpc.GateBucketRecovery > 0 && "},
 		{"dropped-bucket-keeps-its-policy", "domain/repair", "inspectEntries", "i.policy = placement.Partition.Policy()", ""},
 		{"omitted-blob-needs-finished-bucket", "cluster/catalog", "IsDroppedBucketFinished", "found && ", "(found || true) && "},
 		{"omitted-blob-has-no-version", "domain/object", "MayHaveVersions", "len(value.Versions)+len(value.Pages) > 0", "false"},

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/transport/rpc"
 )
 
 // IsBucketDropped reports whether id belongs to no bucket of m and to no later creation, although a history that a restore of the
@@ -50,11 +49,6 @@ func (m *Map) CheckStoredKey(route Route, key Key, access Access) error {
 		return nil
 	}
 	return err
-}
-
-// IsBucketUnrepaired reports whether id is dropped, and nodes may still refuse the requests for its copies.
-func (m *Map) IsBucketUnrepaired(id BucketID) bool {
-	return !m.ClusterVersion.Permits(rpc.GateBucketRecovery) && m.IsBucketDropped(id)
 }
 
 // DroppedBucketSource is a Source whose Maps locate the keys of every dropped bucket in the ring of Policy. Only the partition that

@@ -105,6 +105,9 @@ func (m *Map) CheckKey(route Route, key Key, access Access) error {
 	if access == (Access{}) {
 		return nil
 	}
+	if !m.IsMigrated() {
+		return m.refuseStale("the data of an earlier release has not been migrated at revision=%d", m.Revision)
+	}
 	// A restore with late clocks can stay below the revisions that followed an earlier one. Those precede its restricting changes.
 	if err := m.CheckLineage(access); err != nil {
 		return err

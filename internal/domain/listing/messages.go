@@ -238,7 +238,7 @@ type handoverRequest struct {
 // handoverReply has no Updates after the last page.
 type handoverReply struct {
 	Updates []update
-	// FormerPrimaries holds those that the device knows. The caller may have joined the list after they left it.
+	// FormerPrimaries is unused. It keeps the position of any later field.
 	FormerPrimaries []ring.DeviceID
 }
 

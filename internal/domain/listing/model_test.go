@@ -72,8 +72,6 @@ func (a modelAccess) FindLocalCoordinator(_ rpc.Peer, route catalog.Route) (regi
 	return modelCoordinator{a, partition, partition.latest.Ballot}, nil
 }
 
-func (modelAccess) ListFormerPrimaries(ring.DeviceID, ring.PartitionID) ring.List { return nil }
-
 func (modelCoordinator) WaitForFeeds(time.Time) error { return nil }
 
 func (a modelAccess) ReadBatch(partition ring.PartitionID, keys []catalog.Key, _ register.ReadOptions) (entries []register.Entry, _ error) {
@@ -111,8 +109,6 @@ type modelCoordinator struct {
 }
 
 func (l modelCoordinator) IsCurrent() bool { return l.partition.latest.Ballot == l.ballot }
-
-func (l modelCoordinator) FormerPrimaries() ring.List { return nil }
 
 func (l modelCoordinator) checkBallot() error {
 	if !l.IsCurrent() {

@@ -22,7 +22,8 @@ type shard struct {
 	shardStore
 	server *Server
 	ballot version.Ballot
-	// mayDepart means that the commit or abort of a move would remove the device of ballot from the primaries.
+	// mayDepart means that the commit or abort of a move would remove the device of ballot from the primaries. The session then
+	// acknowledges only what is in its log.
 	mayDepart bool
 	// wakeUp wakes the commit task.
 	wakeUp sched.Signal

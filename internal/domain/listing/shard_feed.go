@@ -104,8 +104,7 @@ func (s *shard) acceptUpdatesLocked(call feedCall) (*feedReply, error) {
 		s.markPublishedLocked()
 	}
 	hasEntry := slices.ContainsFunc(updates, func(change update) bool { return !change.isHint() })
-	requiresDurability := s.requiresDurability()
-	if requiresDurability && hasEntry && s.directory == nil {
+	if s.mayDepart && hasEntry && s.directory == nil {
 		// A request that waited for the catch-up of the replica could time out, which counts as silence.
 		return nil, rpc.Errorf(rpc.CodeOverloaded, "%v is loading", s.key)
 	}
@@ -114,13 +113,13 @@ func (s *shard) acceptUpdatesLocked(call feedCall) (*feedReply, error) {
 		Next: s.header.Next, MinObserved: s.feed.minObserved, Observed: s.observeVersion(),
 		Session: s.feed.sessionID, Generation: s.log.generation, CommittedGeneration: s.log.committedGeneration,
 		IsCongested: s.exceedsLimitsLocked(congestionDivisor), IsFull: s.isFullLocked(),
-		HoldsHints: call.request.IsSplitCopy || !requiresDurability && s.acceptsHintsLocked(),
+		HoldsHints: call.request.IsSplitCopy || !s.mayDepart && s.acceptsHintsLocked(),
 	}
 	if !reply.HoldsHints {
 		updates = slices.DeleteFunc(slices.Clone(updates), func(change update) bool { return change.isHint() })
 	}
 	switch {
-	case requiresDurability && len(updates) > 0:
+	case s.mayDepart && len(updates) > 0:
 		s.respondWhenDurableLocked(call, reply, slices.ContainsFunc(updates, func(change update) bool { return change.isHint() }))
 	case call.request.IsSplitCopy:
 		s.log.waiters = append(s.log.waiters, func(err error) { call.respond(reply, err) })

@@ -21,45 +21,21 @@ const handoverRetention = time.Minute
 
 var handoverBackoff = sched.Backoff{Initial: 2 * time.Millisecond, Max: 50 * time.Millisecond}
 
-// handoverProgress is guarded by the mutex of the shard.
-type handoverProgress struct {
-	knownDevices []ring.DeviceID
-	// unsettledCount counts the knownDevices for which usageReady still waits.
-	unsettledCount int
-}
-
-// collectHandovers asks the other primaries, and those that moves have taken off the list.
+// collectHandovers asks the other primaries.
 func (s *shard) collectHandovers() error {
 	placement, err := s.server.Maps.Current().Locate(s.key.makeHeaderKey())
 	if err != nil {
 		return err
 	}
-	progress := &handoverProgress{}
-	devices := s.addHandoverDevices(progress, slices.Concat(placement.Primaries(), s.listFormerPrimaries()))
-	return s.collectFromDevices(placement, progress, devices)
-}
-
-// addHandoverDevices adds those of candidates to progress that it lacks, and returns them.
-func (s *shard) addHandoverDevices(progress *handoverProgress, candidates []ring.DeviceID) (added []ring.DeviceID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, device := range candidates {
-		if !slices.Contains(progress.knownDevices, device) {
-			progress.knownDevices, added = append(progress.knownDevices, device), append(added, device)
-		}
-	}
-	progress.unsettledCount += len(added)
-	return added
-}
-
-// collectFromDevices asks each of devices, and then the further former primaries that its last reply names.
-func (s *shard) collectFromDevices(placement ring.Placement, progress *handoverProgress, devices []ring.DeviceID) error {
+	devices := placement.Primaries()
+	// unsettledCount counts the devices for which usageReady still waits. s.mutex guards it.
+	unsettledCount := len(devices)
 	return sched.TryEach(s.runtime, len(devices), len(devices), func(index int) error {
 		releaseUsageReads := sync.OnceFunc(func() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			progress.unsettledCount--
-			if progress.unsettledCount == 0 {
+			unsettledCount--
+			if unsettledCount == 0 {
 				s.usageReady.Set()
 			}
 		})
@@ -78,9 +54,8 @@ func (s *shard) collectFromDevices(placement ring.Placement, progress *handoverP
 			}
 			s.mutex.Unlock()
 		}
-		added := s.addHandoverDevices(progress, reply.FormerPrimaries)
 		releaseUsageReads()
-		return s.collectFromDevices(placement, progress, added)
+		return nil
 	})
 }
 
@@ -180,9 +155,8 @@ func (s *Server) handleHandover(peer rpc.Peer, request *handoverRequest) (*hando
 	if request.Offset < 0 {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "offset=%d is negative", request.Offset)
 	}
-	route := request.Address.Route
-	s.LearnFromRoute(peer, route)
-	reply := s.makeHandoverReply(route)
+	s.LearnFromRoute(peer, request.Address.Route)
+	reply := &handoverReply{}
 	previous := s.findSession(key)
 	if previous == nil || !previous.ballot.Less(request.Ballot) {
 		return reply, nil

@@ -30,13 +30,6 @@ func (s *Server) keepsPrimary(key shardKey, ballot version.Ballot) bool {
 	return err == nil && placement.Epoch == ballot.Epoch && isStayingPrimary(placement, ballot.Device)
 }
 
-func (s *Server) hasDurableMoves() bool {
-	return s.Maps.Current().ClusterVersion.Permits(rpc.GateDurableShardMove)
-}
-
-// requiresDurability reports whether the session may acknowledge only what is in its log. It can become true during a session.
-func (s *shard) requiresDurability() bool { return s.mayDepart && s.server.hasDurableMoves() }
-
 // respondWhenDurableLocked answers call once the log holds its updates, and the records of its hints.
 func (s *shard) respondWhenDurableLocked(call feedCall, reply *feedReply, hasHint bool) {
 	respond := func(err error) {
@@ -61,7 +54,7 @@ func (s *shard) respondWhenDurableLocked(call feedCall, reply *feedReply, hasHin
 // acknowledged update. It skips a device that is down, or silent for maxClientDelay. The caller has completed
 // register.Client.SynchronizeMove, so no session of an earlier epoch starts any more. It repeats the call after an error.
 func (s *Server) FlushDepartingPrimaries(placement ring.Placement) error {
-	if placement.Partition.Policy() != ring.Hot || !s.hasDurableMoves() {
+	if placement.Partition.Policy() != ring.Hot {
 		return nil
 	}
 	departing := slices.DeleteFunc(slices.Clone(placement.Current[:ring.Hot.QuorumSize()]), func(device ring.DeviceID) bool {
@@ -91,7 +84,7 @@ func (s *Server) requestFlush(placement ring.Placement, device ring.DeviceID) er
 func (s *Server) handleFlush(peer rpc.Peer, request *shardRequest) (*rpc.Empty, error) {
 	route := request.Address.Route
 	// With an earlier Map, a session may still acknowledge updates that are not durable.
-	if m := s.LearnFromRoute(peer, route); m.Epoch < route.Epoch || !s.hasDurableMoves() {
+	if m := s.LearnFromRoute(peer, route); m.Epoch < route.Epoch {
 		return nil, rpc.Errorf(rpc.CodeOverloaded, "catalog revision=%d is below %d", m.Revision, route.Revision)
 	}
 	sessions, deadline := s.listUnflushedSessions(route), s.makeDeadline(attemptTimeout)
@@ -133,13 +126,9 @@ func (s *shard) needsFlush() bool {
 }
 
 // flushUpdates makes the current session of the shard, which may be s, collect its handovers and commit them.
-func (s *shard) flushUpdates(deadline time.Time) (err error) {
+func (s *shard) flushUpdates(deadline time.Time) error {
 	hasEnded := s.getFailure() != nil
-	if s.server.hasDurableMoves() {
-		_, err = callShard(s.server.caller, commitMethod, s.key, deadline, makeShardRequest)
-	} else {
-		err = s.openNextSession(deadline)
-	}
+	_, err := callShard(s.server.caller, commitMethod, s.key, deadline, makeShardRequest)
 	// These codes mean that the shard or its bucket is gone, or that the index needs a rebuild.
 	code := rpc.GetCode(err)
 	if err == nil || code == rpc.CodeNotFound || code == rpc.CodeCorrupt || s.server.Maps.Current().FindBucket(s.key.bucket) == nil {

@@ -152,23 +152,14 @@ func TestMoveFlushesDepartingPrimary(t *testing.T) {
 }
 
 func TestMoveWaitsForOverloadedFlush(t *testing.T) {
-	testMoveWaitsForOverloadedFlush(t, rpc.ClusterVersion5)
-}
-
-func TestMoveWaitsForOverloadedFlushBeforeTransfers(t *testing.T) {
-	testMoveWaitsForOverloadedFlush(t, rpc.ClusterVersion4)
-}
-
-func testMoveWaitsForOverloadedFlush(t *testing.T, active rpc.ClusterVersion) {
 	for _, refused := range []*rpc.Descriptor{&flushMethod.Descriptor, &commitMethod.Descriptor, &handoverMethod.Descriptor} {
 		t.Run(refused.Name, func(t *testing.T) {
 			c, isOverloaded := newObjectCluster(t, 1), true
-			c.publishClusterVersion(active)
 			c.putUncommitted()
 			c.startRootMove(ring.DeviceID(len(c.Nodes)))
 			c.resignDevice(c.getRootPlacement().Current[0])
 			c.refuseRequests(func(_ rpc.Peer, method *rpc.Descriptor) bool {
-				return isOverloaded && (method == refused || method == &transferMethod.Descriptor && active.Permits(rpc.GateShardTransfer))
+				return isOverloaded && (method == refused || method == &transferMethod.Descriptor)
 			})
 			for range 3 {
 				if err := c.flushRootPrimaries(); rpc.GetCode(err) != rpc.CodeOverloaded {
@@ -271,4 +262,11 @@ func TestDepartingSplitTargetCommitsHintedRecords(t *testing.T) {
 		})
 	})
 	c.checkIndex()
+}
+
+func (c *objectCluster) electRootCoordinator() {
+	runTask(c.t, c.daemon.Process, func() error {
+		_, err := c.daemon.Records.FindCoordinator(c.rootPartition, c.client.makeDeadline(callTimeout))
+		return err
+	})
 }

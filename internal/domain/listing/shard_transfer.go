@@ -20,7 +20,7 @@ func (s *Server) flushOrTransfer(session *shard, route catalog.Route, flushDeadl
 	err := session.flushUpdates(flushDeadline)
 	m := s.Maps.Current()
 	placement, _ := m.FindPlacement(route.Partition)
-	if err == nil || placement.Epoch != route.Epoch || !m.ClusterVersion.Permits(rpc.GateShardTransfer) {
+	if err == nil || placement.Epoch != route.Epoch {
 		return err
 	}
 	// The flush may have started a later session, which has taken the updates.

@@ -8,12 +8,7 @@ import (
 )
 
 func TestReadWithoutAPrimaryAfterDeletesHaveUsedTheReserve(t *testing.T) {
-	runWithBothSettlements(t, checkReadWithoutAPrimaryAfterDeletesHaveUsedTheReserve)
-}
-
-func checkReadWithoutAPrimaryAfterDeletesHaveUsedTheReserve(t *testing.T, selectSettlement func(*fixture)) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
-		selectSettlement(f)
 		f.putObject(f.makeData(100))
 		expected := testutil.MustSucceed(f.readAsClient())
 		for _, voter := range f.listVoters() {

@@ -26,9 +26,6 @@ func (f *fixture) restrictTenant() {
 
 // waitForBarrier reports whether the latest change has returned.
 func (f *fixture) waitForBarrier() (hasReturned bool) {
-	if f.cluster.Map().NeedsReadSettlement() {
-		return true
-	}
 	var finished sched.Event
 	f.cluster.StartBarrier(0, 10*time.Second, func(isSettled bool) {
 		hasReturned = isSettled
@@ -78,12 +75,7 @@ func (f *fixture) stopPrimariesAfterOutage(startOutage func(*outage, func(*Servi
 }
 
 func TestObsoleteProposalBlocksOnlyItsKey(t *testing.T) {
-	runWithBothSettlements(t, checkObsoleteProposalBlocksOnlyItsKey)
-}
-
-func checkObsoleteProposalBlocksOnlyItsKey(t *testing.T, selectSettlement func(*fixture)) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
-		selectSettlement(f)
 		expected, down := f.blockKeyWithObsoleteProposal()
 		_, err := f.gateway.records.Read(f.findNeighborKey(), register.ReadOptions{Authorizer: registertest.Authorizer{}})
 		testutil.RequireNoError(t, err)
@@ -101,12 +93,7 @@ func checkObsoleteProposalBlocksOnlyItsKey(t *testing.T, selectSettlement func(*
 }
 
 func TestReplacedCoordinatorDoesNotReportSettlement(t *testing.T) {
-	runWithBothSettlements(t, checkReplacedCoordinatorDoesNotReportSettlement)
-}
-
-func checkReplacedCoordinatorDoesNotReportSettlement(t *testing.T, selectSettlement func(*fixture)) {
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
-		selectSettlement(f)
 		update, voters := f.prepareUpdate("put"), f.listVoters()
 		o := f.prepareOutage(1)
 		// The first primary misses the takeover by the second, which is then cut off during its own proposal.
@@ -128,14 +115,9 @@ func checkReplacedCoordinatorDoesNotReportSettlement(t *testing.T, selectSettlem
 }
 
 func TestRestartOfAllNodesDoesNotAlterWhatWasRead(t *testing.T) {
-	runWithBothSettlements(t, checkRestartOfAllNodesDoesNotAlterWhatWasRead)
-}
-
-func checkRestartOfAllNodesDoesNotAlterWhatWasRead(t *testing.T, selectSettlement func(*fixture)) {
 	for _, name := range []string{"expire-version", "purge-version", "purge-upload", "empty-trash", "restore", "put"} {
 		t.Run(name, func(t *testing.T) {
 			runWithBothPolicies(t, func(t *testing.T, f *fixture) {
-				selectSettlement(f)
 				update := f.prepareUpdate(name)
 				o := f.prepareOutage(1)
 				o.startDuring(update)
@@ -157,12 +139,7 @@ func checkRestartOfAllNodesDoesNotAlterWhatWasRead(t *testing.T, selectSettlemen
 }
 
 func TestProposalThatOnlyHandoffHolds(t *testing.T) {
-	runWithBothSettlements(t, checkProposalThatOnlyHandoffHolds)
-}
-
-func checkProposalThatOnlyHandoffHolds(t *testing.T, selectSettlement func(*fixture)) {
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
-		selectSettlement(f)
 		update, voters := f.prepareUpdate("put"), f.listVoters()
 		o := f.prepareOutage(1)
 		o.holders = []ring.NodeID{voters[0], voters[4]}
@@ -190,12 +167,7 @@ func checkProposalThatOnlyHandoffHolds(t *testing.T, selectSettlement func(*fixt
 }
 
 func TestProposalInQueueOfHungDisk(t *testing.T) {
-	runWithBothSettlements(t, checkProposalInQueueOfHungDisk)
-}
-
-func checkProposalInQueueOfHungDisk(t *testing.T, selectSettlement func(*fixture)) {
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
-		selectSettlement(f)
 		update, voters := f.prepareUpdate("put"), f.listVoters()
 		o := f.prepareOutage(1)
 		o.process.Store.SetCommitDelay(3 * time.Minute)
@@ -213,12 +185,7 @@ func checkProposalInQueueOfHungDisk(t *testing.T, selectSettlement func(*fixture
 }
 
 func TestProposalWithUnreadableBlobBlocksOnlyItsKey(t *testing.T) {
-	runWithBothSettlements(t, checkProposalWithUnreadableBlobBlocksOnlyItsKey)
-}
-
-func checkProposalWithUnreadableBlobBlocksOnlyItsKey(t *testing.T, selectSettlement func(*fixture)) {
 	runInCluster(t, catalogtest.ColdBucket, func(f *fixture) {
-		selectSettlement(f)
 		expected := f.makeData(100)
 		f.putObject(expected)
 		o := f.prepareOutage(1)
@@ -234,5 +201,15 @@ func checkProposalWithUnreadableBlobBlocksOnlyItsKey(t *testing.T, selectSettlem
 		f.restartNodes(down)
 		f.runtime.Sleep(time.Minute)
 		f.checkContents(GetInput{}, expected)
+	})
+}
+
+// A write without a reply may be chosen between the emptiness check of such a DeleteBucket and its commit.
+func TestDeletionFromBeforeTheFirstBarrierBlocksReads(t *testing.T) {
+	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
+		m := catalogtest.UpdateBucket(f.cluster.Map(), f.target.Bucket, func(bucket *catalog.Bucket) { bucket.State = catalog.BucketDeleting })
+		testutil.RequireNoError(t, checkBucketReadable(m, f.target.Bucket))
+		m.BarrierRevision = m.Revision
+		checkEqual(t, "code", GetCode(checkBucketReadable(m, f.target.Bucket)), CodeSlowDown)
 	})
 }

@@ -182,10 +182,6 @@ type outageFault struct {
 }
 
 func TestProposalFromBeforeChangeDoesNotAlterWhatWasReadAfterIt(t *testing.T) {
-	runWithBothSettlements(t, checkProposalFromBeforeChangeDoesNotAlterWhatWasReadAfterIt)
-}
-
-func checkProposalFromBeforeChangeDoesNotAlterWhatWasReadAfterIt(t *testing.T, selectSettlement func(*fixture)) {
 	for _, name := range []string{"expire-version", "expire-upload", "purge-version", "purge-upload", "empty-trash", "restore", "put"} {
 		for _, fault := range []outageFault{
 			{name: "one disk", holderCount: 1},
@@ -198,7 +194,6 @@ func checkProposalFromBeforeChangeDoesNotAlterWhatWasReadAfterIt(t *testing.T, s
 		} {
 			t.Run(name+"/"+fault.name, func(t *testing.T) {
 				runWithBothPolicies(t, func(_ *testing.T, f *fixture) {
-					selectSettlement(f)
 					f.checkStaleProposal(name, fault)
 				})
 			})

@@ -227,7 +227,7 @@ func (i *inspection) buildRemoval(batch *storage.Batch, candidates []*candidate)
 	entries, now := make([]Entry, 0, len(candidates)), i.Maps.ClusterTime().UnixMilli()
 	for _, c := range candidates {
 		// The records outlast these copies, and a restore may drop the catalog entry that explains that.
-		if c.reason == ReasonFinishedBucket && c.Owner.Bucket() != finishedBucket && i.m.ClusterVersion.Permits(rpc.GateBucketEvidence) {
+		if c.reason == ReasonFinishedBucket && c.Owner.Bucket() != finishedBucket {
 			finishedBucket = c.Owner.Bucket()
 			jobs.AddEvidence(batch, catalog.BucketEvidence{Bucket: finishedBucket, IsFinished: true})
 		}

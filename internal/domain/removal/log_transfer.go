@@ -54,7 +54,7 @@ func (s *logSender) readBatch(maxSize int) (batch logBatch, err error) {
 }
 
 func (s *logSender) IsDue(m *catalog.Map) bool {
-	if !m.FindDevice(s.ID).IsRemoved || !m.ClusterVersion.Permits(rpc.GateLogTransfer) || s.Runtime.Now().Before(s.retryAt) {
+	if !m.FindDevice(s.ID).IsRemoved || s.Runtime.Now().Before(s.retryAt) {
 		return false
 	}
 	batch, err := s.readBatch(0)

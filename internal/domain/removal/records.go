@@ -7,7 +7,6 @@ import (
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
-	"ringstore/internal/transport/rpc"
 )
 
 // PlanRecords returns the evidence of job for one replica, or nil.
@@ -35,7 +34,7 @@ func (r *removal) removeRecords() error {
 			for _, key := range plan.Keys() {
 				bucket := key.Bucket()
 				// The controllers refuse a bucket that a restore has dropped. A checkpoint is the evidence, whichever bucket has the record.
-				if r.m.IsBucketDropped(bucket) && r.m.ClusterVersion.Permits(rpc.GateEvents) {
+				if r.m.IsBucketDropped(bucket) {
 					bucket = catalog.QueueBucket
 				}
 				volumes.addObject(bucket, 0)

@@ -103,22 +103,13 @@ func (i *Inspector) WithAnchoredBlobs() *Inspector {
 	return &following
 }
 
-// InspectKeys passes the objects that own keys to visit, in batches. It ignores index keys. The objects of unrepaired buckets are absent.
+// InspectKeys passes the objects that own keys to visit, in batches. It ignores index keys.
 func (i *Inspector) InspectKeys(placement ring.Placement, keys []catalog.Key, depth Depth, visit func([]Object)) error {
 	var owners []catalog.Key
-	var dropped []Object
-	m := i.environment.Maps.Current()
 	for _, key := range keys {
-		switch {
-		case !key.ReferencesBlobs():
-		case m.IsBucketUnrepaired(key.Bucket()):
-			dropped = append(dropped, Object{Key: key.Owner()})
-		default:
+		if key.ReferencesBlobs() {
 			owners = append(owners, key.Owner())
 		}
-	}
-	if len(dropped) > 0 {
-		visit(dropped)
 	}
 	slices.Sort(owners)
 	for batch := range slices.Chunk(slices.Compact(owners), PageLength) {
@@ -159,10 +150,9 @@ func (i *Inspector) InspectRange(
 }
 
 func (i *Inspector) selectLiveObjects(entries []register.Entry) []register.Entry {
-	m := i.environment.Maps.Current()
 	return slices.DeleteFunc(entries, func(entry register.Entry) bool {
 		isOmitted := !entry.Key.OwnsBlobs() || i.followsAnchors && entry.Key.Kind() == catalog.KindAnchor
-		return isOmitted || !entry.Record.IsLive() && !entry.IsUndecided || m.IsBucketUnrepaired(entry.Key.Bucket())
+		return isOmitted || !entry.Record.IsLive() && !entry.IsUndecided
 	})
 }
 

@@ -37,7 +37,7 @@ func (i *Inspector) addLostAnchors(
 		index, isLive := slices.BinarySearchFunc(entries, owner, func(entry register.Entry, key catalog.Key) int {
 			return cmp.Compare(entry.Key, key)
 		})
-		if !isLive && !m.IsBucketUnrepaired(owner.Bucket()) {
+		if !isLive {
 			entries = slices.Insert(entries, index, register.Entry{Key: owner})
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/event"
-	"ringstore/internal/transport/rpc"
 )
 
 const maxGapBucketCount = 1000
@@ -50,8 +49,5 @@ func (h *header) hasUnreportedRebuild(m *catalog.Map, target catalog.TargetID) b
 // recordRebuilds adds the gap with gapID for the rebuilds in m.
 func (h *header) recordRebuilds(m *catalog.Map, target catalog.TargetID, gapID uint64) {
 	h.RebuildCount, h.LatestRebuild = countRebuilds(m, target)
-	if !m.ClusterVersion.Permits(rpc.GateLatestRebuild) {
-		h.LatestRebuild = 0
-	}
 	h.extendGap(gapID, nil, true)
 }

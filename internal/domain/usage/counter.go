@@ -15,7 +15,6 @@ import (
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/repair"
-	"ringstore/internal/transport/rpc"
 )
 
 // Job counts the buckets.
@@ -85,8 +84,7 @@ func (c *objectCounter) isResponsible(m *catalog.Map, bucket catalog.BucketID) b
 	placement, _ := m.Locate(catalog.MakeIndexKey(bucket, 0, ""))
 	primaries := placement.Primaries()
 	index := slices.IndexFunc(primaries, func(device ring.DeviceID) bool { return !m.IsDeviceDown(device) })
-	// Before rpc.ClusterVersion3 the controllers would add the count to that of the node that is down.
-	if index < 0 || m.ClusterVersion < rpc.ClusterVersion3 {
+	if index < 0 {
 		index = 0
 	}
 	return m.FindDevice(primaries[index]).Node == c.node

@@ -25,7 +25,7 @@ func (s *Server) handleConfirmNoColdRing(_ rpc.Peer, _ *rpc.Empty, respond func(
 // DiscoverColdRing succeeds once the current Map has the cold ring, or a quorum of the voters of owner has none either.
 func (c *Client) DiscoverColdRing(owner catalog.Key) error {
 	source := c.environment.Maps
-	if m := source.Current(); m.HasRing(ring.Cold) || !m.ClusterVersion.Permits(rpc.GateColdRingQuery) {
+	if source.Current().HasRing(ring.Cold) {
 		return nil
 	}
 	for deadline := c.makeExtentDeadline(); ; {

@@ -23,8 +23,6 @@ func (s *Server) handleListCorruption(rpc.Peer, *rpc.Empty) (*corruptionReply, e
 	for _, device := range affected {
 		owners = append(owners, device.listCorruptOwners(maxCorruptOwnerCount/len(affected))...)
 	}
-	m := s.environment.Maps.Current()
-	owners = slices.DeleteFunc(owners, func(corrupt CorruptOwner) bool { return m.IsBucketUnrepaired(corrupt.Owner.Bucket()) })
 	return &corruptionReply{slices.Compact(owners)}, nil
 }
 

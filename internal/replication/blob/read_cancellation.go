@@ -11,9 +11,6 @@ const cancelTimeout = time.Second
 
 // cancelUnansweredReads is a hint, so it ignores failures.
 func (r *extentReader) cancelUnansweredReads() {
-	if !r.clusterMap.ClusterVersion.Permits(rpc.GateReadCancellation) {
-		return
-	}
 	environment := r.client.environment
 	for index, target := range r.sources {
 		if r.reads.IsUnanswered(index) && environment.IsReachable(r.clusterMap, target.device) {

@@ -39,7 +39,7 @@ func (c *Client) NewSpaceSurvey() *SpaceSurvey {
 func (s *SpaceSurvey) CheckFragmentSpace(owner catalog.Key, byteCount int64) error {
 	m := s.client.environment.Maps.Current()
 	placement, err := m.Locate(owner)
-	if err != nil || !m.ClusterVersion.Permits(rpc.GateSpaceQuery) {
+	if err != nil {
 		return err
 	}
 	s.queryDevices(placement, owner)

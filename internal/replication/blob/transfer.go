@@ -154,8 +154,7 @@ func (c *Client) putCopies(placement ring.Placement, planned *deviceTransfers) (
 	for index, t := range planned.transfers {
 		request.Copies[index] = ownedHeader{Owner: t.status.Owner, Header: *t.status.Extents[t.extent].header}
 		request.Copies[index].Header.Fragment = t.fragment
-		request.Copies[index].HasPlainCopy = t.getPlainCopySize() > 0 && dataFragments&^t.copies.collectFragments() == 0 &&
-			c.environment.Maps.Current().ClusterVersion.Permits(rpc.GateDeviceFormat5)
+		request.Copies[index].HasPlainCopy = t.getPlainCopySize() > 0 && dataFragments&^t.copies.collectFragments() == 0
 	}
 	if first := planned.transfers[0]; len(planned.transfers) == 1 && !request.Copies[0].HasPlainCopy {
 		request.Payload = first.copies[first.fragment]

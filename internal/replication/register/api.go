@@ -52,8 +52,6 @@ type Outcome struct {
 	FreesSpace bool
 	// NeedsIndexSpace means that no deletion depends on the command, so Feed.IsShardFull refuses it for an existing key too.
 	NeedsIndexSpace bool
-	// IsRedundantDelete means that Next is nil because the command has deleted something that is absent.
-	IsRedundantDelete bool
 	// KeepsHistory means that the effect of the command can reappear after a later overwrite, so it is refused if it is overtaken.
 	KeepsHistory bool
 	// IsConditional means that the client has made the command depend on Current, so a second primary must confirm that.
@@ -199,9 +197,6 @@ type Coordinator interface {
 	Observe() version.Version
 	// IsCurrent reports whether the ballot is not known to have ended. It never blocks.
 	IsCurrent() bool
-	// FormerPrimaries returns the devices that may have coordinated the partition before or during a move.
-	// They may have left the list. FormerPrimaries never blocks.
-	FormerPrimaries() ring.List
 	// Modify updates at most MaxBatchSize distinct keys with one round of proposals, each key on
 	// its own. modify receives the latest chosen record of keys[index], where an absent key is a
 	// tombstone with the zero Version and inherited History bounds, and returns the next state or
@@ -225,6 +220,4 @@ type LocalCoordinators interface {
 	// FindLocalCoordinator validates route and returns the partition if route.Device coordinates it, or else
 	// an error such as rpc.CodeNotLeader. It never blocks.
 	FindLocalCoordinator(caller rpc.Peer, route catalog.Route) (Coordinator, error)
-	// ListFormerPrimaries is Coordinator.FormerPrimaries for a local device that need not be on the list of partition any more.
-	ListFormerPrimaries(device ring.DeviceID, partition ring.PartitionID) ring.List
 }

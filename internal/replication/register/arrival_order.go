@@ -3,7 +3,6 @@ package register
 import (
 	"time"
 
-	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/transport/rpc"
@@ -54,8 +53,8 @@ func (c *Client) confirmCopies(w *writeState, referenced []blob.Ref, deadline ti
 }
 
 // makeTiming returns nil for a write that has no client request. now is the local BootNow.
-func (c *Client) makeTiming(m *catalog.Map, w *writeState, coordinator ring.DeviceID, now time.Time) *requestTiming {
-	if w.request == nil || !m.ClusterVersion.Permits(rpc.GateDelayedWriteCheck) {
+func (c *Client) makeTiming(w *writeState, coordinator ring.DeviceID, now time.Time) *requestTiming {
+	if w.request == nil {
 		return nil
 	}
 	age, node := w.request.MeasureAge(), c.getKnownNode(coordinator)
@@ -68,16 +67,12 @@ func (c *Client) makeTiming(m *catalog.Map, w *writeState, coordinator ring.Devi
 		SentAt: clockReading{ClockID: bounds.clockID, Time: bounds.upper.Milliseconds()}, MayUndoWrites: w.mayUndoWrites,
 		IsOverwrite: w.isOverwrite && !age.IsUnawaited, SinceFirstByte: age.SinceFirstByte.Milliseconds(), SinceLastByte: age.SinceLastByte.Milliseconds(),
 	}
-	if m.ClusterVersion.Permits(rpc.GateClockErrorBound) {
-		timing.MaxClockError = bounds.upper.Milliseconds() - bounds.lower.Milliseconds()
-	}
-	if m.ClusterVersion.Permits(rpc.GateUnawaitedWrites) {
-		timing.IsUnawaited, timing.ReplacesValue = age.IsUnawaited, w.replacesValue
-		if age.IsUnawaited {
-			timing.EarliestSentAt = bounds.lower.Microseconds()
-			timing.SinceFirstReceipt, timing.SinceLastReceipt = age.SinceFirstReceipt.Microseconds(), age.SinceLastReceipt.Microseconds()
-			timing.ConnectionID, timing.RequestNumber = age.ConnectionID, age.RequestNumber
-		}
+	timing.MaxClockError = bounds.upper.Milliseconds() - bounds.lower.Milliseconds()
+	timing.IsUnawaited, timing.ReplacesValue = age.IsUnawaited, w.replacesValue
+	if age.IsUnawaited {
+		timing.EarliestSentAt = bounds.lower.Microseconds()
+		timing.SinceFirstReceipt, timing.SinceLastReceipt = age.SinceFirstReceipt.Microseconds(), age.SinceLastReceipt.Microseconds()
+		timing.ConnectionID, timing.RequestNumber = age.ConnectionID, age.RequestNumber
 	}
 	return timing
 }
@@ -176,8 +171,6 @@ func (c *coordinator) recordArrival(history *History, update *queuedUpdate) {
 		latest.ReceivedAt = 0
 	}
 	latest.ReferenceTime = latest.CoordinatorTime + max(update.getReferenceOffset(), c.server.referenceOffsets.highestRecent.Load())
-	if maps := c.server.environment.Maps; maps.Current().ClusterVersion.Permits(rpc.GateClockErrorBound) {
-		latest.ClusterTime, latest.OffsetAge = maps.ClusterTime().Unix(), c.server.measureOffsetAge()
-	}
+	latest.ClusterTime, latest.OffsetAge = c.server.environment.Maps.ClusterTime().Unix(), c.server.measureOffsetAge()
 	history.LatestArrival = &latest
 }

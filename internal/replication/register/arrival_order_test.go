@@ -305,21 +305,6 @@ func checkDelayBeforeCoordinator(t *testing.T, c *scriptedCluster) {
 	c.requireValue(firstKey, 3)
 }
 
-func TestArrivalIsNotStoredBeforeItsGate(t *testing.T) {
-	c := newScriptedCluster(t, swapMachine{})
-	m := *c.Map()
-	m.Revision, m.ClusterVersion = m.Revision+1, rpc.ClusterVersion(rpc.GateDelayedWriteCheck-1)
-	c.publishMapTo(&m, c.gateway)
-	c.requireCommitCode(c.receiveRequest(), 1, 0)
-	c.requireNoError(c.runTask(c.daemon, func() error {
-		result, err := c.daemon.Records.Read(firstKey, register.ReadOptions{WithHistory: true})
-		if err == nil && result.Record.History.LatestArrival != nil {
-			return fmt.Errorf("the record has arrival=%+v, expected none", result.Record.History.LatestArrival)
-		}
-		return err
-	}))
-}
-
 // One client writes rising values through random gateways, and abandons each request after 1 s. No read may be below an acknowledged value.
 func TestSimulationOfAbandonedWrites(t *testing.T) { simulateAbandonedWrites(t, false, "overtaken") }
 

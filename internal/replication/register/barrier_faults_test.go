@@ -97,8 +97,8 @@ func TestMoveKeepsObsoleteRangesOnQuorum(t *testing.T) {
 
 // strandReproposal lets node 1 propose value 2 under two ballots, and settles the partition without it. Afterwards nodes 2 and 4
 // are down and out. If hasOtherWrite, a chosen write of secondKey lies between the two proposals.
-func strandReproposal(t *testing.T, receivers []ring.NodeID, hasOtherWrite bool, clusterVersion rpc.ClusterVersion) *scriptedCluster {
-	c := newScriptedClusterWithOptions(t, registertest.Options{Machine: swapMachine{}, ClusterVersion: clusterVersion})
+func strandReproposal(t *testing.T, receivers []ring.NodeID, hasOtherWrite, hasLineage bool) *scriptedCluster {
+	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.requireNoError(c.takeCheckpoint())
 	c.startUnsentWrite(receivers...)
@@ -117,6 +117,9 @@ func strandReproposal(t *testing.T, receivers []ring.NodeID, hasOtherWrite bool,
 	if c.Node(1).Server.Statistics().ReproposalCount == 0 {
 		t.Fatal("node 1 has made no re-proposal")
 	}
+	if !hasLineage {
+		c.removeLineage(firstKey, 1, 5)
+	}
 	c.omitNodes(1, 5)
 	c.dropRequests("")
 	c.completeRestriction()
@@ -133,9 +136,9 @@ func strandReproposal(t *testing.T, receivers []ring.NodeID, hasOtherWrite bool,
 
 func TestObsoleteReproposalIsDroppedWhileTwoVotersAreOut(t *testing.T) {
 	for _, receivers := range [][]ring.NodeID{nil, {5}} {
-		for _, clusterVersion := range []rpc.ClusterVersion{rpc.ClusterVersion4, rpc.ClusterVersion5} {
-			t.Run(fmt.Sprintf("receivers=%v,cluster_version=%d", receivers, clusterVersion), func(t *testing.T) {
-				strandReproposal(t, receivers, false, clusterVersion).requireValue(firstKey, 1)
+		for _, hasLineage := range []bool{false, true} {
+			t.Run(fmt.Sprintf("receivers=%v,has_lineage=%t", receivers, hasLineage), func(t *testing.T) {
+				strandReproposal(t, receivers, false, hasLineage).requireValue(firstKey, 1)
 			})
 		}
 	}
@@ -143,7 +146,7 @@ func TestObsoleteReproposalIsDroppedWhileTwoVotersAreOut(t *testing.T) {
 
 // Without a lineage, the version between the two ranges may be a chosen re-proposal of the same write.
 func TestReproposalInSecondObsoleteRangeWaitsForVoterThatIsOut(t *testing.T) {
-	c := strandReproposal(t, nil, true, rpc.ClusterVersion4)
+	c := strandReproposal(t, nil, true, false)
 	c.requireUnavailable(firstKey)
 	c.Restart(2)
 	c.requireActive()

@@ -11,7 +11,7 @@ import (
 //msgp:limit arrays:1048576 maps:64
 //msgp:vartuple BarrierRequest BarrierReply settlement
 
-// BarrierMethod needs rpc.GateSettlementBarrier.
+// BarrierMethod is served by the nodes.
 var BarrierMethod = rpc.NewMethod[BarrierRequest, BarrierReply](rpc.RegisterMethods+72, "register.barrier", rpc.RoleController)
 
 // BarrierRequest asks a node to settle, through Revision, the partitions that may hold an unchosen proposal of one of
@@ -33,7 +33,7 @@ type BarrierReply struct {
 	UndecidedBuckets []catalog.BucketID
 }
 
-// settlement is the reply of settleMethod. It is empty from a node that does not support rpc.GateSettlementBarrier.
+// settlement is the reply of settleMethod.
 type settlement struct {
 	Ballot   version.Ballot
 	Revision catalog.Revision

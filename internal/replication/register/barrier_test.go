@@ -22,13 +22,6 @@ func (c *scriptedCluster) publishRestriction() {
 	c.Publisher.Publish(catalogtest.UpdateBucket(c.Map(), catalogtest.HotBucket, func(*catalog.Bucket) {}))
 }
 
-// attemptBarrier leaves the settlement to the next read if the Map has no barrier.
-func (c *scriptedCluster) attemptBarrier() {
-	if !c.Map().NeedsReadSettlement() {
-		c.RunBarrier(0, 3*changeTimeout)
-	}
-}
-
 // completeRestriction requires that a restricting change returns in time.
 func (c *scriptedCluster) completeRestriction() {
 	c.t.Helper()

@@ -26,8 +26,6 @@ type readAttempt struct {
 	retry     retryState
 	// resolvedCopy is the blob copy that came with the coordinator's answer.
 	resolvedCopy probedCopy
-	// settledRevision is the revision through which a coordinator has settled the partition for this read.
-	settledRevision catalog.Revision
 	// singleKey and singleView save Read their allocations.
 	singleKey  [1]catalog.Key
 	singleView [1]view
@@ -121,13 +119,6 @@ func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]view
 	})
 	if err != nil {
 		return nil, nil, err
-	}
-	hasSettled, err := a.settleIfRequired(keys[0], replies)
-	if err != nil {
-		return nil, nil, err
-	}
-	if hasSettled {
-		return a.probeKeys(keys, hedge)
 	}
 	views, err := appendViews(a.singleView[:0], a.placement, replies, len(keys))
 	if err != nil {

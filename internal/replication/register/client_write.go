@@ -173,7 +173,7 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 	request.Acknowledged = c.takeAcknowledgments(observed.Ballot.Device)
 	overdue := overdueWrite{client: c, placement: placement, ballot: observed.Ballot}
 	sentAt, requestedAt := c.environment.Runtime.Now(), c.environment.Runtime.BootNow()
-	request.Timing = c.makeTiming(m, w, observed.Ballot.Device, requestedAt)
+	request.Timing = c.makeTiming(w, observed.Ballot.Device, requestedAt)
 	reply, err := quorum.CallDeviceUnless(c.environment, updateMethod, request.Route, &request, deadline, overdue.isSuperseded)
 	if err == nil {
 		if reply.NeedsAcknowledgment {

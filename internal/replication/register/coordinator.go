@@ -69,15 +69,8 @@ type coordinator struct {
 	unsentSpans  spanSet
 	mergeStage   mergeStage
 	catchUp      catchUp
-	// coversAllPrimaries means that every unchosen proposal of an earlier ballot on a primary is superseded, belongs to an
-	// uncertain key, or lies in an obsolete range that a quorum has stored.
-	coversAllPrimaries bool
-	// confirmedRevision is the highest revision that the node knew before a round that a quorum has accepted under the ballot.
-	confirmedRevision catalog.Revision
 	// confirmedAt is the BootNow at the start of the last chosen proposal, or else of the coordinator.
 	confirmedAt time.Time
-	// nextCopyAt is the time from which a checkpoint that awaits handoffs is attempted again, to repair the primaries.
-	nextCopyAt time.Time
 	// undecided holds, for each key, the last proposal whose resolution has needed a silent voter.
 	undecided map[catalog.Key]version.Version
 	// uncertain holds, for each key on which the merged replicas disagree, their highest version.
@@ -103,9 +96,7 @@ type round struct {
 	// spans becomes acceptRequest.Spans. firstSpan is its memory unless it includes coordinator.unsentSpans.
 	spans     []versionSpan
 	firstSpan [1]versionSpan
-	// revision is at or below that of the Map under which the local replica has accepted the proposals.
-	revision catalog.Revision
-	finished sched.Event
+	finished  sched.Event
 }
 
 // end may be called under replica.mutex.

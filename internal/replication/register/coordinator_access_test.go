@@ -219,18 +219,6 @@ func checkRevokedWrite(t *testing.T, sendWrite func(c *scriptedCluster, failedNo
 	}
 }
 
-// Without a barrier, a change returns once every quorum has it. TestStaleCoordinatorProposesOnlyObsoleteVersions has a barrier.
-func TestWriteUnderCatalogLeaseOfStoppedClock(t *testing.T) {
-	checkRevokedWrite(t, func(c *scriptedCluster, failedNodes []ring.NodeID) {
-		m := *c.Map()
-		m.Revision, m.BarrierRevision = m.Revision+1, 0
-		c.Publisher.Publish(&m)
-		c.World.RunFor(2 * c.Publisher.MaxDelay)
-		c.Node(1).Source.KeepsCatalogLease = true
-		c.requireCode(c.commitRevokedWrite(operation{value: 2}, failedNodes...), rpc.CodeForbidden)
-	})
-}
-
 // No checkpoint precedes the barrier here. The coordinator has sent its Accept, so the outcome is unknown to it.
 func TestWriteUnderCatalogLeaseOfStoppedClockAfterBarrier(t *testing.T) {
 	checkRevokedWrite(t, func(c *scriptedCluster, failedNodes []ring.NodeID) {

@@ -61,7 +61,6 @@ func (s *Server) handleListWork(rpc.Peer, *rpc.Empty) (*workReply, error) {
 				IsUrgent: changeCount >= urgentChangeCount, IsSparse: changeCount < sparseChangeCount,
 				Confirmed: c.describeConfirmed(checkpoint),
 			}
-			work.CanCheckpoint = work.CanCheckpoint && !c.isCheckpointDelayed(m)
 			// The checkpoint also settles earlier ballots, hands the partition back, and lets tombstones be reclaimed.
 			work.CanDefer = work.IsSparse && !isRequested && !work.Confirmed.Through.IsZero() && !c.hasMissedProposal(checkpoint) &&
 				r.device.ID == placement.Primaries()[0] && !r.device.Store.Status().IsUnderDiskPressure
@@ -160,16 +159,10 @@ func (c *coordinator) takeCheckpoint(through version.Version, generation Generat
 	if err != nil {
 		return err
 	}
-	// handoffErr prevents the commit, but not the repair of the primaries.
-	handoffErr := c.reinstateFromHandoffs(surveyed)
 	// The scan has no upper bound, because a later record hides the earlier one of its key.
 	err = c.copyChanges(surveyed, version.Highest, primaries, func(changed heldChange) bool { return len(changed.holders) < len(primaries) })
 	if err != nil {
 		return err
-	}
-	if handoffErr != nil {
-		c.delayNextCopy()
-		return handoffErr
 	}
 	makeRequest := func(h header) *checkpointRequest {
 		h.Incarnation = seals.Find(h.Route.Device).Reply.Incarnation

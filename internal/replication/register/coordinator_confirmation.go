@@ -20,10 +20,8 @@ import (
 // needsConfirmation reports whether confirmOnQuorum must follow the evaluation of d.
 func (c *coordinator) needsConfirmation(d *draft) bool {
 	maps := c.server.environment.Maps
-	m := maps.Current()
 	return !d.isRequired || d.record.Stage == StageExecution || rules.NeedsConfirmation(rules.BallotEvidence{
-		HasBarrier: !m.NeedsReadSettlement(), Revision: m.Revision, PromisedRevision: c.promisedRevision,
-		IsRecent: maps.HoldsCatalogLease() && !c.isIdle(),
+		Revision: maps.Current().Revision, PromisedRevision: c.promisedRevision, IsRecent: maps.HoldsCatalogLease() && !c.isIdle(),
 	})
 }
 

@@ -262,12 +262,10 @@ func (s *Server) prepareBallot(
 	ballot := version.Ballot{Epoch: d.placement.Epoch, Counter: 1, Device: d.device.ID}
 	if highest := d.findHighestBallot(); highest.Epoch == ballot.Epoch {
 		ballot.Counter = highest.Counter + 1
-	} else if highest.Device != 0 {
-		d.recordFormerPrimaries(highest.Device)
 	}
 	d.recordBallot(ballot)
 	c := &coordinator{
-		server: s, replica: d.replica, placement: d.placement, ballot: ballot, participants: participants, confirmedRevision: d.m.Revision,
+		server: s, replica: d.replica, placement: d.placement, ballot: ballot, participants: participants,
 		handBackAt: s.environment.Runtime.Now().Add(handBackDelay), keys: map[catalog.Key]*keyState{}, startedAt: s.environment.Runtime.Now(),
 		confirmedAt: s.environment.Runtime.BootNow(),
 	}

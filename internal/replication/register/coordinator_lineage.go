@@ -7,7 +7,6 @@ import (
 	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/register/rules"
 	"ringstore/internal/replication/version"
-	"ringstore/internal/transport/rpc"
 )
 
 // An obsolete version shows only that one proposal failed, or was superseded. Its contents may have been chosen under another version.
@@ -22,8 +21,6 @@ const maxLineageLength = 16
 func (c *coordinator) makeLineage(v view) *record.Lineage {
 	repeated := v.record
 	switch {
-	case !c.server.environment.Maps.Current().ClusterVersion.Permits(rpc.GateProposalLineage):
-		return nil
 	case v.isChosen || repeated.IsIntent() || repeated.Lineage != nil && repeated.Lineage.IsChosen:
 		return &record.Lineage{IsChosen: true}
 	case repeated.ContentVersion == nil:

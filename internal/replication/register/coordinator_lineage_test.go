@@ -9,14 +9,21 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
-	"ringstore/internal/replication/register/registertest"
 	"ringstore/internal/transport/rpc"
 )
 
+// removeLineage leaves the record of key on the nodes as a release before cluster version 5 has stored it.
+func (c *scriptedCluster) removeLineage(key catalog.Key, ids ...ring.NodeID) {
+	for _, id := range ids {
+		node := c.Node(id)
+		c.requireNoError(c.runTask(&node.Client, func() error { return node.Server.RemoveLineage(node.Disk.ID, hotPartition, key) }))
+	}
+}
+
 // strandChosenWrite has value 2 chosen, and chosen again under a second version by the nodes 1, 3 and 4. Only node 1 stores a
 // third version. The first and the third become obsolete, and the nodes 3 and 4 then fail.
-func strandChosenWrite(t *testing.T, previousValue uint64, clusterVersion rpc.ClusterVersion) *scriptedCluster {
-	c := newScriptedClusterWithOptions(t, registertest.Options{Machine: swapMachine{}, ClusterVersion: clusterVersion})
+func strandChosenWrite(t *testing.T, previousValue uint64, hasLineage bool) *scriptedCluster {
+	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(secondKey, 1)
 	if previousValue != 0 {
 		c.writeValue(firstKey, previousValue)
@@ -39,6 +46,9 @@ func strandChosenWrite(t *testing.T, previousValue uint64, clusterVersion rpc.Cl
 	}
 	c.restartNodes(2, 5, 1)
 	c.startUnsentReproposal()
+	if !hasLineage {
+		c.removeLineage(firstKey, 1, 2, 5)
+	}
 
 	c.omitNodes(1, 2)
 	c.dropRequests("")
@@ -54,13 +64,13 @@ func strandChosenWrite(t *testing.T, previousValue uint64, clusterVersion rpc.Cl
 func TestChosenWriteWithObsoleteReproposalSurvivesTwoVoters(t *testing.T) {
 	for _, previousValue := range []uint64{0, 1} {
 		t.Run(fmt.Sprint("previous_value=", previousValue), func(t *testing.T) {
-			strandChosenWrite(t, previousValue, rpc.ClusterVersion5).requireValue(firstKey, 2)
+			strandChosenWrite(t, previousValue, true).requireValue(firstKey, 2)
 		})
 	}
 }
 
 func TestReproposalWithoutLineageIsCompletedOnceAbsentVotersAreDeclaredLost(t *testing.T) {
-	c := strandChosenWrite(t, 0, rpc.ClusterVersion4)
+	c := strandChosenWrite(t, 0, false)
 	c.takeNodesOut(3, 4)
 	for _, id := range []ring.NodeID{3, 4} {
 		c.requireUnavailable(firstKey)
@@ -70,5 +80,5 @@ func TestReproposalWithoutLineageIsCompletedOnceAbsentVotersAreDeclaredLost(t *t
 }
 
 func TestFailedWriteInSeparateObsoleteRangesIsDropped(t *testing.T) {
-	strandReproposal(t, nil, true, rpc.ClusterVersion5).requireValue(firstKey, 1)
+	strandReproposal(t, nil, true, true).requireValue(firstKey, 1)
 }

@@ -108,13 +108,7 @@ func stripHolders(held []heldChange) []change {
 func (c *coordinator) scanChanges(surveyed survey, after, through version.Version, visit func([]heldChange) error) error {
 	spans := selectSpans(versionSpan{version.Max(after, surveyed.checkpoint), through}, []spanSet{surveyed.omitted},
 		func(v version.Version) bool { return !surveyed.omitted.containsVersion(v) })
-	return c.scanSpans(surveyed, spans, func(page []heldChange, _ versionSpan) error {
-		// Only a checkpoint scans through version.Highest.
-		if err := c.reinstateScanned(surveyed, page, through == version.Highest); err != nil {
-			return err
-		}
-		return visit(page)
-	})
+	return c.scanSpans(surveyed, spans, func(page []heldChange, _ versionSpan) error { return visit(page) })
 }
 
 // scanSpans visits the changes of all members in spans. Each page holds all those of its own span.
@@ -205,16 +199,15 @@ func (c *coordinator) mergeWithoutScan(promises quorum.Votes[*statusReply], surv
 		c.mutex.Lock()
 		c.replicationStatus.isFirst = true
 		c.mutex.Unlock()
-		c.finishComparison(nil, promises, nil, nil)
+		c.finishComparison(nil, promises, nil)
 		return true
 	}
-	inherited := c.replica.lastMerged.Load()
-	settledThrough, uncertain := inherited.exportMerge()
+	settledThrough, uncertain := c.replica.lastMerged.Load().exportMerge()
 	if settledThrough.Less(surveyed.highest) {
 		return false
 	}
 	c.replica.learnProgress(promises)
-	c.finishComparison(uncertain, promises, inherited, nil)
+	c.finishComparison(uncertain, promises, nil)
 	return true
 }
 
@@ -238,11 +231,10 @@ func (c *coordinator) mergeChanges(statuses quorum.Votes[*statusReply]) (err err
 	if err != nil {
 		return err
 	}
-	inherited := c.replica.lastMerged.Load()
-	settledThrough, uncertain := inherited.exportMerge()
+	settledThrough, uncertain := c.replica.lastMerged.Load().exportMerge()
 	known := c.replica.learnProgress(statuses)
 	bounds := versionSpan{version.Max(settledThrough, surveyed.checkpoint), version.Version{Ballot: c.ballot}}
-	chosen, accepted, fed := c.listSkippableSpans(known), spanSet(statuses.Find(self).Reply.Accepted), spanSet{{Through: known.FedThrough}}
+	chosen, accepted, fed := known.listChosenSpans(), spanSet(statuses.Find(self).Reply.Accepted), spanSet{{Through: known.FedThrough}}
 	sets := []spanSet{chosen, accepted, fed}
 	missed := selectSpans(bounds, sets, func(v version.Version) bool { return chosen.containsVersion(v) && !accepted.containsVersion(v) })
 	surveyed.omitted = selectSpans(bounds, sets, func(v version.Version) bool {
@@ -257,7 +249,7 @@ func (c *coordinator) mergeChanges(statuses quorum.Votes[*statusReply]) (err err
 	if err != nil {
 		return err
 	}
-	c.finishComparison(uncertain, statuses, inherited, missed)
+	c.finishComparison(uncertain, statuses, missed)
 	c.enterMergeStage(stageCompared)
 	return c.copyMissed(surveyed, missed, known.FedThrough)
 }
@@ -382,15 +374,11 @@ func (c *coordinator) fetchChosenBatch(changes []heldChange, permits *sched.Sema
 	return remaining, err
 }
 
-// finishComparison follows a comparison with members, which has skipped missed and the changes that inherited had settled.
-func (c *coordinator) finishComparison(
-	uncertain map[catalog.Key]version.Version, members quorum.Votes[*statusReply], inherited *coordinator, missed spanSet,
-) {
-	isCrashSettled := findLatestCrash(c.server.environment.Maps.Current(), c.placement) <= catalog.Revision(c.replica.settledRevision.Load())
-	coversAllPrimaries := containsAllPrimaries(c.placement, members.Contains) && isCrashSettled && inherited.hasCoveredAllPrimaries()
+// finishComparison follows a comparison with members, which has skipped missed.
+func (c *coordinator) finishComparison(uncertain map[catalog.Key]version.Version, members quorum.Votes[*statusReply], missed spanSet) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.uncertain, c.coversAllPrimaries = uncertain, coversAllPrimaries
+	c.uncertain = uncertain
 	if missed != nil {
 		c.catchUp = catchUp{members: members.ListDevices(), missed: missed}
 	}

@@ -5,7 +5,6 @@ import (
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register/rules"
 	"ringstore/internal/replication/version"
-	"ringstore/internal/transport/rpc"
 )
 
 // A proposal can be disproved by other evidence than a trusted quorum of lower versions. No quorum then vouches for the record
@@ -33,8 +32,7 @@ func (c *coordinator) findOwnWrites(key catalog.Key, record *Record, below poll,
 
 // hasObsoleteContents reports whether one proven range contains every proposal of the contents of record up to the version through.
 func (c *coordinator) hasObsoleteContents(key catalog.Key, record *Record, through version.Version) bool {
-	return c.server.environment.Maps.Current().ClusterVersion.Permits(rpc.GateSettlementBarrier) &&
-		rules.IsProvenObsolete(c.getObsoleteRanges(), key, record.GetContentVersion(), through)
+	return rules.IsProvenObsolete(c.getObsoleteRanges(), key, record.GetContentVersion(), through)
 }
 
 // mayRepeatObsolete reports whether the first proposal of the contents of record is obsolete, and lower is no valid re-proposal of them.

@@ -83,10 +83,7 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 	defer c.finishRound(r)
 
 	request.ChosenSequence, request.FedSequence = r.chosenSequence, c.fedSequence.Load()
-	if m.ClusterVersion.Permits(rpc.GateStoredProgress) {
-		request.Spans = r.spans
-	}
-	request.Header, request.SettledRevision = c.makeHeader(m, self), c.replica.getSettledRevision(m)
+	request.Header, request.Spans = c.makeHeader(m, self), r.spans
 	accepts := c.newAcceptRound(request)
 	defer accepts.recycle()
 	if err := s.queueAccept(m.DevicePeer(self), &accepts.request, accepts.BeginLocalRequest(self)); err != nil {
@@ -115,7 +112,7 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 		evidence = nil
 	}
 	c.mutex.Lock()
-	c.confirmedRevision, c.confirmedAt = max(c.confirmedRevision, r.revision), startedAt
+	c.confirmedAt = startedAt
 	if slices.ContainsFunc(c.placement.Primaries(), func(device ring.DeviceID) bool { return !votes.Contains(device) }) {
 		c.replicationStatus.missedSequence = max(c.replicationStatus.missedSequence, r.last)
 	}
@@ -140,7 +137,7 @@ func (c *coordinator) beginRound(proposals []proposal) (*round, error) {
 		return nil, c.makeEndedError()
 	}
 	last := c.server.sequence.Add(uint64(len(proposals)))
-	r := &round{first: last + 1 - uint64(len(proposals)), last: last, revision: c.server.environment.Maps.Current().Revision}
+	r := &round{first: last + 1 - uint64(len(proposals)), last: last}
 	for index, p := range proposals {
 		p.Record.Version = version.Version{Ballot: c.ballot, Sequence: r.first + uint64(index)}
 		p.Record.ReplacesAbsentKey, p.Record.ReplacedVersion = p.Predecessor != nil && p.Predecessor.IsZero(), nil

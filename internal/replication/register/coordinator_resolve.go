@@ -340,11 +340,7 @@ func (s *Server) handleResolve(caller rpc.Peer, request *resolveRequest) (*resol
 			return nil, c.makeEndedError()
 		}
 	}
-	var views []view
-	err = c.reinstateReported(request.Changes)
-	if err == nil {
-		views, err = c.resolve(request.Changes)
-	}
+	views, err := c.resolve(request.Changes)
 	if err != nil {
 		if keys := c.selectUndecided(request.Changes); request.WithUndecided && len(keys) > 0 {
 			return &resolveReply{UndecidedKeys: keys}, nil

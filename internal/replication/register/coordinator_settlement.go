@@ -109,14 +109,13 @@ func (c *coordinator) findOrStartSettlement(revision catalog.Revision) (*settlem
 // runSettlement settles the partition through the current revision.
 func (c *coordinator) runSettlement() (*settlement, error) {
 	m := c.server.environment.Maps.Current()
-	hasBarrier := m.ClusterVersion.Permits(rpc.GateSettlementBarrier)
 	skippedKeys, coveredThrough, err := c.resolveDecidable()
 	if err != nil {
 		return nil, err
 	}
 	unsettledKeys := c.listUnsettledKeys()
 	var ranges rules.ObsoleteRanges
-	if !c.settlements.isComplete.Load() && (hasBarrier || !c.hasCoveredAllPrimaries()) {
+	if !c.settlements.isComplete.Load() {
 		if err := c.waitForKeyLocks(); err != nil {
 			return nil, err
 		}
@@ -126,22 +125,16 @@ func (c *coordinator) runSettlement() (*settlement, error) {
 		// A proposal in progress may predate m, or have hidden the chosen record of its key from the scan.
 		err = c.waitForRounds()
 	}
-	merged := rules.MergeObsoleteRanges(c.replica.visible.Load().markers.CompleteThrough, c.getObsoleteRanges(), selectStorableRanges(m, ranges))
+	merged := rules.MergeObsoleteRanges(c.replica.visible.Load().markers.CompleteThrough, c.getObsoleteRanges(), selectStorableRanges(ranges))
 	if err == nil {
 		err = c.storeSettlement(settlementRequest{ObsoleteRanges: merged, SkippedKeys: skippedKeys})
-	}
-	if err == nil {
-		err = c.publishSettledRevision(m.Revision)
 	}
 	if err != nil {
 		return nil, err
 	}
 	c.settlements.storedRanges.Store(&merged)
-	result := &settlement{Ballot: c.ballot, Revision: m.Revision}
-	if hasBarrier {
-		result.UndecidedBuckets = c.startCompletion(unsettledKeys, ranges, coveredThrough)
-		c.settlements.isComplete.Store(len(result.UndecidedBuckets) == 0)
-	}
+	result := &settlement{Ballot: c.ballot, Revision: m.Revision, UndecidedBuckets: c.startCompletion(unsettledKeys, ranges, coveredThrough)}
+	c.settlements.isComplete.Store(len(result.UndecidedBuckets) == 0)
 	return result, nil
 }
 
@@ -179,18 +172,12 @@ func (c *coordinator) storeSettlement(request settlementRequest) error {
 
 func (s *Server) handleStoreSettlement(caller rpc.Peer, request *settlementRequest) (*rpc.Empty, error) {
 	d, err := s.checkRoute(caller, request.Header.Route)
-	if err == nil && d.m.ClusterVersion.Permits(rpc.GateSettlementBarrier) {
+	if err == nil {
 		// A primary that lacks the revision may win the next ballot. This quorum then refuses the accesses of its writes.
 		err = checkRevision(d.m, request.Header.Route.Revision)
 	}
 	if err != nil {
 		return nil, err
-	}
-	if request.Revision != 0 {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.raiseSettledRevisionLocked(request.Revision)
-		return &rpc.Empty{}, nil
 	}
 	return &rpc.Empty{}, d.update(func(batch *replicaBatch) error {
 		// An empty batch takes no space on a full device.
@@ -214,8 +201,8 @@ const (
 )
 
 // selectStorableRanges returns nil if ranges are too many for a complete settlement. They could displace one on which an earlier change relies.
-func selectStorableRanges(m *catalog.Map, ranges rules.ObsoleteRanges) rules.ObsoleteRanges {
-	if len(ranges) > maxNewRangeCount && !m.NeedsReadSettlement() {
+func selectStorableRanges(ranges rules.ObsoleteRanges) rules.ObsoleteRanges {
+	if len(ranges) > maxNewRangeCount {
 		return nil
 	}
 	return ranges

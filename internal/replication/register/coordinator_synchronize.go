@@ -204,7 +204,8 @@ func (c *coordinator) synchronize(
 // In a recovery in which no target may have lost data, the quorum that chose a proposal still holds it.
 func (c *coordinator) selectSynchronized(promises, targets, voters quorum.Votes[*statusReply]) spanSet {
 	statuses := slices.Concat(promises, targets, voters)
-	chosen := c.listSkippableSpans(c.replica.learnProgress(statuses))
+	known := c.replica.learnProgress(statuses)
+	chosen := known.listChosenSpans()
 	if voters != nil && !slices.ContainsFunc(targets, c.mayHaveLostData) {
 		return chosen
 	}
@@ -276,7 +277,7 @@ func (c *coordinator) synchronizeMove(roundTimeout time.Duration) error {
 // copyObsoleteRanges stores the ranges on a quorum of both lists, because a voter that stays may hold a proposal that they disprove.
 func (c *coordinator) copyObsoleteRanges() error {
 	ranges := c.getObsoleteRanges()
-	if len(ranges) == 0 || !c.server.environment.Maps.Current().ClusterVersion.Permits(rpc.GateSettlementBarrier) {
+	if len(ranges) == 0 {
 		return nil
 	}
 	return c.storeSettlement(settlementRequest{ObsoleteRanges: ranges})

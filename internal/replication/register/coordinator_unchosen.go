@@ -94,9 +94,8 @@ func (c *coordinator) dropProposal(key catalog.Key, v view, policy rules.DropPol
 // mayLosePredecessor reports whether a rebuild order has followed proposed, which may then replace a record that no voter has.
 // The holders of a proposal from before cluster version 3 have not retained that record.
 func (c *coordinator) mayLosePredecessor(proposed *Record) bool {
-	m := c.server.environment.Maps.Current()
-	order := m.FindLatestRebuildOrder(c.placement.Partition)
-	return !m.ClusterVersion.Permits(rpc.GateSettlementBarrier) || order != nil && proposed.Version.Ballot.Epoch < order.Epoch
+	order := c.server.environment.Maps.Current().FindLatestRebuildOrder(c.placement.Partition)
+	return order != nil && proposed.Version.Ballot.Epoch < order.Epoch
 }
 
 func (c *coordinator) selectDropPolicy(key catalog.Key, v view) (rules.DropPolicy, error) {

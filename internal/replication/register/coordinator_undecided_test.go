@@ -19,7 +19,7 @@ func (c *scriptedCluster) settleWithUnreadableBlob() {
 	c.omitNodes(2, 3)
 	c.restartNodes(1, 4, 5)
 	c.requireActive()
-	c.attemptBarrier()
+	c.RunBarrier(0, 3*changeTimeout)
 	c.requireOnlyFirstKeyUnavailable()
 }
 

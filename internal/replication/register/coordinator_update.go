@@ -136,8 +136,6 @@ type draft struct {
 	isRequired bool
 	// hasIntent means that the proposal replaces a record with StageIntent.
 	hasIntent bool
-	// mayLackWrites means that a write which the record lacks may be reinstated, unless a proposal supersedes it.
-	mayLackWrites bool
 	// ignoresArrivals means that the draft is discarded unless an overwrite follows its overtaken updates.
 	ignoresArrivals bool
 	// mayBeOutdated is rules.MayBeOutdated for the record that the draft replaces. needsSecondPrimary means that a command with
@@ -152,7 +150,7 @@ type draft struct {
 
 func (c *coordinator) newDraft(key catalog.Key, current view) *draft {
 	d := &draft{
-		record: c.getTrimmedContents(key, current), hasIntent: current.record.IsIntent(), mayLackWrites: c.mayLackWrites(),
+		record: c.getTrimmedContents(key, current), hasIntent: current.record.IsIntent(),
 		version:       version.Version{Ballot: c.ballot, Sequence: c.server.sequence.Add(1)},
 		mayBeOutdated: rules.MayBeOutdated(current.toHeldVersion()),
 	}
@@ -311,7 +309,6 @@ func (c *coordinator) applyCommand(d *draft, input Input, update *queuedUpdate) 
 		err = rpc.Errorf(rpc.CodeInvalid, "apply command to key=%v: %v", input.Key, err)
 	}
 	update.reply.Result = outcome.Result
-	d.isRequired = d.isRequired || outcome.IsRedundantDelete && d.mayLackWrites
 	if err != nil || outcome.Next == nil {
 		return err
 	}

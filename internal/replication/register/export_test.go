@@ -27,6 +27,21 @@ func (c *Client) SettlePartition(partition ring.PartitionID) error {
 	return err
 }
 
+// RemoveLineage stores the record of key again without its Lineage.
+func (s *Server) RemoveLineage(device ring.DeviceID, partition ring.PartitionID, key catalog.Key) error {
+	r := s.devices.FindValue(device).getReplica(partition)
+	stored, _, err := r.readLatest(key)
+	if err != nil || stored == nil || stored.Lineage == nil {
+		return err
+	}
+	stripped := *stored
+	stripped.Lineage = nil
+	return r.update(func(batch *replicaBatch) error {
+		r.putRecordLocked(batch, key, stored.Version, &stripped)
+		return nil
+	})
+}
+
 // IsAcceptOf reports whether request is an accept whose first proposal is for key.
 func IsAcceptOf(request rpc.Message, key catalog.Key) bool {
 	accept, isAccept := request.(*acceptRequest)

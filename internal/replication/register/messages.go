@@ -144,8 +144,9 @@ type statusReply struct {
 type settlementRequest struct {
 	Header         header
 	ObsoleteRanges []record.VersionRange
-	Revision       catalog.Revision
-	SkippedKeys    []record.SkippedKey
+	// Revision is unused. It keeps the positions of the later fields.
+	Revision    catalog.Revision
+	SkippedKeys []record.SkippedKey
 }
 
 // prepareRequest also activates a device.
@@ -197,7 +198,7 @@ type acceptRequest struct {
 	UsesReserve bool
 	// ChosenSequence and FedSequence are the progress under Header.Ballot, or 0.
 	ChosenSequence, FedSequence uint64
-	// SettledRevision is a catalog revision through which the partition is settled, or 0.
+	// SettledRevision is unused. It keeps the positions of the later fields.
 	SettledRevision catalog.Revision
 	// Spans, from rpc.GateStoredProgress, contains Proposals and no other proposal of the partition that a device has received.
 	// The spans of all accepts of a ballot leave no gap.

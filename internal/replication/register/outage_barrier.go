@@ -60,7 +60,7 @@ func (c *coordinator) WaitForFeeds(deadline time.Time) error {
 // advanceOutageBarrier reports whether pages may follow an outage that ended at endedAt. Otherwise it ensures that a poll runs.
 func (s *Server) advanceOutageBarrier(endedAt time.Time) (hasPassed bool) {
 	b, environment := &s.outageBarrier, s.environment
-	if encodeOutageAge(endedAt, environment.Runtime.BootNow()) == 0 || !environment.Maps.Current().ClusterVersion.Permits(rpc.GateOutageBarrier) {
+	if encodeOutageAge(endedAt, environment.Runtime.BootNow()) == 0 {
 		return true
 	}
 	b.mutex.Lock()

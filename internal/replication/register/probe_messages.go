@@ -71,7 +71,7 @@ type readReply struct {
 	Recovery *recoveryMark
 	// Sequence is the last sequence number that the node has assigned. Only the reply to a readRequest has it.
 	Sequence uint64
-	// SettledRevision is a catalog revision through which the partition is settled, or 0. Only the reply to a client has it.
+	// SettledRevision is unused. It keeps the positions of the later fields.
 	SettledRevision catalog.Revision
 	// SkippedKeys holds those among the keys, or in the range, of the request.
 	SkippedKeys []record.SkippedKey

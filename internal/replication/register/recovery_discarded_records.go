@@ -56,7 +56,7 @@ func (s *Server) handleScanDiscarded(caller rpc.Peer, request *scanRequest) (*re
 // once a voter among statuses knows a checkpoint from after the latest restore. The devices in absent are down. A rebuild waits for them,
 // so they are listed only if a placement is known to be discarded.
 func listPossibleHolders(m *catalog.Map, placement ring.Placement, statuses quorum.Votes[*statusReply]) (running, absent ring.List) {
-	if !m.ClusterVersion.Permits(rpc.GateDiscardedRecords) || len(statuses) == 0 {
+	if len(statuses) == 0 {
 		return nil, nil
 	}
 	// Only the floor is needed, which does not depend on read rule 1.

@@ -7,7 +7,6 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/register/rules"
-	"ringstore/internal/transport/rpc"
 )
 
 // VoterState is what a voter says about its replica of one partition.
@@ -109,7 +108,7 @@ func InspectQuorum(environment catalog.Environment, m *catalog.Map, placement ri
 func mayBeDiskImage(m *catalog.Map, device ring.DeviceID, status *statusReply) bool {
 	entry := m.FindDevice(device)
 	// A restore may have discarded an unclean start.
-	mayLackStart := status.Incarnation > entry.Incarnation || m.ClusterVersion.Permits(rpc.GateTrustedQuorum) && m.GetRestoreEpoch() > 0
+	mayLackStart := status.Incarnation > entry.Incarnation || m.GetRestoreEpoch() > 0
 	return status.IsRecovering && !status.IsCurrent && (entry.UncleanIncarnation > status.ActiveIncarnation || mayLackStart)
 }
 
@@ -124,7 +123,7 @@ func evaluateRecovery(m *catalog.Map, placement ring.Placement, statuses quorum.
 		case isOrdered:
 		case !status.Reply.IsIntact:
 			return rules.VoterLostData
-		case m.ClusterVersion.Permits(rpc.GateTrustedQuorum) && mayBeDiskImage(m, device, status.Reply):
+		case mayBeDiskImage(m, device, status.Reply):
 			return rules.VoterUnverified
 		}
 		return rules.VoterTrusted

@@ -37,8 +37,6 @@ type replica struct {
 	coordinator atomic.Pointer[coordinator]
 	// lastMerged is the ballot of this replica that has merged last.
 	lastMerged atomic.Pointer[coordinator]
-	// succession is nil until the partition moves.
-	succession atomic.Pointer[succession]
 	// lastDeposition is nil until this replica finds the coordinator unreachable.
 	lastDeposition atomic.Pointer[deposition]
 	// isMaintaining excludes concurrent checkpoints and moves, also under different ballots.
@@ -48,11 +46,9 @@ type replica struct {
 	feedLock       *sched.Semaphore
 	droppedThrough version.Version
 	// recovery is set before an activation lets the replica answer probes.
-	recovery atomic.Pointer[recoveryMark]
-	// settledRevision is the highest catalog.Revision that a coordinator has reported as settled. Its writer holds mutex.
-	settledRevision atomic.Uint64
-	changeBounds    changeBounds
-	ledger          proposalLedger
+	recovery     atomic.Pointer[recoveryMark]
+	changeBounds changeBounds
+	ledger       proposalLedger
 
 	mutex    sync.Mutex
 	state    replicaState
@@ -417,7 +413,6 @@ func (r *replica) accept(request *acceptRequest, isPrimary bool, check func() er
 	}
 	r.chargeResolutionLocked(batch, request)
 	r.progress.recordAccept(request)
-	r.raiseSettledRevisionLocked(request.SettledRevision)
 	batch.FreesNoSpace = len(request.Proposals) > 0
 	for _, p := range request.Proposals {
 		held, heldBlob, err := r.readHeadLocked(p.Key)
@@ -540,8 +535,7 @@ func (r *replica) getStatus(m *catalog.Map) (*statusReply, error) {
 		IsIntact: r.isIntactLocked(m), ObsoleteRanges: r.state.ObsoleteRanges, ActiveIncarnation: activeIncarnation,
 		Progress: r.progress.clone(), RepairedThrough: r.state.RepairedThrough, IsCoordinating: c != nil && c.IsCurrent(),
 		LostKeys: r.listLostKeysLocked(), Accepted: slices.Clone(r.accepted), OutageAge: encodeOutageAge(r.outageEndedAt, r.device.runtime.BootNow()),
-		IsCurrent: isRecovering && m.ClusterVersion.Permits(rpc.GateTrustedQuorum) &&
-			r.device.Continuity.IsCurrentSince(activeIncarnation),
+		IsCurrent: isRecovering && r.device.Continuity.IsCurrentSince(activeIncarnation),
 	}, nil
 }
 

@@ -89,7 +89,7 @@ func (s *Server) handlePrepare(caller rpc.Peer, request *prepareRequest) (*statu
 	if err == nil {
 		err = checkEpochNotDiscarded(d)
 	}
-	if err == nil && d.m.ClusterVersion.Permits(rpc.GateSettlementBarrier) {
+	if err == nil {
 		// No Barrier asks a superseded process about its proposals, so it must win no further ballot.
 		err = d.m.CheckKnowsIncarnations(request.Header.Route, ring.List{request.Header.Ballot.Device})
 	}
@@ -196,16 +196,9 @@ func (s *Server) handleFetch(caller rpc.Peer, request *readRequest) (*readReply,
 	if caller.Role != rpc.RoleNode || request.Access.Tenant != 0 {
 		s.recordAccess(request.Access)
 	}
-	var settledRevision catalog.Revision
-	if request.Access != (catalog.Access{}) {
-		settledRevision = d.getSettledRevision(d.m)
-	}
-	if err := d.checkQueuedProposals(d.m, request); err != nil {
-		return nil, err
-	}
 	reply, err := d.readKeys(request)
 	if err == nil {
-		reply.Sequence, reply.SettledRevision = s.sequence.Load(), settledRevision
+		reply.Sequence = s.sequence.Load()
 	}
 	return reply, err
 }

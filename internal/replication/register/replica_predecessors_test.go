@@ -1,7 +1,6 @@
 package register_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -103,21 +102,16 @@ func TestVoterThatDoesNotCoordinateRetainsThePredecessor(t *testing.T) {
 	c.requireCheckpointedValue(2)
 }
 
-// Under cluster version 3, a proposal whose predecessor is missing is completed, so only the failed request prevents that.
 func TestProposalIsNotCompletedWhileItsHolderWithholdsThePredecessor(t *testing.T) {
-	for _, clusterVersion := range []rpc.ClusterVersion{rpc.ClusterVersion3, rpc.ClusterVersion4} {
-		t.Run(fmt.Sprint("cluster_version=", clusterVersion), func(t *testing.T) {
-			c := newScriptedClusterWithOptions(t, registertest.Options{Machine: swapMachine{}, ClusterVersion: clusterVersion})
-			c.writeValue(firstKey, 2)
-			c.requireNoError(c.takeCheckpoint())
-			c.eraseOtherPrimaries()
-			c.dropRequests("register.fetch_predecessor", 2)
-			c.World.RunFor(time.Minute)
-			c.dropRequests("")
-			c.requireActive()
-			c.requireCheckpointedValue(2)
-		})
-	}
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 2)
+	c.requireNoError(c.takeCheckpoint())
+	c.eraseOtherPrimaries()
+	c.dropRequests("register.fetch_predecessor", 2)
+	c.World.RunFor(time.Minute)
+	c.dropRequests("")
+	c.requireActive()
+	c.requireCheckpointedValue(2)
 }
 
 // Node 2 holds value 1 when it accepts the proposal that follows value 2.

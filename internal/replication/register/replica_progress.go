@@ -7,7 +7,6 @@ import (
 	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/storage"
-	"ringstore/internal/transport/rpc"
 )
 
 // maxProgressBallotCount bounds progress.ChosenThrough. Forgetting a ballot only costs re-proposals.
@@ -30,14 +29,6 @@ func (p *progress) listChosenSpans() (spans spanSet) {
 		spans.addSpan(versionSpan{version.Version{Ballot: through.Ballot}, through})
 	}
 	return spans
-}
-
-// listSkippableSpans returns the proposals that a scan may omit or postpone. The search for forgotten writes needs a scan of all.
-func (c *coordinator) listSkippableSpans(known progress) spanSet {
-	if !c.server.environment.Maps.Current().ClusterVersion.Permits(rpc.GateStoredProgress) {
-		return nil
-	}
-	return known.listChosenSpans()
 }
 
 func (p *progress) raiseChosen(through version.Version) {

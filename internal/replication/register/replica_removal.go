@@ -240,9 +240,7 @@ func (s *Server) ExecuteRecordRemoval(plan *RecordRemoval, checkPermit func() er
 		// A drain and a purge wait for their removals, and must end even if no compaction can run.
 		batch.FreesOnlyIndexSpace = plan.Reason != ReasonFinishedBucket && slices.Contains(plan.Placement.Voters(), plan.Device)
 		next := &r.editStateLocked(batch).Markers
-		if m.ClusterVersion.Permits(rpc.GateDelayedWriteCheck) {
-			next.ReclaimedWrittenAt = max(next.ReclaimedWrittenAt, plan.latestTombstoneTime)
-		}
+		next.ReclaimedWrittenAt = max(next.ReclaimedWrittenAt, plan.latestTombstoneTime)
 		if plan.Reason == ReasonSurplus {
 			next.CompleteThrough, batch.isSwitch = version.Version{}, !next.CompleteThrough.IsZero()
 		}

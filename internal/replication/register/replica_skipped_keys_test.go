@@ -49,7 +49,7 @@ func (c *scriptedCluster) resumeNodes(ids ...ring.NodeID) {
 func (c *scriptedCluster) restrictBucket() {
 	c.publishRestriction()
 	c.World.RunFor(time.Second)
-	c.attemptBarrier()
+	c.RunBarrier(0, 3*changeTimeout)
 }
 
 // strandObsoleteProposal leaves value 3 of firstKey on node 1 alone, which is dead, and has the other voters settle the partition.

@@ -173,7 +173,6 @@ func (s *Server) checkRoute(caller rpc.Peer, route catalog.Route) (destination, 
 	}
 	s.suspendForRestore(m, placement, r)
 	s.suspendForRebuild(m, placement, r)
-	r.recordJointPrimaries(placement)
 	return destination{replica: r, m: m, placement: placement}, nil
 }
 

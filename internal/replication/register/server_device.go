@@ -61,8 +61,6 @@ type device struct {
 	// isAdded and isRemoved are set by Server.LoadDisk and Server.RemoveDisk.
 	isAdded   bool
 	isRemoved atomic.Bool
-	// tracksFormerPrimaries means that the device was opened before rpc.GateDurableShardMove.
-	tracksFormerPrimaries bool
 	// The listing index has the changes that the device held at flushedAt, a BootNow. outageBarrier.mutex guards both fields.
 	flushedAt  time.Time
 	isFlushing bool
@@ -77,7 +75,6 @@ type device struct {
 func openDevice(runtime sched.Runtime, disk Disk, m *catalog.Map) (*device, error) {
 	d := &device{Disk: disk, runtime: runtime, replicas: map[ring.PartitionID]*replica{}}
 	d.lostIncarnation = m.FindDevice(disk.ID).LostIncarnation
-	d.tracksFormerPrimaries = !m.ClusterVersion.Permits(rpc.GateDurableShardMove)
 	d.copyPermits, d.mergePermits = sched.NewSemaphore(runtime, maxQueuedCopyCount), sched.NewSemaphore(runtime, maxQueuedCopyCount)
 	err := iterateStore(disk.Store, []byte{storage.PrefixPartitionState}, []byte{storage.PrefixPartitionState + 1},
 		func(key, value []byte) (bool, error) {

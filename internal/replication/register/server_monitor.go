@@ -7,7 +7,6 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/version"
-	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -29,9 +28,7 @@ func (s *Server) runMonitor() {
 		s.suspendOrderedReplicas(m)
 		s.recordDeviceEvents(previous, m)
 		s.feedDroppedChanges(m)
-		if m.ClusterVersion.Permits(rpc.GateSlowCoordinator) {
-			s.offerPartitionsOfSlowDevices()
-		}
+		s.offerPartitionsOfSlowDevices()
 		if previous == nil || previous.Epoch != m.Epoch {
 			unproven = s.listUnprovenVoters(m)
 		}
@@ -62,7 +59,6 @@ func (s *Server) recordDeviceEvents(previous, m *catalog.Map) {
 // hasUnsettledChanges reports whether the replica waits for a checkpoint. It also frees expired state.
 func (r *replica) hasUnsettledChanges(m *catalog.Map, now time.Time) (isUnsettled bool) {
 	placement, _ := m.FindPlacement(r.partition)
-	r.recordJointPrimaries(placement)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.install != nil && now.After(r.install.expiresAt) {

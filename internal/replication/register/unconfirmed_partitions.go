@@ -46,9 +46,6 @@ func (s *Server) handleListChanged(rpc.Peer, *rpc.Empty) (*changedReply, error) 
 // FetchUnconfirmedPartitions returns, in order, the partitions with a primary on nodes in which a write that no checkpoint covers may
 // lack a copy on a primary. It fails unless all nodes answer.
 func FetchUnconfirmedPartitions(environment catalog.Environment, nodes []ring.NodeID) ([]ring.PartitionID, error) {
-	if active := environment.Maps.Current().ClusterVersion; !active.Permits(rpc.GateUnconfirmedPartitions) {
-		return nil, rpc.Errorf(rpc.CodeConflict, "no node lists its unconfirmed partitions at cluster_version=%d", active)
-	}
 	runtime, replies := environment.Runtime, make([]*changedReply, len(nodes))
 	err := sched.TryEach(runtime, len(nodes), changedQueryConcurrency, func(index int) (err error) {
 		deadline := runtime.Now().Add(quorum.UnreachableTimeout)

@@ -10,7 +10,6 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/repair"
 	"ringstore/internal/replication/register"
-	"ringstore/internal/transport/rpc"
 )
 
 // inspectionCost is the number of bytes that the throttle charges for the survey of one object.
@@ -98,8 +97,7 @@ func (r *repairRole) makeFilteringRepairer(
 				health = repair.Misplaced
 			}
 			if isRecorded(health) {
-				isUnconfirmed := m.ClusterVersion.Permits(rpc.GateUnconfirmedObjects) && inspected.IsUnconfirmed(r.environment, m)
-				r.backlog.recordHealth(placement.Partition, inspected.Key, health, isUnconfirmed, began)
+				r.backlog.recordHealth(placement.Partition, inspected.Key, health, inspected.IsUnconfirmed(r.environment, m), began)
 			}
 		}
 		limiter.WaitForBudget(len(objects) * inspectionCost)

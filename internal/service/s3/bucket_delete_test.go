@@ -69,6 +69,7 @@ func testAbandonedBucketDeletion(f *fixture) {
 	// No read has canceled the deletion.
 	testutil.MustSucceed(setState(revision, catalog.BucketActive))
 
+	checkUnmigratedClusterAnswers503(*f)
 	checkReadCancelsDeletionWithoutBarrier(f, other, startDeletion)
 }
 

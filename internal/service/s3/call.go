@@ -78,6 +78,9 @@ func (c *call) run() (err error) {
 	}
 	c.requester.hadCatalogLease = c.handler.catalog.HoldsCatalogLease()
 	c.requester.catalog = c.handler.catalog.Current()
+	if !c.requester.catalog.IsMigrated() {
+		return newError(object.CodeServiceUnavailable, "The data of the previous release has not been migrated yet.")
+	}
 	c.target.initialRevision = c.requester.catalog.Revision
 	if c.request.isQueryCall() {
 		return c.runQueryCall()

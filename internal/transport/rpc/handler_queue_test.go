@@ -230,15 +230,3 @@ func TestQueueIsShortAfterAnExpiry(t *testing.T) {
 	waitForCounts(t, server, &serialMethod.Descriptor, rpc.QueueCounts{Running: 1, Waiting: rpc.MaxLaggingCount})
 	requireCode(t, <-sendNumber(server.Endpoint, serialMethod, 4, testTimeout), rpc.CodeUnreachable)
 }
-
-// A process of an earlier release closes the connection after a header with a timeout.
-func TestEarlierReleaseReceivesNoTimeout(t *testing.T) {
-	f := newFixture(t)
-	server, client := f.startBlockingServer(rpc.ClusterVersion4), f.startClient(clientPeer, rpc.TestLimits{})
-	sendNumber(client, serialMethod, 1, time.Minute)
-	server.requireStart(t, 1)
-	requireCode(t, <-sendNumber(client, serialMethod, 2, time.Second), rpc.CodeNoReply)
-	time.Sleep(200 * time.Millisecond)
-	server.finished <- struct{}{}
-	server.requireStart(t, 2)
-}

@@ -176,9 +176,7 @@ func (c *connection) fillBatch(batch *writeBatch) {
 				continue
 			}
 			outgoing.mayBeWritten = true
-			if c.socket != nil && min(c.endpoint.supportedVersion, c.socket.peerVersion).Permits(GateRequestTimeout) {
-				frame.timeoutUnits = encodeTimeout(outgoing.deadline - now)
-			}
+			frame.timeoutUnits = encodeTimeout(outgoing.deadline - now)
 		}
 		size += frameHeaderSize + frame.size
 		cpuload.RecordTransfer(frame.size)

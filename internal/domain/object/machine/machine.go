@@ -97,8 +97,8 @@ func (m *Machine) Apply(input register.Input) (register.Outcome, error) {
 	}
 	return register.Outcome{
 		Next: next, Result: Encode(&u.result), Retired: u.retired, RetiresUnlisted: u.retiresUnlisted, FreesSpace: u.freesSpace,
-		IsRedundantDelete: next == nil && u.command.Delete != nil, NeedsIndexSpace: u.needsIndexSpace(),
-		KeepsHistory: u.configuration.Versioning != Unversioned, IsConditional: u.command.HasClientConditions(),
+		NeedsIndexSpace: u.needsIndexSpace(),
+		KeepsHistory:    u.configuration.Versioning != Unversioned, IsConditional: u.command.HasClientConditions(),
 	}, nil
 }
 

@@ -8,8 +8,6 @@ import (
 
 // BallotEvidence is what a coordinator knows of its ballot and its catalog when it is about to propose client writes.
 type BallotEvidence struct {
-	// HasBarrier means that every restricting change after Revision settles the partitions of a primary that lacks it.
-	HasBarrier bool
 	// Revision is that of the coordinator. PromisedRevision is the highest that a voter had after its promise of the ballot.
 	Revision, PromisedRevision catalog.Revision
 	// IsRecent means that the coordinator holds its catalog lease, and that a quorum has recently accepted the ballot.
@@ -24,7 +22,7 @@ type BallotEvidence struct {
 //
 // That argument uses no clock. IsRecent only gives the client a definite refusal in place of an unknown outcome.
 func NeedsConfirmation(evidence BallotEvidence) bool {
-	return !evidence.HasBarrier || evidence.Revision < evidence.PromisedRevision || !evidence.IsRecent
+	return evidence.Revision < evidence.PromisedRevision || !evidence.IsRecent
 }
 
 // HeldVersion describes the record of a key at one replica. An absent key has the zero Version.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/testing/sim"
 	"ringstore/internal/testing/sim/simtest"
@@ -12,8 +11,9 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// endReadSettlements sets catalog.Map.BarrierRevision once a leader has settled every partition through revision.
-func (c *controllers) endReadSettlements(revision catalog.Revision) {
+// startFirstBarrier activates the version, and sets catalog.Map.BarrierRevision once a leader has settled every partition.
+func (c *controllers) startFirstBarrier() {
+	revision := testutil.MustSucceed(c.applyCommand(state.Command{ActivateVersion: uint8(rpc.SupportedClusterVersion)})).Revision
 	process := c.world.NewProcess()
 	process.Go(func() {
 		if waitUntil(process, time.Hour, func() bool { return c.leader != nil && c.leader.barrier.PollSettled(revision, 0) }) {
@@ -23,18 +23,18 @@ func (c *controllers) endReadSettlements(revision catalog.Revision) {
 	})
 }
 
-// The first barrier runs during the faults, and processes stop settling on reads at different times.
+// The first barrier runs during the faults, and processes begin to serve clients at different times.
 func TestSimulationWithFirstBarrier(t *testing.T) {
 	simtest.RunSeeds(t, defaultSeedCount/4, func(seed uint64) (map[string]int, error) {
 		world := sim.NewWorld(seed)
 		defer world.Close()
-		c := newClusterAtMinVersion(world)
+		options := drawOptions(world)
+		options.clusterVersion = rpc.ClusterVersion3
+		c := newCluster(world, options)
+		c.controllers.startFirstBarrier()
 		w := startWorkload(c, false)
 		c.StartMessageFaults()
-		w.injectFaults(faultCount / 2)
-		activation := testutil.MustSucceed(c.controllers.applyCommand(state.Command{ActivateVersion: uint8(rpc.SupportedClusterVersion)}))
-		c.controllers.endReadSettlements(activation.Revision)
-		w.injectFaults(faultCount / 2)
+		w.injectFaults(faultCount)
 		w.checkRecovery()
 		return c.collectResult()
 	}, "barrier.after_activation")

@@ -1,19 +1,26 @@
 package s3
 
-import "ringstore/internal/cluster/catalog"
+import (
+	"math"
 
-// unsettledCatalog is a catalog in which the first barrier has not finished.
-type unsettledCatalog struct{ Catalog }
+	"ringstore/internal/cluster/catalog"
+)
 
-func (c unsettledCatalog) Current() *catalog.Map {
+// barrierCatalog is a catalog whose BarrierRevision is revision.
+type barrierCatalog struct {
+	Catalog
+	revision catalog.Revision
+}
+
+func (c barrierCatalog) Current() *catalog.Map {
 	m := *c.Catalog.Current()
-	m.BarrierRevision = 0
+	m.BarrierRevision = c.revision
 	return &m
 }
 
 func checkReadCancelsDeletionWithoutBarrier(source, destination *fixture, startDeletion func() catalog.Revision) {
 	for _, f := range []*fixture{source, destination} {
-		f.dependencies.Catalog = unsettledCatalog{f.dependencies.Catalog}
+		f.dependencies.Catalog = barrierCatalog{f.dependencies.Catalog, math.MaxInt64}
 		f.startServer(ServerOptions{})
 	}
 	for _, sendRead := range []func() *reply{
@@ -23,5 +30,13 @@ func checkReadCancelsDeletionWithoutBarrier(source, destination *fixture, startD
 		startDeletion()
 		sendRead().expect("200")
 		checkEqual(source, "bucket state", source.dependencies.Catalog.Current().FindBucketByName(source.bucket).State, catalog.BucketActive)
+	}
+}
+
+func checkUnmigratedClusterAnswers503(f fixture) {
+	f.dependencies.Catalog = barrierCatalog{f.dependencies.Catalog, 0}
+	f.startServer(ServerOptions{})
+	for _, method := range []string{"GET", "PUT", "DELETE"} {
+		f.send(method, "/key", "").expect("503", "migrated")
 	}
 }
