@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/testing/sim"
+	"ringstore/internal/testing/sim/simtest"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -289,5 +289,5 @@ func (c *testCluster) sumBacklogs() (count int) {
 
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
-	os.Exit(m.Run())
+	simtest.RunDeterministicTests(m)
 }

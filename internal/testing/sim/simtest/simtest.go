@@ -26,6 +26,9 @@ var (
 	isTracing       = flag.Bool("trace-events", false, "print the events and log entries of a simulation")
 )
 
+// seedSemaphore bounds the running seeds of all parallel tests, and so their memory.
+var seedSemaphore = make(chan struct{}, runtime.GOMAXPROCS(0))
+
 // Simulation runs one seed, and returns its coverage counters and the violation that it found.
 type Simulation func(seed uint64) (counts map[string]int, err error)
 
@@ -67,8 +70,6 @@ func getSlowdown() int {
 // it also fails if the total of one of requiredCounters is 0.
 func RunSeeds(t *testing.T, defaultCount int, simulate Simulation, requiredCounters ...string) {
 	RedirectLog()
-	// The live heap is a few MiB, so the default would collect several times per seed.
-	defer debug.SetGCPercent(debug.SetGCPercent(600))
 	count := *seedCount
 	if count == 0 {
 		count = defaultCount / getSlowdown()
@@ -77,6 +78,8 @@ func RunSeeds(t *testing.T, defaultCount int, simulate Simulation, requiredCount
 	var failureCount atomic.Int64
 	totals := map[string]int{}
 	sched.ForEach(sched.System{}, count, runtime.GOMAXPROCS(0), func(index int) {
+		seedSemaphore <- struct{}{}
+		defer func() { <-seedSemaphore }()
 		if failureCount.Load() >= *maxFailureCount {
 			return
 		}

@@ -15,8 +15,14 @@ import (
 // processorsPerCluster keeps a loaded cluster from missing the timeouts of production.
 const processorsPerCluster = 4
 
-// reservations holds the names of the tests of this process that have processors.
-var reservations sync.Map
+const pollInterval = 50 * time.Millisecond
+
+var (
+	// reservations holds the names of the tests of this process that have processors.
+	reservations sync.Map
+	// waiterMutex lets one test of this process wait for processors at a time.
+	waiterMutex sync.Mutex
+)
 
 // ReserveProcessors waits until the machine has processors for another cluster, and holds them until t ends.
 // `go test` runs packages in parallel, so the reservations of all its child processes count. Start calls it.
@@ -26,7 +32,10 @@ func ReserveProcessors(t testing.TB) {
 		return
 	}
 	t.Cleanup(func() { reservations.Delete(t.Name()) })
-	// The holder of this lock is served next, so a package with many tests cannot starve the others.
+	// The holder of queueLock is served next. The next test of this process waits until the other processes have polled that lock,
+	// so a package with many parallel tests cannot starve one whose tests run in turn.
+	waiterMutex.Lock()
+	defer func() { time.AfterFunc(2*pollInterval, waiterMutex.Unlock) }()
 	queueLock := acquireAnyLock(t, "queue", 1)
 	defer queueLock.Close()
 	lock := acquireAnyLock(t, "processors", max(1, runtime.GOMAXPROCS(0)/processorsPerCluster))
@@ -36,7 +45,7 @@ func ReserveProcessors(t testing.TB) {
 // acquireAnyLock binds one of lockCount abstract socket addresses, which leave no file and end with the process.
 func acquireAnyLock(t testing.TB, name string, lockCount int) net.Listener {
 	t.Helper()
-	for ; ; time.Sleep(50 * time.Millisecond) {
+	for ; ; time.Sleep(pollInterval) {
 		for index := range lockCount {
 			listener, err := net.Listen("unix", fmt.Sprintf("@ringstore-test-%d-%s-%d", os.Getppid(), name, index))
 			if err == nil {

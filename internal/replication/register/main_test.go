@@ -1,0 +1,9 @@
+package register_test
+
+import (
+	"testing"
+
+	"ringstore/internal/testing/sim/simtest"
+)
+
+func TestMain(m *testing.M) { simtest.RunDeterministicTests(m) }

@@ -1,0 +1,9 @@
+package scheduler_test
+
+import (
+	"testing"
+
+	"ringstore/internal/testing/sim/simtest"
+)
+
+func TestMain(m *testing.M) { simtest.RunDeterministicTests(m) }

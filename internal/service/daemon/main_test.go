@@ -1,0 +1,9 @@
+package daemon
+
+import (
+	"testing"
+
+	"ringstore/internal/testing/sim/simtest"
+)
+
+func TestMain(m *testing.M) { simtest.RunDeterministicTests(m) }

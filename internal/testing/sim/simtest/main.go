@@ -1,0 +1,21 @@
+package simtest
+
+import (
+	"flag"
+	"runtime/debug"
+	"testing"
+)
+
+// RunDeterministicTests is the TestMain of a package whose tests depend on no real clock. They can occupy every processor,
+// and `go test` runs them beside packages that have real timeouts, so they run at a low priority. Benchmarks are not affected.
+func RunDeterministicTests(m *testing.M) {
+	flag.Parse()
+	if flag.Lookup("test.bench").Value.String() == "" {
+		if err := lowerPriority(); err != nil {
+			panic(err)
+		}
+		// The live heap of a simulation is a few MiB, so the default would collect several times per seed.
+		debug.SetGCPercent(600)
+	}
+	m.Run()
+}

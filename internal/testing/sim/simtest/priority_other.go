@@ -1,0 +1,5 @@
+//go:build !linux
+
+package simtest
+
+func lowerPriority() error { return nil }

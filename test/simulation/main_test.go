@@ -1,0 +1,9 @@
+package simulation
+
+import (
+	"testing"
+
+	"ringstore/internal/testing/sim/simtest"
+)
+
+func TestMain(m *testing.M) { simtest.RunDeterministicTests(m) }
