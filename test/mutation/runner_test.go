@@ -4,24 +4,27 @@ package mutation_test
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
-	"hash/crc32"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"sync"
+	"syscall"
 	"testing"
+
+	"ringstore/internal/testing/testutil"
 )
 
 var (
-	sampleSize  = flag.Int("sample", 0, "run only this many mutants; 0 runs all")
-	sampleIndex = flag.Int("sample-index", 0, "selects the sample; consecutive indexes cover all mutants")
-	testFilter  = flag.String("tests", "", "run only the tests that match this pattern against each mutant")
+	testFilter = flag.String("tests", "", "run only the tests that match this pattern against each mutant")
+
+	// baselines caches the results of runBaseline.
+	baselines sync.Map
 
 	// failurePattern matches the first failed test and its next two lines, or a panic.
 	failurePattern = regexp.MustCompile(`(?m)^(--- FAIL: .*\n.*\n.*|panic: .*|fatal error: .*)`)
@@ -47,19 +50,30 @@ var requiredTests = map[string]string{
 }
 
 // runTests returns the first failure of packagePath, or "" if it passes. overlayPath and testPattern may be empty.
-func runTests(packagePath, overlayPath, testPattern string) (failure string, err error) {
-	command := exec.Command("go", "test", "-count=1", "-failfast", "-timeout=10m", "-vet=off", "-ldflags=-s -w",
+func runTests(ctx context.Context, packagePath, overlayPath, testPattern string) (failure string, err error) {
+	// A killed `go test` leaves its temporary files.
+	temporaryDirectory, err := os.MkdirTemp("", "mutant")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(temporaryDirectory)
+	command := exec.CommandContext(ctx, "go", "test", "-count=1", "-failfast", "-timeout=10m", "-vet=off", "-ldflags=-s -w",
 		"-run="+testPattern, "./"+packagePath)
 	// GOFLAGS also applies the overlay to the executable that a test builds for its cluster.
 	goFlags := "GOFLAGS=" + os.Getenv("GOFLAGS") + " -overlay=" + overlayPath
-	command.Dir, command.Env = moduleDirectory, append(os.Environ(), "GOMAXPROCS=2", goFlags)
+	command.Dir, command.Env = moduleDirectory, append(os.Environ(), "GOMAXPROCS=2", "TMPDIR="+temporaryDirectory, goFlags)
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		// The process group includes the compiler and the test binary. It does not receive the terminal's interrupt.
+		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+		command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	}
 	output, err := command.CombinedOutput()
 	if err == nil {
 		return "", nil
 	}
 	failure = string(failurePattern.Find(output))
 	if failure == "" || inconclusivePattern.MatchString(failure) {
-		return "", fmt.Errorf("package=%s has no result: %w\n%.4000s", packagePath, err, output)
+		return "", fmt.Errorf("package=%s has no result: %w\n%.4000s", packagePath, cmp.Or(ctx.Err(), err), output)
 	}
 	return failure, nil
 }
@@ -77,60 +91,44 @@ func writeOverlay(t *testing.T, m mutation) (overlayPath string) {
 	return overlayPath
 }
 
-// selectSample returns the names of the mutants to run. Hashes order them, so that a sample spans many packages.
-func selectSample() []string {
-	var names []string
-	for _, group := range groups {
-		for _, m := range group.mutations {
-			names = append(names, m.name)
-		}
-	}
-	if *sampleSize <= 0 {
-		return names
-	}
-	slices.SortFunc(names, func(a, b string) int {
-		return cmp.Compare(crc32.ChecksumIEEE([]byte(a)), crc32.ChecksumIEEE([]byte(b)))
-	})
-	samples := slices.Collect(slices.Chunk(names, *sampleSize))
-	return samples[*sampleIndex%len(samples)]
-}
-
 // runBaseline repeats the failed test without the mutation. A panic names no test, so it repeats the whole package.
-func runBaseline(baselines *sync.Map, packagePath, failure string) (baselineFailure string, err error) {
+func runBaseline(ctx context.Context, packagePath, failure string) (baselineFailure string, err error) {
 	var testPattern string
 	if match := failedTestPattern.FindStringSubmatch(failure); match != nil {
 		testPattern = "^" + match[1] + "$"
 	}
 	baseline, _ := baselines.LoadOrStore(packagePath+" "+testPattern,
-		sync.OnceValues(func() (string, error) { return runTests(packagePath, "", testPattern) }))
+		sync.OnceValues(func() (string, error) { return runTests(ctx, packagePath, "", testPattern) }))
 	return baseline.(func() (string, error))()
 }
 
-// TestMutantsAreCaught uses two processors for each parallel subtest. A failure counts only if the same
-// test passes without the mutation.
+var errSurvived = errors.New("the mutant survived")
+
+// runMutant returns the failure that catches m. A failure counts only if the same test passes without the mutation.
+func runMutant(ctx context.Context, t *testing.T, m mutation, packages []string) (failure string, err error) {
+	overlayPath := writeOverlay(t, m)
+	for _, packagePath := range packages {
+		failure, err := runTests(ctx, packagePath, overlayPath, cmp.Or(*testFilter, requiredTests[m.name]))
+		if err != nil {
+			return "", err
+		}
+		if failure == "" {
+			continue
+		}
+		if baselineFailure, err := runBaseline(ctx, packagePath, failure); err != nil || baselineFailure != "" {
+			return "", errors.Join(fmt.Errorf("package=%s does not pass without the mutation: failure=%q", packagePath, baselineFailure), err)
+		}
+		return failure, nil
+	}
+	return "", fmt.Errorf("%w packages=%v", errSurvived, packages)
+}
+
+// TestMutantsAreCaught uses two processors for each parallel subtest.
 func TestMutantsAreCaught(t *testing.T) {
-	var baselines sync.Map
-	sample := selectSample()
 	runForMutations(t, func(t *testing.T, m mutation, packages []string) {
-		if !slices.Contains(sample, m.name) {
-			t.Skip("not in the sample")
-		}
 		t.Parallel()
-		overlayPath := writeOverlay(t, m)
-		for _, packagePath := range packages {
-			failure, err := runTests(packagePath, overlayPath, cmp.Or(*testFilter, requiredTests[m.name]))
-			if err != nil {
-				t.Fatal(err)
-			}
-			if failure == "" {
-				continue
-			}
-			if baselineFailure, err := runBaseline(&baselines, packagePath, failure); err != nil || baselineFailure != "" {
-				t.Fatalf("package=%s fails without the mutation: error=%v failure=%q", packagePath, err, baselineFailure)
-			}
-			t.Logf("caught: name=%s package=%s failure=%.300q", m.name, packagePath, failure)
-			return
-		}
-		t.Errorf("survived: name=%s packages=%v", m.name, packages)
+		failure, err := runMutant(t.Context(), t, m, packages)
+		testutil.RequireNoError(t, err)
+		t.Logf("caught: failure=%.300q", failure)
 	})
 }

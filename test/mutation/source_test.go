@@ -20,6 +20,8 @@ type declaration struct {
 	start, end   int
 }
 
+func (d declaration) getText() string { return d.source[d.start:d.end] }
+
 // declarationCache maps a package path to the result of parseDeclarations.
 var declarationCache sync.Map
 
@@ -52,18 +54,25 @@ func parseDeclarations(packagePath string) map[string][]declaration {
 	return declarations
 }
 
-// mutateSource returns the path of the file that m changes, and its changed content.
-func (m mutation) mutateSource(t *testing.T) (path string, mutant []byte) {
+// findDeclaration returns the declaration that m changes.
+func (m mutation) findDeclaration(t *testing.T) (found declaration) {
 	t.Helper()
 	matchCount := 0
 	for _, d := range parseDeclarations(m.packagePath)[m.function] {
-		if count := strings.Count(d.source[d.start:d.end], m.oldText); count > 0 {
+		if count := strings.Count(d.getText(), m.oldText); count > 0 {
 			matchCount += count
-			path, mutant = d.path, []byte(d.source[:d.start]+strings.Replace(d.source[d.start:], m.oldText, m.newText, 1))
+			found = d
 		}
 	}
 	if matchCount != 1 {
 		t.Fatalf("package=%s function=%s contains old_text=%q %d times, expected 1", m.packagePath, m.function, m.oldText, matchCount)
 	}
-	return path, mutant
+	return found
+}
+
+// mutateSource returns the path of the file that m changes, and its changed content.
+func (m mutation) mutateSource(t *testing.T) (path string, mutant []byte) {
+	t.Helper()
+	d := m.findDeclaration(t)
+	return d.path, []byte(d.source[:d.start] + strings.Replace(d.source[d.start:], m.oldText, m.newText, 1))
 }
