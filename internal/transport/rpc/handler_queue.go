@@ -98,6 +98,7 @@ func (h *Handler) getQueue(r *queuedRequest) *handlerQueue {
 
 // serveInOrder runs the handler of r on this goroutine, queues r, or answers it with an error that rules out any effect.
 func (h *Handler) serveInOrder(r *queuedRequest) {
+	h.waitForBudget(r.request)
 	if r.deadline <= getInstant() {
 		r.responder.respond(nil, errDeadlineBeforeStart)
 		return

@@ -108,6 +108,8 @@ type Descriptor struct {
 	IsVersionedQuery bool
 	// MaxConcurrency, unless it is 0, bounds the handlers that run for one device and one role of callers. Further requests wait.
 	MaxConcurrency int
+	// Class is 0 unless the Descriptor is a result of WithClass. Its requests may then be deferred, so their latency shows no load.
+	Class Class
 }
 
 // Transport sends requests to other processes, and to its own.

@@ -15,6 +15,8 @@ type Handler struct {
 	MayBlock bool
 	serve    func(caller Peer, request Message, r responder)
 	requests prometheus.Counter
+	// deferRequest is nil unless Method has a Class.
+	deferRequest func(request Message)
 	// deviceField is the result of findDeviceField for the request type.
 	deviceField []int
 	groups      *queueGroups
@@ -44,6 +46,7 @@ func (g *answerGuard) markAnswered(h *Handler) {
 
 // Serve runs the handler. respond receives either a reply or an *Error.
 func (h *Handler) Serve(caller Peer, request Message, respond func(Message, error)) {
+	h.waitForBudget(request)
 	var answer answerGuard
 	h.serve(caller, request, responderFunc(func(reply Message, err error) {
 		answer.markAnswered(h)
@@ -60,6 +63,7 @@ type Mux struct {
 	// handlers is keyed by MethodID. Go has no fast hash function for 16 bits.
 	handlers map[uint32]*Handler
 	groups   queueGroups
+	budget   Budget
 }
 
 // NewMux returns a Mux without handlers.
@@ -73,6 +77,7 @@ func (m *Mux) add(handler *Handler) {
 	handler.deviceField = findDeviceField(reflect.TypeOf(handler.Method.NewRequest()).Elem())
 	handler.queues, handler.groups = map[queueKey]*handlerQueue{}, &m.groups
 	m.handlers[uint32(handler.Method.ID)] = handler
+	m.addBackgroundVariants(handler)
 }
 
 // FindHandler returns the handler of method if the role of caller may call it.
