@@ -66,7 +66,7 @@ start_seeded_cluster() {
 	# A partition receives as many writes per checkpoint-interval as one of the archive does in the default of 30 s.
 	interval_ms=$((30000 * archive_rate * partition_count / archive_partition_count / rate))
 	# An object has as much index memory as in the archive, whose nodes have the default of 1 GiB.
-	index_memory_bytes=$((2 ** 30 * archive_node_count / node_count * object_count / archive_object_count))
+	index_memory_bytes=$((2 ** 30 * object_count / (node_count * archive_object_count / archive_node_count)))
 	index_memory_bytes=${INDEX_MEMORY_BYTES:-$((index_memory_bytes > 16 << 20 ? index_memory_bytes : 16 << 20))}
 	read -ra node_flags <<<"${NODE_FLAGS:-}"
 	read -ra init_flags <<<"${INIT_FLAGS:-}"
@@ -103,7 +103,7 @@ write_counters() {
 			/^ringstore_hedged_requests_total/ { print "hedges", $NF }
 			/^ringstore_fence_actions_total/ { print "removals", $NF }
 			/^process_cpu_seconds_total/ { print "node_seconds", $NF }'
-		query_cluster '.processes[] | select(.role == "node") | "/proc/\(.pid)/io"' | xargs awk '/^read_bytes/ { print "node_read_bytes", $2 }'
+		query_cluster '.processes[] | select(.role == "node") | "/proc/\(.pid)/io"' | xargs cat | awk '/^read_bytes/ { print "node_read_bytes", $2 }'
 		awk -v device="$(stat --format '%Hd %Ld' "$case_directory")" \
 			'$1 " " $2 == device { print "disk_reads", $4; printf "disk_read_bytes %.0f\n", $6 * 512 }' /proc/diskstats
 	} | jq --null-input --raw-input 'reduce (inputs | split(" ")) as [$name, $value] ({}; .[$name] += ($value | tonumber))' >"$case_directory/$1.json"
