@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"ringstore/internal/base/loadsignal"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/transport/rpc"
@@ -36,6 +37,8 @@ type Environment struct {
 	Runtime   sched.Runtime
 	Transport rpc.Transport
 	Maps      Source
+	// Load may be nil.
+	Load *loadsignal.Monitor
 }
 
 // IsReachable reports whether neither the controller nor the transport suspects device.

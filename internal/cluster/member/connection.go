@@ -73,6 +73,8 @@ func ConnectWithCredentials(
 	}
 	if !credentials.Peer().Role.IsOperator() {
 		follower.Subscribe(logEpochChange)
+		connection.Environment.Load = endpoint.Load()
+		go connection.Environment.RunLoadMonitor()
 	}
 	connection.Client = follower.Client()
 	return connection, nil
@@ -100,6 +102,7 @@ func logEpochChange(previous, current *catalog.Map) {
 // Close stops following the catalog and closes the endpoint.
 func (c *Connection) Close() {
 	c.stopRenewal()
+	c.Endpoint.Load().Stop()
 	c.Follower.Close()
 	c.Endpoint.Close()
 }

@@ -118,6 +118,9 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 	}
 	defer health.start(ctx, mux)()
 
+	if err := startDelayProbe(connection.Environment); err != nil {
+		return err
+	}
 	connection.Endpoint.Serve(listener, mux)
 	records.Start()
 	// Other primaries take over while the node still votes and finishes its S3 requests.

@@ -91,6 +91,7 @@ func NewServices(
 	}
 	s.blobs = blob.NewServer(d.Environment, blobDevices)
 	s.blobs.IsNodeIdle = s.Repairs.IsIdle
+	rpc.RegisterStatementHandler(mux)
 	s.blobs.Register(mux)
 	s.Records.Register(mux)
 	s.Records.RegisterDroppedBuckets(mux)

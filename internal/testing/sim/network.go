@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/buffer"
+	"ringstore/internal/base/loadsignal"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -81,6 +82,8 @@ type Endpoint struct {
 	pendingCounts map[rpc.Peer]int
 	// incoming holds at least the unfinished calls to this Endpoint.
 	incoming []*call
+	// Load states and receives the load of each reply. It changes no level unless its Run has started.
+	Load *loadsignal.Monitor
 }
 
 // call is a request whose caller waits until done is nil.
@@ -129,7 +132,10 @@ func (e *Endpoint) addIncoming(c *call) {
 
 // NewEndpoint attaches process as peer, in place of any earlier process. mux is nil for a client.
 func (n *Network) NewEndpoint(process *Process, peer rpc.Peer, mux *rpc.Mux) *Endpoint {
-	endpoint := &Endpoint{n, process, peer, mux, map[rpc.Peer]time.Time{}, map[rpc.Peer]int{}, nil}
+	endpoint := &Endpoint{n, process, peer, mux, map[rpc.Peer]time.Time{}, map[rpc.Peer]int{}, nil, loadsignal.NewMonitor(0)}
+	if peer.Role == rpc.RoleNode {
+		endpoint.Load = loadsignal.NewMonitor(peer.ID)
+	}
 	endpoint.Attach()
 	return endpoint
 }
@@ -155,7 +161,14 @@ func (e *Endpoint) IsSuspected(peer rpc.Peer) bool {
 
 // Send implements rpc.Transport.
 func (e *Endpoint) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Message, deadline time.Time, done func(rpc.Message, error)) {
-	n, world := e.network, e.network.world
+	e.SendTimed(peer, method, request, deadline, nil, done)
+}
+
+// SendTimed implements rpc.TimedTransport.
+func (e *Endpoint) SendTimed(
+	peer rpc.Peer, method *rpc.Descriptor, request rpc.Message, deadline time.Time, times *rpc.ReplyTimes, done func(rpc.Message, error),
+) {
+	n, world, sentAt := e.network, e.network.world, e.network.world.Now()
 	c, target := &call{e, method, done}, n.endpoints[peer]
 	if peer == e.peer {
 		target = e
@@ -186,7 +199,7 @@ func (e *Endpoint) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Messa
 			return
 		}
 	}
-	respond := func(reply rpc.Message, err error) {
+	respond := func(reply rpc.Message, report *rpc.LoadReport, err error) {
 		if err == nil {
 			original := reply
 			reply = cloneMessage(original, method.NewReply())
@@ -195,6 +208,13 @@ func (e *Endpoint) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Messa
 		n.transmit(c, target, e, 0, func() {
 			// The silence of the calls that stay outstanding starts again.
 			e.silentSince[peer] = world.Now()
+			if report != nil && c.done != nil {
+				monitor := e.Load
+				if target == e {
+					monitor = nil
+				}
+				report.Deliver(monitor, peer, world.Now().Sub(sentAt), times)
+			}
 			c.finish(reply, err)
 			if e.pendingCounts[peer] == 0 {
 				delete(e.silentSince, peer)
@@ -211,16 +231,19 @@ func (e *Endpoint) Send(peer rpc.Peer, method *rpc.Descriptor, request rpc.Messa
 	}
 }
 
-func (e *Endpoint) serve(caller rpc.Peer, method *rpc.Descriptor, request rpc.Message, respond func(rpc.Message, error)) {
+func (e *Endpoint) serve(caller rpc.Peer, method *rpc.Descriptor, request rpc.Message, respond func(rpc.Message, *rpc.LoadReport, error)) {
 	handler, err := e.mux.FindHandler(caller, method.ID)
 	if err != nil {
-		respond(nil, err)
+		respond(nil, nil, err)
 		return
 	}
+	receivedAt := e.process.Now()
 	e.process.Go(func() {
+		startedAt := e.process.Now()
 		handler.Serve(caller, request, func(reply rpc.Message, err error) {
+			report := handler.MakeLoadReport(e.Load, caller, request, reply, startedAt.Sub(receivedAt), e.process.Now().Sub(startedAt))
 			releasePayload(request)
-			respond(reply, err)
+			respond(reply, &report, err)
 			if err == nil && method.Recycle != nil {
 				method.Recycle(request, reply)
 			}

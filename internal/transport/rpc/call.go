@@ -9,9 +9,13 @@ var (
 
 // call is an outstanding request of this process. Whoever removes it from its callTable calls done.
 type call struct {
-	method   *Descriptor
-	deadline instant
-	done     func(Message, error)
+	method           *Descriptor
+	sentAt, deadline instant
+	done             func(Message, error)
+	// times may be nil.
+	times *ReplyTimes
+	// isConnected means that the request did not wait for a dial.
+	isConnected bool
 	// mayBeWritten is set before the first byte of the request can reach the peer.
 	mayBeWritten bool
 	// callTable sets these fields.

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"ringstore/internal/base/loadsignal"
 	"ringstore/internal/base/sched"
 )
 
@@ -64,6 +65,7 @@ type Endpoint struct {
 	credentials Credentials
 	resolve     Resolver
 	limits      limits
+	load        *loadsignal.Monitor
 	// serveJoin, isRevoked and findNonce may be nil.
 	serveJoin func(net.Conn)
 	isRevoked func(Peer) bool
@@ -113,7 +115,10 @@ func newEndpoint(credentials Credentials, resolve Resolver, limits limits) *Endp
 		firstDials: make(handshakeLimiter, maxDialCount), redials: make(handshakeLimiter, maxDialCount),
 		accepts: make(handshakeLimiter, maxAcceptCount),
 	}
-	e.supportedVersion = SupportedClusterVersion
+	e.supportedVersion, e.load = SupportedClusterVersion, loadsignal.NewMonitor(0)
+	if e.self.Role == RoleNode {
+		e.load = loadsignal.NewMonitor(e.self.ID)
+	}
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	e.loopback.endpoint, e.writers.yieldsFirst = e, true
 	e.startGoroutine(e.closeIdleConnections)
@@ -155,8 +160,15 @@ func (e *Endpoint) Serve(listener net.Listener, mux *Mux) {
 
 // Send implements Transport. A deadline is enforced up to 10 ms late.
 func (e *Endpoint) Send(peer Peer, method *Descriptor, request Message, deadline time.Time, done func(Message, error)) {
+	e.SendTimed(peer, method, request, deadline, nil, done)
+}
+
+// SendTimed implements TimedTransport.
+func (e *Endpoint) SendTimed(
+	peer Peer, method *Descriptor, request Message, deadline time.Time, times *ReplyTimes, done func(Message, error),
+) {
 	now := getInstant()
-	outgoing := call{method: method, deadline: toInstant(deadline), done: done}
+	outgoing := call{method: method, sentAt: now, deadline: toInstant(deadline), done: done, times: times}
 	err := e.checkRevocation(peer, CodeUnreachable)
 	switch {
 	case err != nil:

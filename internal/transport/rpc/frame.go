@@ -39,6 +39,9 @@ const (
 	maxTimeoutUnits = closedLoopFlag>>timeoutShift - 1
 )
 
+// loadReportFlag takes the lowest bit of the timeout in a reply or an error. It means that a LoadReport ends the message.
+const loadReportFlag = 1 << timeoutShift
+
 // encodeTimeout rounds up, so that a server never gives up before the caller. It returns 0 if timeout is too long for the header.
 func encodeTimeout(timeout time.Duration) (unitCount uint16) {
 	if timeout >= maxTimeoutUnits*timeoutUnit {
@@ -59,6 +62,7 @@ func (h frameHeader) computeDeadline() instant {
 type frameHeader struct {
 	kind                     frameKind
 	isClosedLoop             bool
+	hasLoadReport            bool
 	timeoutUnits             uint16
 	method                   MethodID
 	callID                   uint32
@@ -68,6 +72,9 @@ type frameHeader struct {
 func (h frameHeader) encode(destination []byte) {
 	if h.isClosedLoop {
 		h.kind |= closedLoopFlag
+	}
+	if h.hasLoadReport {
+		h.kind |= loadReportFlag
 	}
 	binary.LittleEndian.PutUint16(destination, uint16(h.kind)|h.timeoutUnits<<timeoutShift)
 	binary.LittleEndian.PutUint16(destination[2:], uint16(h.method))
@@ -85,6 +92,12 @@ func decodeFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
 		payloadSize: int(binary.LittleEndian.Uint32(encoded[12:])),
 	}
 	h.kind, h.isClosedLoop = h.kind&^closedLoopFlag, h.kind&closedLoopFlag != 0
+	if h.kind == frameReply|loadReportFlag || h.kind == frameError|loadReportFlag {
+		h.kind, h.hasLoadReport = h.kind&^loadReportFlag, true
+		if h.messageSize < loadReportSize {
+			return h, fmt.Errorf("message_size=%d is too small for a load report", h.messageSize)
+		}
+	}
 	h.kind, h.timeoutUnits = h.kind&(1<<timeoutShift-1), uint16(h.kind>>timeoutShift)
 	if h.kind < frameRequest || h.kind > frameRetire || h.kind != frameRequest && h.timeoutUnits != 0 {
 		return h, fmt.Errorf("unknown frame_kind=%d with timeout_units=%d", h.kind, h.timeoutUnits)
@@ -109,15 +122,15 @@ type outboundFrame struct {
 	// message is nil for a control frame.
 	message Message
 	payload Payload
-	// origin is the request that a frameReply answers.
+	// origin is the request that a frameReply or frameError answers, or nil if that was not admitted.
 	origin *inboundRequest
-	// size is an upper bound of the encoded size of message, plus the size of payload.
+	// size is an upper bound of the encoded size of message and of a LoadReport, plus the size of payload.
 	size int
 }
 
 func newOutboundFrame(kind frameKind, message Message) outboundFrame {
 	payload := getPayload(message)
-	return outboundFrame{kind: kind, message: message, payload: payload, size: message.Msgsize() + len(payload.Data)}
+	return outboundFrame{kind: kind, message: message, payload: payload, size: message.Msgsize() + loadReportSize + len(payload.Data)}
 }
 
 // appendHeaderAndMessage appends everything but the payload.
@@ -129,9 +142,13 @@ func (f *outboundFrame) appendHeaderAndMessage(destination []byte) (_ []byte, er
 			return nil, fmt.Errorf("encode %T: %w", f.message, err)
 		}
 	}
+	hasLoadReport := f.origin != nil && f.origin.sendsLoadReport
+	if hasLoadReport {
+		destination = f.origin.loadReport.appendTo(destination)
+	}
 	frameHeader{
 		kind: f.kind, isClosedLoop: cpuload.HasClosedLoopClients(), method: f.method, callID: f.callID, timeoutUnits: f.timeoutUnits,
-		messageSize: len(destination) - start - frameHeaderSize, payloadSize: len(f.payload.Data),
+		messageSize: len(destination) - start - frameHeaderSize, payloadSize: len(f.payload.Data), hasLoadReport: hasLoadReport,
 	}.encode(destination[start:])
 	return destination, nil
 }

@@ -9,13 +9,15 @@ import (
 	"testing"
 	"testing/iotest"
 	"time"
+
+	"ringstore/internal/base/loadsignal"
 )
 
 var frameMethod = NewMethod[Error, Empty](TransportMethods+1, "test.frame", RoleNode)
 
 // newManualConnection returns a connection without a socket, whose jobs stay in the executor's queue.
 func newManualConnection() *connection {
-	e := &Endpoint{limits: defaultLimits, executor: executor{hasStandby: true}}
+	e := &Endpoint{limits: defaultLimits, executor: executor{hasStandby: true}, load: loadsignal.NewMonitor(2)}
 	mux := NewMux()
 	frameMethod.Handle(mux, func(Peer, *Error) (*Empty, error) { return &Empty{}, nil })
 	e.mux.Store(mux)

@@ -56,6 +56,8 @@ type queuedRequest struct {
 	responder responder
 	// deadline is not before that of the caller. It is never if the caller has sent no timeout.
 	deadline instant
+	// startedAt is 0 until the handler starts.
+	receivedAt, startedAt instant
 
 	// queue is not nil while the request is the element of queue.running at index.
 	queue       *handlerQueue
@@ -80,10 +82,7 @@ func findDeviceField(requestType reflect.Type) []int {
 }
 
 func (h *Handler) getQueue(r *queuedRequest) *handlerQueue {
-	key := queueKey{callerRole: r.caller.Role}
-	if h.deviceField != nil {
-		key.device = uint32(reflect.ValueOf(r.request).Elem().FieldByIndex(h.deviceField).Uint())
-	}
+	key := queueKey{callerRole: r.caller.Role, device: h.getDevice(r.request)}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.queues[key] == nil {
@@ -99,7 +98,8 @@ func (h *Handler) getQueue(r *queuedRequest) *handlerQueue {
 // serveInOrder runs the handler of r on this goroutine, queues r, or answers it with an error that rules out any effect.
 func (h *Handler) serveInOrder(r *queuedRequest) {
 	h.waitForBudget(r.request)
-	if r.deadline <= getInstant() {
+	now := getInstant()
+	if r.deadline <= now {
 		r.responder.respond(nil, errDeadlineBeforeStart)
 		return
 	}
@@ -110,6 +110,7 @@ func (h *Handler) serveInOrder(r *queuedRequest) {
 	case q.waiting.length == 0 && q.hasCapacityLocked():
 		q.addRunningLocked(r)
 		q.mutex.Unlock()
+		r.startedAt = now
 		h.serve(r.caller, r.request, r.responder)
 	case q.group.isFull(q.waiting.length):
 		q.mutex.Unlock()
@@ -165,7 +166,10 @@ func (r *queuedRequest) leaveQueue() {
 		}
 		q.group.waitingCount.Add(-1)
 		q.addRunningLocked(next)
-		next.endpoint.executor.submit(jobFunc(func() { q.handler.serve(next.caller, next.request, next.responder) }))
+		next.endpoint.executor.submit(jobFunc(func() {
+			next.startedAt = getInstant()
+			q.handler.serve(next.caller, next.request, next.responder)
+		}))
 	}
 }
 

@@ -44,7 +44,7 @@ func (f *fixture) dialAndWrite(data string) *tls.Conn {
 
 const (
 	clientHello  = "RSRP\x02\x00\x00\x02"
-	serverHello  = "RSRP\x02\x00\x01\x05"
+	serverHello  = "RSRP\x02\x00\x01\x06"
 	refusalHello = "RSRP\x02\x00\x00\x00"
 	olderHello   = "RSRP\x01\x00\x00\x00"
 	newerHello   = "RSRP\x03\x00\x00\x00"

@@ -28,6 +28,7 @@ type localRequest struct {
 	reply    Message
 	owner    *buffer.Buffer
 	err      error
+	report   LoadReport
 }
 
 func (l *loopback) sendRequest(outgoing call, request Message) error {
@@ -49,7 +50,9 @@ func (l *loopback) sendRequest(outgoing call, request Message) error {
 		return err
 	}
 	r := &localRequest{handler: handler, loopback: l, id: id, owner: getPayload(request).Owner}
-	r.queuedRequest = queuedRequest{endpoint: e, caller: e.self, request: request, responder: r, deadline: outgoing.deadline}
+	r.queuedRequest = queuedRequest{
+		endpoint: e, caller: e.self, request: request, responder: r, receivedAt: outgoing.sentAt, deadline: outgoing.deadline,
+	}
 	r.owner.Retain()
 	e.executor.submit(r)
 	return nil
@@ -65,6 +68,7 @@ func (r *localRequest) run() {
 	outgoing, found := l.table.remove(r.id)
 	l.mutex.Unlock()
 	if found {
+		r.report.Deliver(nil, l.endpoint.self, 0, outgoing.times)
 		outgoing.done(r.reply, r.err)
 	} else {
 		getPayload(r.reply).Owner.Release()
@@ -74,6 +78,7 @@ func (r *localRequest) run() {
 func (r *localRequest) respond(reply Message, err error) {
 	r.markAnswered(r.handler)
 	r.leaveQueue()
+	r.report = r.makeLoadReport(r.handler, reply, err)
 	r.owner.Release()
 	r.reply = reply
 	if err != nil {

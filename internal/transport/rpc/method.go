@@ -10,6 +10,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"ringstore/internal/base/buffer"
+	"ringstore/internal/base/loadsignal"
 	"ringstore/internal/base/sched"
 )
 
@@ -110,6 +111,8 @@ type Descriptor struct {
 	MaxConcurrency int
 	// Class is 0 unless the Descriptor is a result of WithClass. Its requests may then be deferred, so their latency shows no load.
 	Class Class
+	// DiskAccess makes the handler time of the small requests of clients a sample of the delay of their device.
+	DiskAccess loadsignal.DiskAccess
 }
 
 // Transport sends requests to other processes, and to its own.
@@ -157,6 +160,12 @@ func (m *Method[Request, Reply]) AsVersionedQuery() *Method[Request, Reply] {
 // WithMaxConcurrency sets MaxConcurrency and returns m. The handler must wait for no other process.
 func (m *Method[Request, Reply]) WithMaxConcurrency(handlerCount int) *Method[Request, Reply] {
 	m.MaxConcurrency = handlerCount
+	return m
+}
+
+// WithDiskAccess sets DiskAccess and returns m.
+func (m *Method[Request, Reply]) WithDiskAccess(access loadsignal.DiskAccess) *Method[Request, Reply] {
+	m.DiskAccess = access
 	return m
 }
 

@@ -110,7 +110,7 @@ func (r *frameReader) startFrame() {
 	if header.kind == frameRequest {
 		var err error
 		if r.handler, err = c.endpoint.admitRequest(c.remote.peer, r.socket, header); err != nil {
-			c.enqueueError(header.callID, err)
+			c.enqueueError(header.callID, nil, err)
 		}
 		r.isAccepted = err == nil
 	}
@@ -146,11 +146,11 @@ func (r *frameReader) dispatchFrame(now instant) {
 			c.endpoint.executor.submit(&inboundRequest{
 				handler: r.handler, connection: c, callID: r.header.callID, message: r.message, payload: r.payload,
 				callerVersion: r.socket.peerVersion, callerNonce: r.socket.peerNonce,
-				queuedRequest: queuedRequest{deadline: r.header.computeDeadline()},
+				queuedRequest: queuedRequest{receivedAt: now, deadline: r.header.computeDeadline()},
 			})
 		}
 	case frameReply, frameError:
-		r.completeCall()
+		r.completeCall(now)
 	case framePing:
 		c.enqueueOrClose(outboundFrame{kind: framePong})
 	case framePong:
@@ -161,11 +161,20 @@ func (r *frameReader) dispatchFrame(now instant) {
 }
 
 // completeCall runs the callback on the reading goroutine, which is safe because callbacks do not block.
-func (r *frameReader) completeCall() {
+func (r *frameReader) completeCall(now instant) {
 	c := r.connection
 	c.mutex.Lock()
 	outgoing, found := c.table.remove(r.header.callID)
 	c.mutex.Unlock()
+	if r.header.hasLoadReport {
+		messageSize, latency := len(r.message)-loadReportSize, time.Duration(0)
+		if found && c.lane == laneDefault && outgoing.isConnected {
+			latency = max(now-outgoing.sentAt, 1)
+		}
+		report := decodeLoadReport(r.message[messageSize:])
+		report.Deliver(c.endpoint.load, c.remote.peer, latency, outgoing.times)
+		r.message = r.message[:messageSize:messageSize]
+	}
 	if !found {
 		r.payload.Owner.Release()
 		return

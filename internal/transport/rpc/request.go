@@ -18,6 +18,9 @@ type inboundRequest struct {
 
 	callerVersion ClusterVersion
 	callerNonce   uint64
+
+	sendsLoadReport bool
+	loadReport      LoadReport
 }
 
 func (e *Endpoint) findHandler(caller Peer, method MethodID) (*Handler, error) {
@@ -64,6 +67,7 @@ func (e *Endpoint) releaseRequest(size int) {
 
 func (r *inboundRequest) run() {
 	r.handler.requests.Inc()
+	r.endpoint, r.caller, r.responder = r.connection.endpoint, r.connection.remote.peer, r
 	r.request = r.handler.Method.NewRequest()
 	if err := decodeMessage(r.request, r.message, r.payload); err != nil {
 		r.respond(nil, Errorf(CodeInvalid, "malformed request for %s: %v", r.handler.Method.Name, err))
@@ -72,13 +76,14 @@ func (r *inboundRequest) run() {
 	if receiver, needsNonce := r.request.(NonceReceiver); needsNonce {
 		receiver.SetCallerNonce(r.callerNonce)
 	}
-	r.endpoint, r.caller, r.responder = r.connection.endpoint, r.connection.remote.peer, r
 	r.handler.serveInOrder(&r.queuedRequest)
 }
 
 func (r *inboundRequest) respond(reply Message, err error) {
 	r.markAnswered(r.handler)
 	r.leaveQueue()
+	r.loadReport = r.makeLoadReport(r.handler, reply, err)
+	r.sendsLoadReport = min(r.endpoint.supportedVersion, r.callerVersion).Permits(GateVersion6)
 	r.payload.Owner.Release()
 	r.connection.endpoint.releaseRequest(len(r.message) + len(r.payload.Data))
 	if err == nil && r.handler.Method.IsVersionedQuery {

@@ -38,6 +38,7 @@ func (c *connection) enqueueRequest(outgoing call, frame outboundFrame, now inst
 	if err := c.checkQueueLocked(frame.size, e.limits.queuedBytes); err != nil {
 		return err
 	}
+	outgoing.isConnected = c.socket != nil
 	if frame.callID, err = c.table.add(outgoing, e.limits.callCount); err != nil {
 		return err
 	}
@@ -63,7 +64,7 @@ func (c *connection) checkQueueLocked(size, limit int) error {
 func (c *connection) enqueueReply(origin *inboundRequest, reply Message, err error) {
 	callID := origin.callID
 	if err != nil {
-		c.enqueueError(callID, err)
+		c.enqueueError(callID, origin, err)
 		return
 	}
 	frame := newOutboundFrame(frameReply, reply)
@@ -75,13 +76,13 @@ func (c *connection) enqueueReply(origin *inboundRequest, reply Message, err err
 		err = Errorf(CodeNoReply, "reply was dropped: %v", err)
 	}
 	frame.payload.Owner.Release()
-	c.enqueueError(callID, err)
+	c.enqueueError(callID, origin, err)
 }
 
-func (c *connection) enqueueError(callID uint32, err error) {
+func (c *connection) enqueueError(callID uint32, origin *inboundRequest, err error) {
 	errorReplyCounter.countError(err)
 	frame := newOutboundFrame(frameError, ToError(err))
-	frame.callID = callID
+	frame.callID, frame.origin = callID, origin
 	c.enqueueOrClose(frame)
 }
 
@@ -144,7 +145,7 @@ func (c *connection) run() {
 	for index := range batch.frames {
 		frame := &batch.frames[index]
 		frame.payload.Owner.Release()
-		if frame.origin != nil {
+		if frame.kind == frameReply {
 			frame.origin.recycle(frame.message)
 		}
 	}
