@@ -90,9 +90,6 @@ func (a *applier) addEntry(key, value []byte, isDeleted bool) {
 func (a *applier) applyOperation(operation loggedOperation, frameData []byte) error {
 	switch operation.kind {
 	case OperationSet:
-		if isRecordKey(operation.key) {
-			a.index.records.addKeyLocked(operation.key)
-		}
 		a.addEntry(operation.key, operation.value, false)
 		return nil
 	case OperationDelete:

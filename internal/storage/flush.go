@@ -163,7 +163,7 @@ func (f *flusher) updateCache(changes batchrepr.Reader, evicted *hashSet) error 
 		if !hasChange {
 			return err
 		}
-		isLookedUp := isRecordKey(key) || bytes.HasPrefix(key, []byte(blobKeyPrefix)) && !evicted.mayContain(hashKey(key))
+		isLookedUp := key[0] == PrefixRecord || bytes.HasPrefix(key, []byte(blobKeyPrefix)) && !evicted.mayContain(hashKey(key))
 		f.index.cache.updateValue(key, value, isLookedUp && len(value) > 0)
 		if count%cursorKeyCount == 0 {
 			slicer.yieldIfDue()

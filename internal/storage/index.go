@@ -55,7 +55,6 @@ type index struct {
 	sublevelCount atomic.Int32
 	cache         valueCache
 	blocks        blockCache
-	records       recordFilter
 	deferred      deferredWrites
 	metadata      metadataTable
 	scheduler     *indexScheduler

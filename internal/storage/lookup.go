@@ -34,8 +34,7 @@ func (i *index) findInMemory(views *bufferViews, key []byte, hash uint32) (value
 // lookUpCached is lookUp without the tables.
 func (i *index) lookUpCached(key []byte, hash uint32) (value []byte, isCached bool) {
 	views := i.buffers.Load().getViews()
-	value, isCached = i.findInMemory(&views, key, hash)
-	return value, isCached || isRecordKey(key) && !i.records.mayContain(key)
+	return i.findInMemory(&views, key, hash)
 }
 
 // lookUp returns the value of a non-empty index key, which must not be changed, or nil if there is none.

@@ -8,14 +8,36 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/testing/testutil"
 )
+
+func storeRecords(device *Device, first, count int) error {
+	var batch Batch
+	for index := range count {
+		batch.Set(makeObjectKey(PrefixRecord, first+index), []byte{1})
+	}
+	return CommitAndWait(sched.System{}, device, &batch)
+}
+
+func TestBlockCacheFollowsIndexSize(t *testing.T) {
+	blocks := newBlockCache(defaultCacheBytes, (1+maxCacheGrowthFactor)*defaultCacheBytes)
+	defer blocks.cache.Unref()
+	for _, testCase := range []struct{ tableMiB, expectedGrowthMiB int }{{100, 0}, {4800, 100}, {1 << 20, 256}, {960, 20}} {
+		blocks.fitToIndex(int64(testCase.tableMiB) << 20)
+		growthBytes := int(blocks.cache.MaxSize()) - len(blocks.releaseSteps)*cacheStepBytes - defaultCacheBytes - 2*memtableBytes
+		if growthBytes != testCase.expectedGrowthMiB<<20 {
+			t.Errorf("%+v: growth_bytes=%d", testCase, growthBytes)
+		}
+	}
+}
 
 func TestMemoryLimitsOfAllDevicesFitTheNode(t *testing.T) {
 	for _, deviceCount := range []int64{1, 2, 24, 128} {
 		limits := computeMemoryLimits(Options{MemoryBytes: DefaultMemoryBytes / deviceCount, tuning: defaultTuning})
-		totalBytes := deviceCount * (limits.writeBufferBytes + maxReuseFactor*limits.cacheBytes + limits.maxBlockCacheBytes + limits.maxFilterBytes)
-		if totalBytes > DefaultMemoryBytes || limits.maxBlockCacheBytes < limits.cacheBytes {
+		totalBytes := deviceCount * (limits.writeBufferBytes + maxReuseFactor*limits.cacheBytes + limits.maxBlockCacheBytes + limits.versionTableBytes)
+		if totalBytes > DefaultMemoryBytes || limits.maxBlockCacheBytes < limits.cacheBytes ||
+			limits.versionTableBytes < DefaultMemoryBytes/deviceCount/4 {
 			t.Errorf("device_count=%d: limits=%+v have total_bytes=%d, expected at most %d", deviceCount, limits, totalBytes, DefaultMemoryBytes)
 		}
 	}

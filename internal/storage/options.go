@@ -29,10 +29,10 @@ type Options struct {
 	ReadOnly bool
 	// CapacityBytes limits the disk space of the device, apart from its write-ahead log. Zero leaves only the filesystem's limit.
 	CapacityBytes uint64
-	// MemoryBytes bounds the sum of the write buffer, the caches and the record filter, which grow with use. Zero selects DefaultMemoryBytes.
+	// MemoryBytes bounds the sum of the write buffer, the caches and Device.VersionTableBytes. Zero selects DefaultMemoryBytes.
 	MemoryBytes int64
 	// CacheBytes, unless it is zero, sizes the block cache and the value cache regardless of MemoryBytes. A value cache with many
-	// hits may double. A large index adds up to 10 times as much for its filters and index blocks.
+	// hits may double. A large index adds up to 8 times as much for its filters and index blocks.
 	CacheBytes int64
 	// WALBytes, unless it is zero, replaces the 8 MiB of a new write-ahead log. A new device also reserves at most a quarter of it.
 	WALBytes int64

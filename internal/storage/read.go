@@ -30,9 +30,6 @@ func (d *Device) Peek(key []byte) ([]byte, error) {
 	}
 	defer d.life.endUse()
 	value, err := d.index.lookUp(key, true)
-	if value == nil && isRecordKey(key) {
-		d.index.countAbsentRecord()
-	}
 	return value, d.index.handleError(err)
 }
 
@@ -45,11 +42,11 @@ func (d *Device) PeekCached(key []byte) (value []byte, isCached bool, err error)
 		return nil, true, nil
 	}
 	value, isCached = d.index.lookUpCached(key, hashKey(key))
-	if isCached && value == nil && isRecordKey(key) {
-		d.index.countAbsentRecord()
-	}
 	return value, isCached, nil
 }
+
+// IsOnline implements Store.
+func (d *Device) IsOnline() bool { return !d.life.isStopped() }
 
 type deviceIterator struct {
 	*indexIterator

@@ -58,6 +58,8 @@ type Store interface {
 	// An empty batch writes nothing and completes after all earlier batches.
 	Commit(batch *Batch, done func(error)) error
 
+	// IsOnline is false once reads fail with ErrOffline. Unlike Status, it is cheap enough for every request.
+	IsOnline() bool
 	// Status returns the current counters.
 	Status() Status
 }

@@ -21,6 +21,7 @@ type mutationGroup struct {
 
 var groups = slices.Concat(confirmationGroups, siteGroups,
 	reconfigurationGroups,
+	versionTableGroups,
 	proposalGroups, barrierGroups, registerGroups, startGroups, removalGroups, requestGroups, accessGroups,
 	controllerGroups, controlPlaneGroups, breakerGroups, verdictGroups, storageGroups, gatewayGroups, healthGroups, hangGroups,
 	overloadGroups, writeGroups, restoreGroups, witnessGroups, continuityGroups, keyringGroups, eventGroups, importGroups,

@@ -14,6 +14,7 @@ import (
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/replication/register/versiontable"
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/service/controller/state/statetest"
 	"ringstore/internal/testing/sim"
@@ -49,6 +50,9 @@ type clusterOptions struct {
 	clusterVersion rpc.ClusterVersion
 	// maxPendingEventCount, unless it is 0, is stream.Feeder.MaxPendingCount.
 	maxPendingEventCount int
+	tables               versiontable.Options
+	// verifiesTables compares the version tables with their stores at each heartbeat, before each crash and at the end.
+	verifiesTables bool
 }
 
 // getStreamingThreshold keeps a streamed hot blob too large to be inline, as in production.

@@ -206,12 +206,24 @@ func (d *disk) corruptCopy(fragment *storedFragment) bool {
 
 func (h *host) collectStatistics() {
 	if h.services != nil {
+		h.verifyVersionTables()
 		statistics := h.services.Records.Statistics()
 		h.Counts["register.checkpoint"] += int(statistics.CheckpointCount)
 		h.Counts["register.install"] += int(statistics.InstallCount)
 		h.Counts["register.recovery"] += int(statistics.RecoveryCount)
 		h.Counts["register.reproposal"] += int(statistics.ReproposalCount)
 	}
+}
+
+func (h *host) verifyVersionTables() {
+	if !h.options.verifiesTables || h.services == nil {
+		return
+	}
+	tableCount, err := h.services.Records.VerifyVersionTables()
+	if err != nil {
+		h.reportViolation("node=%d: %w", h.id, err)
+	}
+	h.Counts["register.verified_table"] += tableCount
 }
 
 func (h *host) isActive() bool {
@@ -240,7 +252,7 @@ func readPosition(store *memstore.Store) controlapi.Position {
 func (h *host) runNode(f *follower, attached []*disk) {
 	var opened []register.Disk
 	for _, d := range attached {
-		opened = append(opened, register.Disk{ID: d.device, Store: d.store, Continuity: d.evidence})
+		opened = append(opened, register.Disk{ID: d.device, Store: d.store, Continuity: d.evidence, Tables: h.options.tables})
 	}
 	disks, err := node.StartDisks(f.getEnvironment(), f.controller, opened)
 	for ; err != nil; disks, err = node.StartDisks(f.getEnvironment(), f.controller, opened) {
@@ -273,6 +285,7 @@ func (h *host) runNode(f *follower, attached []*disk) {
 	var clock controlapi.LeaderClock
 	for ; ; f.Sleep(controlapi.HeartbeatInterval) {
 		h.restartIfDeclaredLost(f)
+		h.verifyVersionTables()
 		imports.Supervise()
 		heartbeat := new(h.services.MakeHeartbeat(disks))
 		heartbeat.Revision, heartbeat.CollectedAt = f.current.Revision, clock.ComputeTime(f.Now())

@@ -75,7 +75,8 @@ func (d *disk) startDevice(process *follower) {
 			process.Sleep(time.Second)
 		}
 		for ; ; d.openStore() {
-			err := services.AddDisk(disks, process.controller, register.Disk{ID: d.device, Store: d.store, Continuity: d.evidence})
+			opened := register.Disk{ID: d.device, Store: d.store, Continuity: d.evidence, Tables: h.options.tables}
+			err := services.AddDisk(disks, process.controller, opened)
 			h.Tracef("start device=%d error=%v", d.device, err)
 			if err == nil {
 				h.Counts["device.start"]++

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/register/registertest"
 	"ringstore/internal/testing/sim"
 	"ringstore/internal/testing/sim/simtest"
 )
@@ -28,7 +29,7 @@ var requiredCounters = strings.Fields(`
 	outcome.PreconditionFailed outcome.AccessDenied outcome.NoSuchUpload outcome.InvalidPart outcome.SlowDown
 	outcome.ServiceUnavailable outcome.chosen_after_reply
 	object.paging object.restored_version request.listing.put_boundary bucket.deleted bucket.not_empty bucket.purged
-	register.checkpoint register.install register.recovery register.reproposal ring.move ring.abort ring.drain
+	register.checkpoint register.install register.recovery register.reproposal register.verified_table ring.move ring.abort ring.drain
 	repair.corrupt_copy repair.lost_copy permit.refused removal.record removal.surplus_copy removal.garbage_copy
 	removal.orphan_copy removal.expired_version removal.purged_version`)
 
@@ -44,6 +45,8 @@ func drawOptions(world *sim.World) clusterOptions {
 		spareNodeCount: sim.DrawElement(world, 0, 1, 2, 2),
 		partitionCount: sim.DrawElement(world, 1, 1, 2, 3),
 		splitThreshold: sim.DrawElement(world, 4, 8, 1000),
+		tables:         registertest.SelectTableOptions(world.Seed),
+		verifiesTables: true,
 		timeScale:      sim.DrawElement(world, 100*time.Millisecond, 400*time.Millisecond, time.Second),
 		maxClockError:  sim.DrawElement(world, 0, 48*time.Hour),
 		removalDelay:   sim.DrawElement(world, 0, 0, 0, 500*time.Millisecond),

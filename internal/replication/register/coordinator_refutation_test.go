@@ -119,6 +119,7 @@ func TestSimulationWithSilentRecordLoss(t *testing.T) {
 func (s *simulation) writeAfterRecordLoss() {
 	placement, writer := s.getPlacement(), s.NewClient(rpc.RoleGateway)
 	coordinator := s.Node(ring.NodeID(sim.DrawElement(s.World, placement.Primaries()...)))
+	s.hasSilentLoss = true
 	var batch storage.Batch
 	batch.Delete(register.MakeRecordKey(s.partition, s.keys[0]))
 	coordinator.Process.Run(time.Minute, func() {

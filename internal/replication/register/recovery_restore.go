@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/quorum"
+	"ringstore/internal/replication/register/versiontable"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
@@ -117,6 +118,7 @@ func (r *replica) confirmsMove(m *catalog.Map, placement ring.Placement) bool {
 func (d *device) copyPromises() *device {
 	stopped := &device{
 		Disk: Disk{ID: d.ID}, runtime: d.runtime, storedLossIncarnation: d.storedLossIncarnation, replicas: map[ring.PartitionID]*replica{},
+		tables: versiontable.NewPool(versiontable.Options{}, 0),
 	}
 	for _, r := range d.listReplicas(func(*replica) bool { return true }) {
 		copied, isLocked := stopped.getReplica(r.partition), r.mutex.TryLock()

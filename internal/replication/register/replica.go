@@ -14,6 +14,7 @@ import (
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register/record"
 	"ringstore/internal/replication/register/rules"
+	"ringstore/internal/replication/register/versiontable"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
@@ -49,6 +50,7 @@ type replica struct {
 	recovery     atomic.Pointer[recoveryMark]
 	changeBounds changeBounds
 	ledger       proposalLedger
+	table        *versiontable.Table
 
 	mutex    sync.Mutex
 	state    replicaState
@@ -119,9 +121,11 @@ type replicaBatch struct {
 	// remainder is the Install that continues once this batch is queued.
 	remainder *stagedInstall
 	// state is the next replicaState, or nil if it does not change.
-	state    *replicaState
-	entries  []*Entry
-	isSwitch bool
+	state   *replicaState
+	entries []*Entry
+	// tableChanges has an element for each of entries.
+	tableChanges []versiontable.Change
+	isSwitch     bool
 	// isStaging means that the current Install compares the entries once they are durable.
 	isStaging bool
 	// retainedVersions holds the proposals whose predecessors the batch stores.
@@ -245,14 +249,14 @@ func (r *replica) putRecordLocked(batch *replicaBatch, key catalog.Key, held ver
 		entry = new(Entry)
 	}
 	*entry = Entry{Key: key, Record: record}
-	batch.entries = append(batch.entries, entry)
+	r.addEntry(batch, entry, held)
 }
 
 // removeRecordLocked adds to batch the removal of the record of key, whose version is held.
 func (r *replica) removeRecordLocked(batch *replicaBatch, key catalog.Key, held version.Version) {
 	batch.Delete(makeChangeKey(r.partition, held))
 	batch.Delete(makeRecordKey(r.partition, key))
-	batch.entries = append(batch.entries, &Entry{Key: key})
+	r.addEntry(batch, &Entry{Key: key}, held)
 }
 
 // commitLocked queues batch. Unless it returns an error, done runs once batch is durable.
@@ -286,7 +290,9 @@ func (r *replica) commitLocked(batch *replicaBatch, done func(error)) error {
 	if batch.finish == nil {
 		batch.finish = batch.finishBatch
 	}
+	r.table.BeginChanges(batch.tableChanges)
 	if err := storage.WithPriority(r.device.Store, batch.priority).Commit(&batch.Batch, batch.finish); err != nil {
+		r.table.CancelChanges(batch.tableChanges)
 		batch.blobBuffer.Release()
 		if batch.state != nil {
 			restored := previous
@@ -329,6 +335,7 @@ func (r *replica) finishCommit(batch *replicaBatch) {
 			delete(r.pending, entry.Key)
 		}
 	}
+	r.table.FinishChanges(batch.tableChanges)
 	r.recordAcceptedLocked(batch.acceptedSpans)
 	if len(r.pending) == 0 && len(batch.entries) > 1 {
 		r.pending = nil

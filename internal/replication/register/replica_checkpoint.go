@@ -173,8 +173,8 @@ func (r *replica) copyPageLocked(batch *replicaBatch, request *stageRequest) err
 	return nil
 }
 
-// scanVersionsLocked is readVersionLocked for the ascending keys of entries. Most are absent on a new primary, and a lookup of each
-// would displace cached records and make the store scan all others for its filter.
+// scanVersionsLocked is readVersionLocked for the ascending keys of entries. Most are absent on a new primary, and without a version
+// table a lookup of each would read the index and displace cached records.
 func (r *replica) scanVersionsLocked(entries []Entry) ([]version.Version, error) {
 	if len(entries) == 0 {
 		return nil, nil

@@ -338,6 +338,6 @@ func newAcceptBatch(request *acceptRequest) *replicaBatch {
 func (b *replicaBatch) recycle() {
 	b.Reset()
 	clear(b.entries)
-	*b = replicaBatch{Batch: b.Batch, entries: b.entries[:0], finish: b.finish, isPooled: true}
+	*b = replicaBatch{Batch: b.Batch, entries: b.entries[:0], tableChanges: b.tableChanges[:0], finish: b.finish, isPooled: true}
 	acceptBatchPool.Put(b)
 }

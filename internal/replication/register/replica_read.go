@@ -32,6 +32,9 @@ func (r *replica) acquireRecordKey(key catalog.Key) *[]byte {
 
 // peekRecord returns the durable record of key in the memory of the store, or nil.
 func (r *replica) peekRecord(key catalog.Key) ([]byte, error) {
+	if r.isInTable(key, version.Version{}) {
+		return nil, nil
+	}
 	storageKey := r.acquireRecordKey(key)
 	defer recordKeyPool.Put(storageKey)
 	return r.device.Store.Peek(*storageKey)
@@ -47,13 +50,11 @@ func (r *replica) readHeld(key catalog.Key, withHistory bool) (heldRecord, blob.
 }
 
 func (r *replica) readDurable(key catalog.Key, withHistory bool) (*Record, error) {
-	storageKey := r.acquireRecordKey(key)
-	defer recordKeyPool.Put(storageKey)
-	encoded, err := r.device.Store.Get(*storageKey)
+	encoded, err := r.peekRecord(key)
 	if err != nil {
 		return nil, err
 	}
-	return decodeRecord(encoded, withHistory)
+	return decodeRecord(bytes.Clone(encoded), withHistory)
 }
 
 // readLatest returns the latest stored or queued record of key, and markers that are no older.

@@ -43,7 +43,9 @@ type Server struct {
 	fullDevices             fullDeviceSet
 	isRecovered, isResigned atomic.Bool
 	counters                counters
-	localPlacements         [ring.PolicyCount]ring.PlacementCache
+	// tableBuildCount is the number of devices whose version tables are being built.
+	tableBuildCount atomic.Int32
+	localPlacements [ring.PolicyCount]ring.PlacementCache
 	// silenceReport is that of the last BarrierRequest, or nil.
 	silenceReport atomic.Pointer[silenceReport]
 	outageBarrier outageBarrier
@@ -93,10 +95,11 @@ func (s *Server) Register(mux *rpc.Mux) {
 	bucketMethod.Handle(mux, s.handleFindBucket)
 }
 
-// Start begins the recovery of the replicas and their monitoring. Both end with Resign.
+// Start begins the recovery of the replicas, their monitoring, and the scan for their version tables. All end with Resign.
 func (s *Server) Start() {
 	s.environment.Runtime.Go(s.runRecovery)
 	s.environment.Runtime.Go(s.runMonitor)
+	s.startTableBuilds()
 }
 
 // Resign finishes the proposals in progress and stops coordinating permanently. The node still votes.

@@ -13,6 +13,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/continuity"
+	"ringstore/internal/replication/register/versiontable"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
@@ -34,6 +35,7 @@ type Disk struct {
 	Blobs       *blob.Device
 	// Continuity may be nil.
 	Continuity *continuity.Evidence
+	Tables     versiontable.Options
 }
 
 // device holds the replicas on one disk.
@@ -48,6 +50,11 @@ type device struct {
 	// mergePermits does so for merges, which must not queue behind the copies of checkpoints.
 	copyPermits, mergePermits *sched.Semaphore
 	headroom                  headroomLease
+
+	tables     *versiontable.Pool
+	tableBuild tableBuild
+	// hasAllReplicas means that replicas holds every partition of which the Store has a record. A new replica is then empty.
+	hasAllReplicas atomic.Bool
 
 	// isWatched means that Server.watchCommits runs, and isStalled that it sees no commit finish.
 	isWatched, isStalled atomic.Bool
@@ -76,7 +83,13 @@ func openDevice(runtime sched.Runtime, disk Disk, m *catalog.Map) (*device, erro
 	d := &device{Disk: disk, runtime: runtime, replicas: map[ring.PartitionID]*replica{}}
 	d.lostIncarnation = m.FindDevice(disk.ID).LostIncarnation
 	d.copyPermits, d.mergePermits = sched.NewSemaphore(runtime, maxQueuedCopyCount), sched.NewSemaphore(runtime, maxQueuedCopyCount)
-	err := iterateStore(disk.Store, []byte{storage.PrefixPartitionState}, []byte{storage.PrefixPartitionState + 1},
+	d.tables = versiontable.NewPool(disk.Tables, uint64(disk.ID)<<32|uint64(disk.Incarnation))
+	_, hasRecords, err := d.findPartitionWithRecords(0)
+	if err != nil {
+		return nil, fmt.Errorf("find the first record: device=%d: %w", disk.ID, err)
+	}
+	d.hasAllReplicas.Store(!hasRecords)
+	err = iterateStore(disk.Store, []byte{storage.PrefixPartitionState}, []byte{storage.PrefixPartitionState + 1},
 		func(key, value []byte) (bool, error) {
 			r := d.getReplica(parsePartition(key))
 			err := decodeState("partition state", value, &r.state)
@@ -177,6 +190,7 @@ func (d *device) getReplica(partition ring.PartitionID) *replica {
 	defer d.mutex.Unlock()
 	if d.replicas[partition] == nil {
 		r = &replica{device: d, partition: partition, feedLock: sched.NewSemaphore(d.runtime, 1)}
+		r.table = d.tables.NewTable(d.hasAllReplicas.Load())
 		r.visible.Store(&visibleState{})
 		d.replicas[partition], d.replicaList = r, append(d.replicaList, r)
 	}

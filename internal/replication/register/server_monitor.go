@@ -25,6 +25,7 @@ func (s *Server) runMonitor() {
 		runtime.Sleep(sched.Jitter(runtime, min(monitorInterval, m.Settings.CheckpointInterval)))
 		m = s.environment.Maps.Current()
 		s.sampleReferenceOffset()
+		s.startTableBuilds()
 		s.suspendOrderedReplicas(m)
 		s.recordDeviceEvents(previous, m)
 		s.feedDroppedChanges(m)

@@ -45,12 +45,15 @@ type simulation struct {
 	images         map[ring.NodeID]*memstore.Snapshot
 	hasLostData    map[ring.NodeID]bool
 	servers        []*register.Server
+	// tableErr is the first difference between a version table and its store. hasSilentLoss permits those.
+	tableErr      error
+	hasSilentLoss bool
 }
 
 func TestSimulation(t *testing.T) {
 	simtest.RunSeeds(t, 300, runSimulation,
 		"write", "read", "unknown", "checkpoint", "install", "recovery", "reproposal", "move", "fault.lose_disk",
-		"reclaimed-tombstone", "surplus-record")
+		"reclaimed-tombstone", "surplus-record", "verified_table")
 }
 
 func TestSimulationReplaysExactly(t *testing.T) { simtest.CheckReplay(t, 10, runSimulation) }
@@ -68,7 +71,7 @@ func newSimulation(seed uint64) *simulation {
 		s.keys[index] = catalog.MakeObjectKey(bucket, fmt.Sprint("key-", index))
 	}
 	s.Cluster = registertest.NewCluster(registertest.Options{
-		Seed: seed, Machine: swapMachine{}, OnStart: s.startMaintenance,
+		Seed: seed, Machine: swapMachine{}, OnStart: s.startMaintenance, Tables: registertest.SelectTableOptions(seed),
 		Catalog: catalogtest.Options{
 			NodeCount: policy.MinListLength(), SpareNodeCount: 2, PartitionCount: 1,
 			Settings: []string{"tombstone-retention=0s", fmt.Sprint("checkpoint-interval=", timeScale/4)},
@@ -169,6 +172,7 @@ func (s *simulation) startMaintenance(node *registertest.Node) {
 	node.Process.Go(func() {
 		for {
 			node.Process.Sleep(s.World.DrawDuration(2 * s.faults.TimeScale))
+			s.verifyTables(node)
 			// A failed step is repeated in a later pass.
 			work, _ := node.Records.ListWork(node.ID)
 			placement := catalogtest.GetPlacement(node.Source.Current(), s.partition)
@@ -182,6 +186,14 @@ func (s *simulation) startMaintenance(node *registertest.Node) {
 			}
 		}
 	})
+}
+
+func (s *simulation) verifyTables(node *registertest.Node) {
+	if !s.hasSilentLoss && s.tableErr == nil {
+		var tableCount int
+		tableCount, s.tableErr = node.Server.VerifyVersionTables()
+		s.faults.Counts["verified_table"] += tableCount
+	}
 }
 
 func (s *simulation) completeMove(node *registertest.Node, placement ring.Placement) {
@@ -229,5 +241,5 @@ func (s *simulation) checkHistories() error {
 			return fmt.Errorf("the history of key %d is not linearizable", index)
 		}
 	}
-	return nil
+	return s.tableErr
 }

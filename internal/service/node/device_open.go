@@ -13,6 +13,7 @@ import (
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/replication/register/versiontable"
 	"ringstore/internal/storage"
 	"ringstore/internal/transport/rpc"
 )
@@ -186,5 +187,6 @@ func (o deviceOpener) openEntry(m *catalog.Map, entry *catalog.Device, setting c
 		return nil, err
 	}
 	o.recordOpening(setting)
-	return &device{Disk: register.Disk{ID: entry.ID, Store: store, Continuity: evidence}, store: store, setting: setting}, nil
+	disk := register.Disk{ID: entry.ID, Store: store, Continuity: evidence, Tables: versiontable.Options{MaxBytes: store.VersionTableBytes()}}
+	return &device{Disk: disk, store: store, setting: setting}, nil
 }

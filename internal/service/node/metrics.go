@@ -85,6 +85,10 @@ func (m monitor) collectMetrics(samples telemetry.Samples) {
 		statistics.InstallCount)
 	samples.AddCounter("register_recoveries_total", "Replicas that became voters again after a start.", statistics.RecoveryCount)
 	samples.AddGauge("register_recovering_partitions", "Replicas that do not vote yet.", float64(statistics.RecoveringCount))
+	tableBytes, missingTableCount := m.records.MeasureVersionTables()
+	samples.AddGauge("register_version_table_bytes", "Memory of the version tables.", float64(tableBytes))
+	samples.AddGauge("register_missing_version_tables", "Replicas that read the index for every request, because they have no version table.",
+		float64(missingTableCount))
 	samples.AddGauge("listing_backlog_changes", "Changes that are not yet durable in the listing index.", float64(m.feeder.Backlog()))
 	samples.AddFlag("listing_backlogged", "Whether the listing backlog is large enough to refuse writes.", m.feeder.IsBacklogged())
 	m.collectPlainCopyMetrics(samples)

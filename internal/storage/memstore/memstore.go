@@ -56,6 +56,7 @@ type Store struct {
 	isCrashed            bool
 	isClosed             bool
 	commitDelay          time.Duration
+	lookups              LookupCounts
 }
 
 // New returns an empty Store.

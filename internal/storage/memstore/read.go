@@ -11,6 +11,16 @@ import (
 	"ringstore/internal/storage"
 )
 
+// LookupCounts counts the point lookups that would read the index of an uncached storage.Device.
+type LookupCounts struct{ RecordCount, BlobCount int }
+
+// CountLookups returns the lookups since the Store was opened.
+func (s *Store) CountLookups() LookupCounts {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lookups
+}
+
 // Get implements storage.Store.
 func (s *Store) Get(key []byte) ([]byte, error) {
 	value, err := s.Peek(key)
@@ -19,7 +29,7 @@ func (s *Store) Get(key []byte) ([]byte, error) {
 
 // PeekCached implements storage.Store. It treats three of four values as uncached, so that callers take both paths.
 func (s *Store) PeekCached(key []byte) (value []byte, isCached bool, err error) {
-	value, err = s.Peek(key)
+	value, err = s.findValue(key, false)
 	if err != nil || (xxh3.Hash(key)^xxh3.Hash(value))%4 != 0 {
 		return nil, false, err
 	}
@@ -28,13 +38,27 @@ func (s *Store) PeekCached(key []byte) (value []byte, isCached bool, err error) 
 
 // Peek implements storage.Store.
 func (s *Store) Peek(key []byte) ([]byte, error) {
+	return s.findValue(key, len(key) > 0 && key[0] == storage.PrefixRecord)
+}
+
+func (s *Store) findValue(key []byte, isRecordLookup bool) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if isRecordLookup {
+		s.lookups.RecordCount++
+	}
 	if err := s.checkOnlineLocked(); err != nil {
 		return nil, err
 	}
 	value, _ := s.state.values.Get(string(key))
 	return slices.Clip(value), nil
+}
+
+// IsOnline implements storage.Store.
+func (s *Store) IsOnline() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.checkOnlineLocked() == nil
 }
 
 // ScanBlobs implements storage.Store.
@@ -63,6 +87,7 @@ func (*Store) EvictBlob([]byte) {}
 // ReadBlob implements storage.Store.
 func (s *Store) ReadBlob(key []byte, offset int, allocate func(size int) []byte) ([]byte, int, error) {
 	s.mutex.Lock()
+	s.lookups.BlobCount++
 	stored, found := s.state.blobs.Get(string(key))
 	err := s.checkOnlineLocked()
 	s.mutex.Unlock()

@@ -15,6 +15,7 @@ var StartTime = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // World owns the clock, the random source and all tasks. It is not safe for concurrent use.
 type World struct {
+	Seed   uint64
 	Random *rand.Rand
 	// MaxTaskDelay bounds the random delay before a runnable task runs.
 	MaxTaskDelay time.Duration
@@ -45,7 +46,7 @@ type worldClosed struct{}
 
 // NewWorld returns a World whose schedule is determined by seed. The caller must Close it.
 func NewWorld(seed uint64) *World {
-	return &World{Random: rand.New(rand.NewPCG(seed, 1)), MaxTaskDelay: 20 * time.Microsecond}
+	return &World{Seed: seed, Random: rand.New(rand.NewPCG(seed, 1)), MaxTaskDelay: 20 * time.Microsecond}
 }
 
 // Now returns the true virtual time.

@@ -14,6 +14,7 @@ import (
 	"ringstore/internal/replication/continuity"
 	"ringstore/internal/replication/continuity/continuitytest"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/replication/register/versiontable"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/storage"
 	"ringstore/internal/storage/memstore"
@@ -28,6 +29,8 @@ type Options struct {
 	Machine register.Machine
 	// ClusterVersion defaults to rpc.SupportedClusterVersion.
 	ClusterVersion rpc.ClusterVersion
+	// Tables configures the version tables of every device.
+	Tables versiontable.Options
 	// NewFeed, if set, runs at each start of a node, before its Server exists.
 	NewFeed func(node *Node) register.Feed
 	// OnStart, if set, runs at each start of a node. It may add handlers to Mux and start tasks.
@@ -120,7 +123,7 @@ func (c *Cluster) startNode(id ring.NodeID, image *memstore.Snapshot, memory *co
 	device := c.Map().FindDevice(ring.DeviceID(id))
 	node.Disk = register.Disk{
 		ID: device.ID, Incarnation: device.Incarnation, IsNew: device.Incarnation == 1,
-		Store: node.Store, Blobs: blob.NewDevice(device.ID, device.Incarnation, node.Store), Continuity: evidence,
+		Store: node.Store, Blobs: blob.NewDevice(device.ID, device.Incarnation, node.Store), Continuity: evidence, Tables: c.options.Tables,
 	}
 	evidence.ObserveSequence(node.Store.Status().Sequence)
 	evidence.RecordStart(continuity.Start{Found: device.Incarnation - 1, Issued: device.Incarnation, IsFirst: node.Disk.IsNew})

@@ -1,0 +1,32 @@
+package register
+
+import (
+	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/register/versiontable"
+	"ringstore/internal/replication/version"
+)
+
+// Each replica has a versiontable.Table. Records change only through putRecordLocked and removeRecordLocked, which call addEntry.
+// commitLocked and finishCommit pass those changes to the table.
+
+// addEntry notes that batch replaces the record of version held with entry.
+func (r *replica) addEntry(batch *replicaBatch, entry *Entry, held version.Version) {
+	batch.entries = append(batch.entries, entry)
+	batch.tableChanges = append(batch.tableChanges, versiontable.Change{
+		Fingerprint: r.device.tables.ComputeFingerprint(string(entry.Key)), Held: held, Next: entry.Record.GetVersion(),
+	})
+}
+
+// findTableVersion reads no disk. If isKnown is set, the durable record of key is absent or has the returned version.
+// The table of an offline device knows nothing, so that the caller meets the error of the Store.
+func (r *replica) findTableVersion(key catalog.Key) (_ version.Version, isKnown bool) {
+	held, isKnown := r.table.FindVersion(r.device.tables.ComputeFingerprint(string(key)))
+	return held, isKnown && r.device.Store.IsOnline()
+}
+
+// isInTable reports whether the table proves that the durable record of key has version expected, which is either zero
+// for an absent record, or a version of key.
+func (r *replica) isInTable(key catalog.Key, expected version.Version) bool {
+	held, isKnown := r.findTableVersion(key)
+	return isKnown && held == expected
+}
