@@ -10,6 +10,7 @@ source benchmarks/dense.sh
 source benchmarks/faults.sh
 source benchmarks/listing.sh
 source benchmarks/outage.sh
+source benchmarks/removal.sh
 source benchmarks/many_devices.sh
 
 small=(--connections "${CONNECTIONS:-1024}" --keys "${KEYS:-100000}")

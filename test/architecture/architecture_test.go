@@ -27,7 +27,7 @@ var restrictedNames = map[string][]string{
 	"SetBlobHeader":          {"domain/removal/blob_removal.go:setTrashedAt"},
 	"CommitRemoval":          {"domain/removal/blob_removal.go:commitRemoval"},
 	"ExecuteRecordRemoval":   {"domain/removal/records.go:commitRecordRemoval"},
-	"ExecuteRemoval":         {"domain/removal/versions.go:executeVersion"},
+	"ExecuteRemovals":        {"domain/removal/versions.go:executeBatch", "domain/object/removals.go:ExecuteRemoval"},
 	"CommitTransition":       {"domain/removal/transitions.go:commitTransition"},
 	"DropPages":              {"domain/removal/lost_pages.go:handleLostPages"},
 	"RaiseFence":             {"domain/removal/blob_removal.go:raiseFenceBatch"},

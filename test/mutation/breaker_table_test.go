@@ -54,7 +54,7 @@ var breakerGroups = []mutationGroup{
 		{"abandonments-leave-the-reserve", "replication/register", "tryCharge", "b.usedBytes += byteCount", ""},
 		{"stored-upload-is-abandoned", "replication/blob", "continuePuts", " && w.waitForRefusals()", ""},
 		{"unused-permit-is-refunded", "domain/removal", "withPermit", "defer r.refundUnused(permit.ID, request.Removals)", ""},
-		{"used-permit-is-not-refunded", "domain/removal", "executeVersion", "r.markUsed(planned.Key.Bucket(), planned.Size)", ""},
+		{"used-permit-is-not-refunded", "domain/removal", "recordOutcome", "r.markUsed(planned.Key.Bucket(), planned.Size)", ""},
 		{"orphan-is-charged-once", "domain/removal", "raiseFenceBatch", "if !wasAlreadyRaised ||", "if !wasAlreadyRaised || true ||"},
 		{"refused-fence-is-not-charged", "domain/removal", "raiseFenceBatch", "== rpc.CodeUnreachable", "== rpc.CodeUnreachable && false"},
 		{"lost-part-needs-permit", "domain/removal", "judgeLostPart", "!i.permittedOwners[c.Owner]", "false"},

@@ -33,7 +33,7 @@ var damagedDiskGroups = []mutationGroup{
 		{"probe-compares-identity", "storage", "probeIdentity", "stored != expected", "stored != expected && false"},
 	}},
 	{[]string{"internal/domain/object"}, []mutation{
-		{"delete-awaits-compaction", "replication/register", "applyUpdates", "errors.Is(err, storage.ErrCompacting)",
+		{"delete-awaits-compaction", "replication/register", "proposeDrafts", "errors.Is(err, storage.ErrCompacting)",
 			"errors.Is(err, storage.ErrOffline)"},
 	}},
 	{[]string{"internal/replication/blob"}, []mutation{

@@ -109,7 +109,7 @@ var gatewayGroups = []mutationGroup{
 		{"arrival-refuses-overtaken-write", "replication/register", "evaluateUpdate", "c.isOvertaken(history, update)", "false"},
 		{"arrival-includes-transit", "replication/register", "getSendTime", "min(u.Timing.SentAt.Time, u.receivedAt.Time)", "u.receivedAt.Time"},
 		{"arrival-includes-clock-error", "replication/register", "getEarliestSendTime", "-u.Timing.MaxClockError", ""},
-		{"arrival-renews-clock-reading", "replication/register", "attemptWrite", "c.needsClockReading(observed.Ballot.Device)", "false"},
+		{"arrival-renews-clock-reading", "replication/register", "observeForWrite", "c.needsClockReading(observed.Ballot.Device)", "false"},
 		{"arrival-outlasts-time-step", "replication/register", "convertArrival", "min(lowestOffset, ", "max(lowestOffset, "},
 		{"restart-refuses-no-unawaited-write", "replication/register", "convertArrival", " && !update.Timing.IsUnawaited", ""},
 		{"arrival-before-start-is-unknown", "replication/register", "findLowest", "since >= o.knownSince", "true"},

@@ -38,7 +38,7 @@ var healthGroups = []mutationGroup{
 		{"receipts-show-every-copy", "replication/register", "isComplete",
 			"if !showsEveryCopy(m, placement, receipts) {", "if receipts == nil {"},
 		{"inline-blob-on-every-primary", "replication/register", "isComplete", "return !hasVoted(device)", "return false"},
-		{"confirmation-covers-previous", "replication/register", "recordChosenLocked", "!c.isConfirmedLocked(evidence.previous)", "false"},
+		{"confirmation-covers-previous", "replication/register", "recordChosenLocked", "!c.isConfirmedLocked(previous)", "false"},
 		{"confirmation-has-generation", "replication/register", "omitConfirmed",
 			"if generation != c.replicationStatus.generation {", "if generation == 0 {"},
 		{"generation-voids-confirmations", "replication/register", "recordChosenLocked",

@@ -1,6 +1,23 @@
 package mutation_test
 
 var removalGroups = []mutationGroup{
+	{[]string{"internal/replication/register"}, []mutation{
+		{"batch-has-one-bucket", "replication/register", "validate", " || update.Key.Bucket() != first.Key.Bucket()", ""},
+		{"batch-respects-key-locks", "replication/register", "applyBatch", "c.keys[group.key] != nil || ",
+			"func() bool { delete(c.keys, group.key); return false }() || "},
+		{"batch-compares-every-record", "replication/register", "confirmOnQuorum", "if rules.MayBeOutdated(", "if index == 0 && rules.MayBeOutdated("},
+		{"batch-confirms-for-any-key", "replication/register", "loadForUpdate", "ContainsFunc(views, ", "ContainsFunc(views[:1], "},
+		{"batch-restricts-retries", "replication/register", "attemptBatch", "attempt.recordOutcome(w, outcome.reply, outcome.err)", ""},
+	}},
+	{[]string{"internal/domain/removal"}, []mutation{
+		{"batch-checks-permit", "domain/removal", "executeBatch", "r.checkCommit(permit)", "error(nil)"},
+		{"batch-repeats-dependent-refusal", "domain/object", "advanceRun", "case hasPaged && b.isRefused:",
+			"case hasPaged && isPagingRefusal(b.err):"},
+	}},
+	{[]string{"test/simulation"}, []mutation{
+		{"batch-has-intent-for-each-key", "replication/register", "proposeIntents", "c.proposeAll(proposals, options)",
+			"c.proposeAll(proposals[:min(len(proposals), 1)], options)"},
+	}},
 	{[]string{"internal/domain/removal"}, []mutation{
 		{"removal-caller", "domain/jobs", "CheckCaller", "ring.NodeID(caller.ID) != s.Node", "false"},
 		{"removal-lease-owner", "domain/removal", "checkLeaseOwner", "lease.Node != node", "false"},

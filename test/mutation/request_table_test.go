@@ -95,7 +95,7 @@ var requestGroups = []mutationGroup{
 		{"listing-feeds-repeated-complete", "domain/object", "CompleteUpload", "h.waitUntilListed(id)", "nil"},
 		{"listing-commits-shown-record", "domain/listing", "appendVersions", "source.Less(list.RecordVersion)", "false"},
 		{"listing-refuses-stale-index", "domain/listing", "scanShard", "err = t.waitUntilRebuilt(m)", ""},
-		{"listing-overload-has-unknown-outcome", "replication/register", "attemptWrite",
+		{"listing-overload-has-unknown-outcome", "replication/register", "recordOutcome",
 			"if reply.Status == statusUnlisted {", "if false {"},
 		{"listing-splits-by-size", "domain/listing", "isSplitDueLocked", " || s.directory.byteCount >= factor*splitByteThreshold", ""},
 		{"listing-overload-is-no-failure", "domain/listing", "finishAttemptLocked",

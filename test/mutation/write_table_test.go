@@ -24,7 +24,7 @@ var writeGroups = []mutationGroup{
 	{[]string{"internal/replication/blob", "internal/domain/object"}, []mutation{
 		{"receipts-confirmed-before-commit", "replication/register", "runAttempts",
 			"c.confirmCopies(w, change.Referenced, retry.deadline)", "error(nil)"},
-		{"receipts-confirmed-before-reply", "replication/register", "Commit",
+		{"receipts-confirmed-before-reply", "replication/register", "commitWrite",
 			"c.blobs.RefreshReceipts(&w.copies, c.environment.Runtime.Now().Add(writeTimeout))", "nil"},
 		{"receipts-count-suspension", "replication/blob", "isRecent", "BootNow().Sub(", "Now().Sub("},
 		{"receipts-expire", "replication/blob", "refreshPartition", " && c.isRecent(set) &&", " &&"},
@@ -74,7 +74,7 @@ var writeGroups = []mutationGroup{
 		{"long-work-does-not-expire", "service/s3", "checkCanceled", "(r.mayRunLong())", "(false)"},
 		{"closed-request-is-refused", "service/s3/http1", "CheckAbandoned", "case state.isClosed:", "case false:"},
 		{"expired-request-is-refused", "service/s3/http1", "CheckAbandoned", "case e.isExpired:", "case false:"},
-		{"write-checks-cancellation", "replication/register", "attemptWrite", "if w.checkCanceled != nil {", "if false {"},
+		{"write-checks-cancellation", "replication/register", "checkNotCanceled", "if w.checkCanceled != nil {", "if false {"},
 		{"bucket-change-checks-cancellation", "service/s3", "changeBucket", "t.request.checkCanceled()", "error(nil)"},
 		{"truncated-copy-is-ill-formed", "service/s3", "runWithKeepAlive", "data += cppPaddingStart", ""},
 		{"long-copy-error-is-no-result", "service/s3", "sendError", "if r.isKeptAlive {", "if false {"},

@@ -19,6 +19,7 @@ import (
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/version"
 	"ringstore/internal/testing/testutil"
+	"ringstore/internal/transport/rpc"
 )
 
 // expiringPrefix starts the only names to which lifecycle rules apply.
@@ -59,10 +60,12 @@ type history struct {
 // observedWrite is one call of register.Client.Commit.
 type observedWrite struct {
 	isAbandoned bool
-	operation   *operation
-	command     string
-	appliedAt   version.Version
-	chosenAt    time.Time
+	// isRefused means that CommitBatch has reported that the write never takes effect.
+	isRefused bool
+	operation *operation
+	command   string
+	appliedAt version.Version
+	chosenAt  time.Time
 }
 
 // attemptID is unique because a command holds a nonce.
@@ -137,11 +140,8 @@ type observedRecords struct {
 	runtime sched.Runtime
 }
 
-func (r observedRecords) Commit(write register.Write, change register.Change) ([]byte, error) {
-	if write.Key.Kind() == catalog.KindAnchor {
-		// No client sees an anchor. diskOracle.checkAnchors covers it.
-		return r.Client.Commit(write, change)
-	}
+// observeWrite precedes the commit of write, whose key is no anchor key.
+func (r observedRecords) observeWrite(write register.Write, change *register.Change) (observed *observedWrite, isFromClient bool) {
 	if timed, isTimed := change.Authorizer.(timedOperation); isTimed {
 		change.Authorizer = timed.operation
 	}
@@ -153,11 +153,51 @@ func (r observedRecords) Commit(write register.Write, change register.Change) ([
 	if isFromClient && r.history.keyring != nil {
 		r.history.observeEncryptedCommand(o, change.Command)
 	}
-	observed := &observedWrite{operation: o, command: string(change.Command)}
+	observed = &observedWrite{operation: o, command: string(change.Command)}
 	r.history.writes[write.ID], r.history.commands[observed.command] = observed, o
 	if r.history.beforeCommit != nil {
 		r.history.beforeCommit()
 	}
+	return observed, isFromClient
+}
+
+// CommitBatch requires that a write which has failed with a known outcome is never chosen.
+func (r observedRecords) CommitBatch(writes []register.BatchedWrite) {
+	keys := map[catalog.Key]bool{}
+	for index := range writes {
+		if write := &writes[index]; write.Write.Key.Kind() != catalog.KindAnchor {
+			r.observeWrite(write.Write, &write.Change)
+			keys[write.Write.Key] = true
+		}
+	}
+	r.Client.CommitBatch(writes)
+	if len(keys) == 0 {
+		return
+	}
+	issuer := "batch.client."
+	if writes[0].Change.Authorizer == nil {
+		issuer = "batch.node."
+	}
+	r.history.Counts[issuer+"shared_keys"] += len(keys) - 1
+	r.history.Counts[issuer+"shared_versions"] += len(writes) - len(keys)
+	for _, write := range writes {
+		switch observed := r.history.writes[write.Write.ID]; {
+		case rpc.GetCode(write.Err) == rpc.CodeUnavailable:
+			r.history.Counts[issuer+"unknown_outcome"] += min(len(writes)-1, 1)
+		case write.Err != nil && !observed.appliedAt.IsZero():
+			r.history.reportViolation("a write of a batch is chosen, and has failed with %w: %v", write.Err, observed.operation)
+		case write.Err != nil:
+			observed.isRefused = true
+		}
+	}
+}
+
+func (r observedRecords) Commit(write register.Write, change register.Change) ([]byte, error) {
+	if write.Key.Kind() == catalog.KindAnchor {
+		// No client sees an anchor. diskOracle.checkAnchors covers it.
+		return r.Client.Commit(write, change)
+	}
+	observed, isFromClient := r.observeWrite(write, &change)
 	if r.history.maxUploadDelay > 0 && isFromClient && change.Upload != nil && change.Upload.Inline == nil {
 		r.runtime.Sleep(r.history.world.DrawDuration(r.history.maxUploadDelay))
 	}
@@ -201,6 +241,8 @@ func (h *history) observeChosenRecord(record *register.Record) {
 			write.isAbandoned = true
 		case record.IsAbandoned(applied.ID) || write.isAbandoned:
 			h.reportViolation("both applied and abandoned, at version %v: %v", applied.Version, write.operation)
+		case write.isRefused:
+			h.reportViolation("a refused write of a batch took effect at version %v: %v", applied.Version, write.operation)
 		case write.appliedAt.IsZero():
 			write.appliedAt, write.chosenAt = applied.Version, h.world.Now()
 			attempt := attemptID{write.command, applied.Version.Ballot}

@@ -162,6 +162,9 @@ func (o *diskOracle) observeRecord(device ring.DeviceID, storageKey, value []byt
 	if k.chosen.GetVersion().Less(record.Version) {
 		index := slices.IndexFunc(k.proposals, func(p *proposal) bool { return p.record.Version == record.Version })
 		if index < 0 {
+			if record.Stage == register.StageExecution && record.ContentVersion == nil && !k.chosen.IsIntent() && !o.isBucketFinished(k.key) {
+				o.reportViolation("key=%v version=%v executes an internal update without a chosen intent", k.key, record.Version)
+			}
 			record.State.Value, record.History = slices.Clone(record.State.Value), &register.History{}
 			testutil.MustSucceed(record.History.UnmarshalMsg(encodedHistory))
 			index = len(k.proposals)

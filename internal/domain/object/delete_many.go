@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// DeleteConcurrency is the number of updates that DeleteMany runs at once.
+	// DeleteConcurrency is the number of updates, or batches of them, that DeleteMany runs at once.
 	DeleteConcurrency = 32
 	// deleteRetryTimeout is the time after which DeleteMany starts no further deletion if one has failed for lack of devices. Each such
 	// failure can take as long.
@@ -31,7 +31,7 @@ type Deletion struct {
 }
 
 // DeleteMany is Delete for each of deletions that has no Err, in no particular order. The paged versions of one
-// key share their updates.
+// key share their updates, and the keys of one partition their rounds.
 func (s *Service) DeleteMany(deletions []Deletion) {
 	deadline := s.runtime.Now().Add(deleteRetryTimeout)
 	var groups [][]*Deletion
@@ -51,25 +51,38 @@ func (s *Service) DeleteMany(deletions []Deletion) {
 			s.deletePagedVersions(batch)
 		}
 	})
+	var remaining []*Deletion
+	var batched []batchedMutation
+	for index := range deletions {
+		if deletion := &deletions[index]; deletion.Err == nil && !deletion.isDone {
+			key := catalog.MakeObjectKey(deletion.Input.Bucket, deletion.Input.Name)
+			remaining, batched = append(remaining, deletion), append(batched, batchedMutation{m: mutation{key: key}})
+		}
+	}
 	var hasFailed atomic.Bool
-	sched.ForEach(s.runtime, len(deletions), DeleteConcurrency, func(index int) {
-		deletion := &deletions[index]
-		if deletion.Err != nil || deletion.isDone {
-			return
-		}
-		if hasFailed.Load() && s.runtime.Now().After(deadline) {
-			deletion.Err = machine.NewError(CodeSlowDown, "other keys of the request were unavailable for timeout=%v", deleteRetryTimeout)
-		} else if cancelable, found := deletion.Input.Authorizer.(Cancelable); found {
-			deletion.Err = cancelable.CheckCanceled()
-		}
-		if deletion.Err != nil {
-			return
-		}
-		deletion.Output, deletion.Err = s.Delete(deletion.Input)
-		if code := GetCode(deletion.Err); code == CodeServiceUnavailable || code == CodeSlowDown {
-			hasFailed.Store(true)
-		}
+	s.commitBatches(batched, DeleteConcurrency, batchSteps{
+		prepare: func(index int) (objectRequest, mutation, error) {
+			if cancelable, found := remaining[index].Input.Authorizer.(Cancelable); found {
+				if err := cancelable.CheckCanceled(); err != nil {
+					return objectRequest{}, mutation{}, err
+				}
+			}
+			return s.prepareDeletion(&remaining[index].Input)
+		},
+		checkRound: func() error {
+			if hasFailed.Load() && s.runtime.Now().After(deadline) {
+				return machine.NewError(CodeSlowDown, "other keys of the request were unavailable for timeout=%v", deleteRetryTimeout)
+			}
+			return nil
+		},
+		onUnavailable: func() { hasFailed.Store(true) },
 	})
+	for index, deletion := range remaining {
+		deletion.Err = batched[index].err
+		if deletion.Err == nil {
+			deletion.Output = deletion.Input.makeOutput(batched[index].result)
+		}
+	}
 }
 
 // deletePagedVersions applies, in one update, those deletions of one key that name a paged version and that nothing

@@ -25,6 +25,11 @@ func (c *commitCounter) Commit(write register.Write, change register.Change) ([]
 	return c.Records.Commit(write, change)
 }
 
+func (c *commitCounter) CommitBatch(writes []register.BatchedWrite) {
+	c.commitCount += len(writes)
+	c.Records.CommitBatch(writes)
+}
+
 // putVersions enables versioning, and returns all versions, newest first.
 func (f *fixture) putVersions(count, headerSize int) []Info {
 	f.updateBucket(setVersioning(VersioningEnabled))

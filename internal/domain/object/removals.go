@@ -14,6 +14,12 @@ import (
 // maxPlannedVersionCount is the limit of versions, and of uploads, of one key in one plan. The next plan holds the rest.
 const maxPlannedVersionCount = 1024
 
+// removalConcurrency is the number of partitions in which ExecuteRemovals works at once.
+const removalConcurrency = 32
+
+// ErrNotAttempted means that a removal had no effect, because its permit had ended or an earlier one of its key had failed.
+var ErrNotAttempted = machine.NewError(CodeSlowDown, "the update was not attempted after an earlier failure")
+
 // MayBeTruncated reports whether the key of removals, a result of PlanRemovals, may have further due removals.
 func MayBeTruncated(removals []Removal) bool { return len(removals) >= maxPlannedVersionCount }
 
@@ -140,15 +146,40 @@ func (s *Service) MakePermit(epoch ring.Epoch, bucketRevision catalog.Revision, 
 	return Permit{Epoch: epoch, Revision: bucketRevision, ExpiresAt: expiresAt.UnixMilli(), ClusterTime: s.maps.ClusterTime().UnixMilli()}
 }
 
-// ExecuteRemoval applies removal in one update, which checks the permit and evaluates the bucket
-// state, the rule, the lock and the exact version again. Only a node may call it.
+// ExecuteRemovals applies removals, and returns the error of each. Those of one partition share their rounds, and those of one key keep
+// their order. The coordinator checks the permit and evaluates the bucket state, the rule, the lock and the exact version of each again.
+// checkPermit precedes each request, and after its error the remaining removals get ErrNotAttempted. Only a node may call ExecuteRemovals.
 //
 // After an error whose Code has a 4xx status, the removal was refused and had no effect.
+func (s *Service) ExecuteRemovals(removals []Removal, permit Permit, checkPermit func() error) []error {
+	batched := make([]batchedMutation, len(removals))
+	for index := range removals {
+		batched[index].m.key = removals[index].Key
+	}
+	s.commitBatches(batched, removalConcurrency, batchSteps{
+		prepare: func(index int) (objectRequest, mutation, error) { return s.prepareRemoval(&removals[index], permit) },
+		checkRound: func() error {
+			if checkPermit() != nil {
+				return ErrNotAttempted
+			}
+			return nil
+		},
+	})
+	errs := make([]error, len(removals))
+	for index := range batched {
+		errs[index] = batched[index].err
+	}
+	return errs
+}
+
+// ExecuteRemoval is ExecuteRemovals for one removal, whose permit only the coordinator checks.
 func (s *Service) ExecuteRemoval(removal Removal, permit Permit) error {
+	return s.ExecuteRemovals([]Removal{removal}, permit, func() error { return nil })[0]
+}
+
+func (s *Service) prepareRemoval(removal *Removal, permit Permit) (h objectRequest, m mutation, err error) {
 	request := &machine.RemoveCommand{Kind: removal.Kind, Upload: removal.Upload, Permit: permit, Size: removal.Size, DueAt: removal.DueAt}
 	request.Stage = removal.Stage
-	var h objectRequest
-	var err error
 	switch {
 	case removal.Kind == ClearPart:
 		var isClosed bool
@@ -161,16 +192,10 @@ func (s *Service) ExecuteRemoval(removal Removal, permit Permit) error {
 	default:
 		h, err = s.openKey(removal.Key)
 	}
-	if err != nil {
-		return err
+	if err == nil && (removal.Kind == ExpireVersion || removal.Kind == PurgeVersion) {
+		request.Selector, err = parseExactVersionID(removal.VersionID)
 	}
-	if removal.Kind == ExpireVersion || removal.Kind == PurgeVersion {
-		if request.Selector, err = parseExactVersionID(removal.VersionID); err != nil {
-			return err
-		}
-	}
-	_, err = h.commitWithPaging(&mutation{key: removal.Key, command: machine.Command{Remove: request}})
-	return err
+	return h, mutation{key: removal.Key, command: machine.Command{Remove: request}}, err
 }
 
 func parseExactVersionID(id VersionID) (machine.Selector, error) {

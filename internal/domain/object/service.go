@@ -315,10 +315,7 @@ func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *b
 	if m.command.Put != nil {
 		m.command.Put.Reserved = h.reservation.setCommitting(true)
 	}
-	m.command.LocalTime, m.command.Nonce = h.runtime.Now().UnixMicro(), uint32(h.runtime.Uint64())
-	m.command.Request = h.describeRequest()
-	change := register.Change{Command: machine.Encode(&m.command), Authorizer: h.authorizer, Upload: upload, Referenced: m.referenced}
-	h.guardAgainstAbandonment(&change, &m.command)
+	change := h.makeChange(m, upload)
 	startedAt := h.runtime.BootNow()
 	encoded, err := h.records.Commit(write, change)
 	if upload != nil && upload.Inline != nil {
@@ -333,6 +330,15 @@ func (h *objectRequest) sendCommand(write register.Write, m *mutation, upload *b
 		h.records.Abandon(write)
 	}
 	return encoded, err
+}
+
+// makeChange completes and encodes m.command.
+func (h *objectRequest) makeChange(m *mutation, upload *blob.Upload) register.Change {
+	m.command.LocalTime, m.command.Nonce = h.runtime.Now().UnixMicro(), uint32(h.runtime.Uint64())
+	m.command.Request = h.describeRequest()
+	change := register.Change{Command: machine.Encode(&m.command), Authorizer: h.authorizer, Upload: upload, Referenced: m.referenced}
+	h.guardAgainstAbandonment(&change, &m.command)
+	return change
 }
 
 // hasNoEffect reports whether the results of Commit show that its write never takes effect.

@@ -10,32 +10,52 @@ import (
 
 // Delete removes a version or adds a delete marker. A missing key or version is a success.
 func (s *Service) Delete(input DeleteInput) (DeleteOutput, error) {
-	request := &machine.DeleteCommand{Conditions: input.Conditions, BypassGovernance: input.BypassGovernance}
-	applied, err := s.modifyVersion(input.Target, input.VersionID, machine.Command{Delete: request}, &request.Selector)
+	h, m, err := s.prepareDeletion(&input)
 	if err != nil {
 		return DeleteOutput{}, err
 	}
-	return DeleteOutput{cmp.Or(applied.VersionID, input.VersionID), applied.IsDeleteMarker}, nil
+	applied, err := h.commitWithPaging(&m)
+	if err != nil {
+		return DeleteOutput{}, err
+	}
+	return input.makeOutput(applied), nil
 }
 
-// modifyVersion sets selected, which points into c, from id, and applies c.
+func (s *Service) prepareDeletion(input *DeleteInput) (objectRequest, mutation, error) {
+	request := &machine.DeleteCommand{Conditions: input.Conditions, BypassGovernance: input.BypassGovernance}
+	return s.prepareModification(input.Target, input.VersionID, machine.Command{Delete: request}, &request.Selector)
+}
+
+func (input *DeleteInput) makeOutput(applied machine.Result) DeleteOutput {
+	return DeleteOutput{cmp.Or(applied.VersionID, input.VersionID), applied.IsDeleteMarker}
+}
+
+// modifyVersion applies the result of prepareModification.
 func (s *Service) modifyVersion(target Target, id VersionID, c machine.Command, selected *machine.Selector) (machine.Result, error) {
-	h, err := s.openTarget(target)
+	h, m, err := s.prepareModification(target, id, c, selected)
 	if err != nil {
 		return machine.Result{}, err
 	}
+	return h.commitWithPaging(&m)
+}
+
+// prepareModification sets selected, which points into c, from id.
+func (s *Service) prepareModification(
+	target Target, id VersionID, c machine.Command, selected *machine.Selector,
+) (h objectRequest, m mutation, err error) {
+	if h, err = s.openTarget(target); err != nil {
+		return h, m, err
+	}
 	if *selected, err = h.parseVersionID(id); err != nil {
-		return machine.Result{}, err
+		return h, m, err
 	}
 	if selected.Timestamp != 0 {
 		c.RequestedID = id
 	}
 	if c.Delete != nil && *selected == absentSelector && h.bucket.Import.IsOpen() {
-		if err := h.checkSourceIsRemoved(id); err != nil {
-			return machine.Result{}, err
-		}
+		err = h.checkSourceIsRemoved(id)
 	}
-	return h.commitWithPaging(&mutation{key: h.key, command: c})
+	return h, mutation{key: h.key, command: c}, err
 }
 
 func (s *Service) editVersion(target Target, id VersionID, edit *machine.EditCommand) (VersionID, error) {

@@ -2,8 +2,10 @@ package removal
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"ringstore/internal/base/sched"
@@ -144,27 +146,60 @@ func (r *removal) executeLoggedBatch(batch versionBatch, permit controlapi.Permi
 	return nil
 }
 
-// executeBatch applies the removals of one key in order, and those of different keys concurrently.
+// executeBatch records the outcome of each removal that it has attempted.
 func (r *removal) executeBatch(batch versionBatch, permit controlapi.Permit) {
-	var runs [][]object.Removal
-	for start, end := 0, 1; start < len(batch.removals); end++ {
-		if end == len(batch.removals) || batch.removals[end].Key != batch.removals[start].Key {
-			runs, start = append(runs, batch.removals[start:end]), end
+	terms := r.Objects.MakePermit(r.request.Epoch, r.m.FindBucket(batch.bucket).Revision, permit.Deadline)
+	var refusal atomic.Pointer[error]
+	checkPermit := func() error {
+		err := r.checkCommit(permit)
+		if err != nil {
+			refusal.Store(&err)
+		}
+		return err
+	}
+	var errs []error
+	if r.request.Plan.Job == JobTransition {
+		errs = r.executeTransitions(batch.removals, terms, checkPermit)
+	} else {
+		errs = r.Objects.ExecuteRemovals(batch.removals, terms, checkPermit)
+	}
+	cause := refusal.Load()
+	for index, err := range errs {
+		planned := batch.removals[index]
+		if err != nil {
+			r.failedBuckets[batch.bucket] = false
+		}
+		if !errors.Is(err, object.ErrNotAttempted) {
+			r.recordOutcome(planned, err)
+		} else if cause != nil {
+			// One entry stands for all that the permit has stopped.
+			r.recordRefusal(r.makeVersionEntry(planned), *cause)
+			cause = nil
 		}
 	}
-	terms := r.Objects.MakePermit(r.request.Epoch, r.m.FindBucket(batch.bucket).Revision, permit.Deadline)
-	err := sched.TryEach(r.Runtime, len(runs), commitConcurrency, func(index int) error {
-		for _, planned := range runs[index] {
-			if err := r.executeVersion(planned, permit, terms); err != nil {
-				return err
+	r.addToResult(0, len(batch.removals)*jobs.UpdateCost)
+}
+
+// executeTransitions applies the transitions of one key in order, and those of different keys concurrently.
+func (r *removal) executeTransitions(transitions []object.Removal, terms object.Permit, checkPermit func() error) []error {
+	var starts []int
+	for index := range transitions {
+		if index == 0 || transitions[index].Key != transitions[index-1].Key {
+			starts = append(starts, index)
+		}
+	}
+	errs := slices.Repeat([]error{object.ErrNotAttempted}, len(transitions))
+	// errs holds the failure.
+	_ = sched.TryEach(r.Runtime, len(starts), commitConcurrency, func(run int) (err error) {
+		for index := starts[run]; err == nil && index < len(transitions) && transitions[index].Key == transitions[starts[run]].Key; index++ {
+			if err = checkPermit(); err == nil {
+				err = r.commitTransition(transitions[index], terms)
+				errs[index] = err
 			}
 		}
-		return nil
+		return err
 	})
-	r.addToResult(0, len(batch.removals)*jobs.UpdateCost)
-	if err != nil {
-		r.failedBuckets[batch.bucket] = false
-	}
+	return errs
 }
 
 func (r *removal) makeVersionEntry(planned object.Removal) Entry {
@@ -186,19 +221,12 @@ func (r *removal) makeVersionEntry(planned object.Removal) Entry {
 	return entry
 }
 
-func (r *removal) executeVersion(planned object.Removal, permit controlapi.Permit, terms object.Permit) error {
+// recordOutcome logs planned, and charges it to the permit unless err shows that it had no effect.
+func (r *removal) recordOutcome(planned object.Removal, err error) {
 	entry := r.makeVersionEntry(planned)
-	if err := r.checkCommit(permit); err != nil {
-		return r.refuse(entry, err)
-	}
-	var err error
-	if planned.Kind == object.TransitionVersion {
-		err = r.commitTransition(planned, terms)
-	} else {
-		err = r.Objects.ExecuteRemoval(planned, terms)
-	}
 	if code := object.GetCode(err); code != "" && code.HTTPStatus() < 500 {
-		return r.refuse(entry, err)
+		r.recordRefusal(entry, err)
+		return
 	}
 	if object.GetCode(err) != object.CodeSlowDown {
 		r.markUsed(planned.Key.Bucket(), planned.Size)
@@ -207,5 +235,4 @@ func (r *removal) executeVersion(planned object.Removal, permit controlapi.Permi
 		entry.Action, entry.Detail = ActionUnknown, entry.Detail+": "+err.Error()
 	}
 	r.addEntry(entry)
-	return err
 }

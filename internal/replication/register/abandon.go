@@ -145,7 +145,7 @@ func (s *Server) abandonWrite(caller rpc.Peer, request *abandonRequest, retire f
 func (c *coordinator) recordAbandoned(key catalog.Key, request *abandonRequest) (isAbandoned bool, err error) {
 	environment := c.server.environment
 	err = c.withKeysLocked([]catalog.Key{key}, environment.Runtime.Now().Add(callTimeout), func() error {
-		views, err := c.loadForUpdate(key, request.IsUnconfirmed)
+		views, err := c.loadForUpdate([]catalog.Key{key}, request.IsUnconfirmed)
 		if err != nil {
 			return err
 		}

@@ -182,6 +182,9 @@ type Records interface {
 	CheckUploadSpace(key catalog.Key) error
 	// Commit applies change exactly once, and returns Outcome.Result.
 	Commit(write Write, change Change) ([]byte, error)
+	// CommitBatch is Commit for at most MaxBatchedWrites writes of one bucket and one partition, which share their rounds.
+	// Each has its own outcome. Those of one key are evaluated in their order, except for retries.
+	CommitBatch(writes []BatchedWrite)
 	// Abandon has the blob of write collected. It is for a write that is known never to take effect. It never
 	// blocks, and after a failure the blob is an orphan.
 	Abandon(write Write)

@@ -1,11 +1,13 @@
 package register
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/quorum"
 	"ringstore/internal/replication/version"
@@ -64,25 +66,45 @@ type writeState struct {
 	replacesValue bool
 	// overtakenCount counts the attempts with statusOvertaken.
 	overtakenCount int
+	// batchedAttempt, unless it is nil, takes the place of the next attempt.
+	batchedAttempt *attemptOutcome
+	// isExhausted means that no further attempt may be sent.
+	isExhausted bool
+}
+
+func (w *writeState) initialize(write Write, change *Change) {
+	w.authorizer, w.checkCanceled, w.isOverwrite = change.Authorizer, change.CheckCanceled, change.IsOverwrite
+	w.copies, w.request, w.mayUndoWrites = change.makeReceiptSet(write.Key), change.Request, change.MayUndoWrites
+	w.replacesValue = change.ReplacesValue
+	w.template = updateRequest{Key: write.Key, ID: write.ID, Command: change.Command}
+}
+
+func (w *writeState) checkNotCanceled() error {
+	if w.checkCanceled != nil {
+		w.err = w.checkCanceled()
+	}
+	return w.err
 }
 
 // Commit implements Records.
 func (c *Client) Commit(write Write, change Change) ([]byte, error) {
-	w := writeState{authorization: authorization{authorizer: change.Authorizer}, checkCanceled: change.CheckCanceled, isOverwrite: change.IsOverwrite}
-	w.copies, w.request, w.mayUndoWrites = change.makeReceiptSet(write.Key), change.Request, change.MayUndoWrites
-	w.replacesValue = change.ReplacesValue
-	w.template = updateRequest{Key: write.Key, ID: write.ID, Command: change.Command}
-	result, err := c.runAttempts(&w, change)
+	var w writeState
+	w.initialize(write, &change)
+	return c.commitWrite(&w, change)
+}
+
+func (c *Client) commitWrite(w *writeState, change Change) ([]byte, error) {
+	result, err := c.runAttempts(w, change)
 	switch {
 	case err == nil:
 		// A holder may have failed during a slow attempt.
 		err = c.blobs.RefreshReceipts(&w.copies, c.environment.Runtime.Now().Add(writeTimeout))
 		if err != nil {
-			return nil, rpc.Errorf(rpc.CodeUnavailable, "write to key=%v may be applied, but has since lost copies: %v", write.Key, err)
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "write to key=%v may be applied, but has since lost copies: %v", w.template.Key, err)
 		}
 		return result, nil
 	case !w.template.RetryBound.IsZero():
-		return nil, rpc.Errorf(rpc.CodeUnavailable, "write to key=%v has an unknown outcome: %v", write.Key, err)
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "write to key=%v has an unknown outcome: %v", w.template.Key, err)
 	case w.err != nil || err == ErrBlobFenced: //nolint:errorlint // runAttempts returns the sentinel itself.
 		return nil, err
 	}
@@ -144,8 +166,15 @@ func (c *Client) runAttempts(w *writeState, change Change) ([]byte, error) {
 	}
 }
 
-// attemptWrite sends the write once. An unknown outcome restricts later attempts to higher ballots.
+// attemptWrite sends the write once.
 func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, error) {
+	if batched := w.batchedAttempt; batched != nil {
+		w.batchedAttempt = nil
+		return batched.reply, batched.err
+	}
+	if w.isExhausted {
+		return nil, cmp.Or(w.err, rpc.Errorf(rpc.CodeOverloaded, "another write of the batch has failed or timed out"))
+	}
 	m := c.environment.Maps.Current()
 	if err := w.refresh(m); err != nil {
 		return nil, err
@@ -154,42 +183,72 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 	if err != nil {
 		return nil, err
 	}
-	observed, err := c.observe(m, placement, w.observation, deadline)
-	if err == nil && w.request != nil && (c.needsClockReading(observed.Ballot.Device) || w.needsExactClock()) {
-		observed, err = c.observePrimaries(m, placement, w.observation, deadline)
+	observed, err := c.observeForWrite(m, placement, w, deadline)
+	if err == nil {
+		err = w.checkNotCanceled()
 	}
 	if err != nil {
 		return nil, err
 	}
-	if w.checkCanceled != nil {
-		w.err = w.checkCanceled()
-		if w.err != nil {
-			return nil, w.err
-		}
-	}
-	request := w.template
-	request.Route, request.Access, request.Observed = m.MakeRoute(placement, observed.Ballot.Device), w.access, observed
-	request.BucketRevision = m.FindBucket(request.Key.Bucket()).Revision
-	request.Acknowledged = c.takeAcknowledgments(observed.Ballot.Device)
+	attempt := c.newAttempt(m, placement, observed)
+	request := attempt.makeRequest(w)
 	overdue := overdueWrite{client: c, placement: placement, ballot: observed.Ballot}
-	sentAt, requestedAt := c.environment.Runtime.Now(), c.environment.Runtime.BootNow()
-	request.Timing = c.makeTiming(w, observed.Ballot.Device, requestedAt)
 	reply, err := quorum.CallDeviceUnless(c.environment, updateMethod, request.Route, &request, deadline, overdue.isSuperseded)
+	attempt.recordOutcome(w, reply, err)
+	return reply, err
+}
+
+// observeForWrite returns the updateRequest.Observed of the next attempt of w.
+func (c *Client) observeForWrite(m *catalog.Map, placement ring.Placement, w *writeState, deadline time.Time) (version.Version, error) {
+	observed, err := c.observe(m, placement, w.observation, deadline)
+	if err == nil && w.request != nil && (c.needsClockReading(observed.Ballot.Device) || w.needsExactClock()) {
+		return c.observePrimaries(m, placement, w.observation, deadline)
+	}
+	return observed, err
+}
+
+// writeAttempt is one request to a coordinator.
+type writeAttempt struct {
+	client    *Client
+	m         *catalog.Map
+	placement ring.Placement
+	observed  version.Version
+	// sentAt is a result of Now, and requestedAt of BootNow.
+	sentAt, requestedAt time.Time
+}
+
+func (c *Client) newAttempt(m *catalog.Map, placement ring.Placement, observed version.Version) writeAttempt {
+	runtime := c.environment.Runtime
+	return writeAttempt{client: c, m: m, placement: placement, observed: observed, sentAt: runtime.Now(), requestedAt: runtime.BootNow()}
+}
+
+func (a *writeAttempt) makeRequest(w *writeState) updateRequest {
+	request, device := w.template, a.observed.Ballot.Device
+	request.Route, request.Access, request.Observed = a.m.MakeRoute(a.placement, device), w.access, a.observed
+	request.BucketRevision = a.m.FindBucket(request.Key.Bucket()).Revision
+	request.Acknowledged = a.client.takeAcknowledgments(device)
+	request.Timing = a.client.makeTiming(w, device, a.requestedAt)
+	return request
+}
+
+// recordOutcome restricts the later attempts of w to higher ballots if the outcome is unknown.
+func (a *writeAttempt) recordOutcome(w *writeState, reply *updateReply, err error) {
+	c, observed := a.client, a.observed
 	if err == nil {
 		if reply.NeedsAcknowledgment {
-			c.queueAcknowledgment(observed.Ballot.Device, request.ID)
+			c.queueAcknowledgment(observed.Ballot.Device, w.template.ID)
 		}
-		c.recordSequence(observed.Ballot.Device, reply.Sequence, sentAt)
-		c.recordClock(observed.Ballot.Device, reply.Clock, requestedAt, false)
+		c.recordSequence(observed.Ballot.Device, reply.Sequence, a.sentAt)
+		c.recordClock(observed.Ballot.Device, reply.Clock, a.requestedAt, false)
 		if reply.Status == statusUnlisted {
 			w.template.RetryBound = observed
 		} else if reply.Status != statusHistoryTruncated {
 			w.template.RetryBound = version.Version{}
 		}
-		return reply, nil
+		return
 	}
 	if rpc.GetCode(err) != rpc.CodeOverloaded {
-		c.ForgetCoordinator(placement.Partition, observed.Ballot.Device)
+		c.ForgetCoordinator(a.placement.Partition, observed.Ballot.Device)
 	}
 	if rpc.HasUnknownOutcome(err) {
 		w.observation.Above = observed.Ballot
@@ -197,5 +256,4 @@ func (c *Client) attemptWrite(w *writeState, deadline time.Time) (*updateReply, 
 			w.template.RetryBound = observed
 		}
 	}
-	return nil, err
 }

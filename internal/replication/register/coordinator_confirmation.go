@@ -20,7 +20,7 @@ import (
 // needsConfirmation reports whether confirmOnQuorum must follow the evaluation of d.
 func (c *coordinator) needsConfirmation(d *draft) bool {
 	maps := c.server.environment.Maps
-	return !d.isRequired || d.record.Stage == StageExecution || rules.NeedsConfirmation(rules.BallotEvidence{
+	return d.needsSecondPrimary || !d.isRequired || d.record.Stage == StageExecution || rules.NeedsConfirmation(rules.BallotEvidence{
 		Revision: maps.Current().Revision, PromisedRevision: c.promisedRevision, IsRecent: maps.HoldsCatalogLease() && !c.isIdle(),
 	})
 }
@@ -34,37 +34,78 @@ func (c *coordinator) isIdle() bool {
 	return now.Sub(c.confirmedAt) >= record.HistoryAge/2
 }
 
+// confirmDrafts is confirmOnQuorum for the records and the accesses with which drafts were evaluated.
+func (c *coordinator) confirmDrafts(drafts []*draft) (isRestored bool, err error) {
+	keys, views, needsSecondPrimary := make([]catalog.Key, len(drafts)), make([]view, len(drafts)), false
+	var accesses []catalog.Access
+	for index, d := range drafts {
+		keys[index], views[index], accesses = d.key, d.current, mergeAccesses(accesses, d.accesses)
+		needsSecondPrimary = needsSecondPrimary || d.needsSecondPrimary
+	}
+	return c.confirmOnQuorum(keys, views, accesses, needsSecondPrimary)
+}
+
+// mergeAccesses returns the union of the arguments, and modifies neither.
+func mergeAccesses(merged, added []catalog.Access) []catalog.Access {
+	if len(merged) == 0 {
+		return added
+	}
+	for _, access := range added {
+		if !slices.Contains(merged, access) {
+			merged = append(slices.Clip(merged), access)
+		}
+	}
+	return merged
+}
+
 // confirmOnQuorum fails if a higher ballot had chosen a record, or a restricting change that voids one of accesses had returned,
-// before the call. If the quorum shows that local is outdated, it proposes the later record again, and returns its view.
-// needsSecondPrimary makes it fail without a voter that can show that.
+// before the call. keys belong to one bucket, and views holds their local records. If the quorum shows that one is outdated,
+// it proposes the later record again, and replaces that view. needsSecondPrimary makes it fail without a voter that can show that.
 func (c *coordinator) confirmOnQuorum(
-	key catalog.Key, local view, accesses []catalog.Access, needsSecondPrimary bool,
-) (restored *view, err error) {
+	keys []catalog.Key, views []view, accesses []catalog.Access, needsSecondPrimary bool,
+) (isRestored bool, err error) {
 	if len(accesses) == 0 {
 		accesses = []catalog.Access{{}}
 	}
-	request := readRequest{Keys: []catalog.Key{key}, WithHistory: rules.MayBeOutdated(local.toHeldVersion())}
+	var request readRequest
+	var comparedIndexes []int
+	for index, local := range views {
+		if rules.MayBeOutdated(local.toHeldVersion()) {
+			request.Keys, comparedIndexes = append(request.Keys, keys[index]), append(comparedIndexes, index)
+		}
+	}
+	request.WithHistory = len(comparedIndexes) > 0
+	if !request.WithHistory {
+		// The ballot and the accesses are the same for all keys of a bucket.
+		request.Keys = keys[:1]
+	}
 	var replies quorum.Votes[*readReply]
 	for _, request.Access = range accesses {
 		replies, err = c.fetchWithAccess(request, needsSecondPrimary && request.WithHistory)
 		if err != nil {
-			return nil, err
+			return false, err
 		}
 	}
 	if !request.WithHistory {
-		return nil, nil
+		return false, nil
 	}
-	views, err := c.evaluateQuorum(request.Keys, replies)
+	remoteViews, err := c.evaluateQuorum(request.Keys, replies)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	if !rules.IsOutdated(local.toHeldVersion(), views[0].toHeldVersion()) {
-		return nil, nil
+	var outdatedIndexes []int
+	for position, index := range comparedIndexes {
+		if rules.IsOutdated(views[index].toHeldVersion(), remoteViews[position].toHeldVersion()) {
+			views[index], outdatedIndexes = remoteViews[position], append(outdatedIndexes, index)
+		}
 	}
-	return &views[0], c.repropose(makeChanges(request.Keys), []int{0}, views)
+	if len(outdatedIndexes) == 0 {
+		return false, nil
+	}
+	return true, c.repropose(makeChanges(keys), outdatedIndexes, views)
 }
 
-// fetchWithAccess sends request, which has one key, to a quorum. It fails if a restricting change that returned before the
+// fetchWithAccess sends request, whose keys belong to one bucket, to a quorum. It fails if a restricting change that returned before the
 // call voids request.Access.
 func (c *coordinator) fetchWithAccess(request readRequest, needsSecondPrimary bool) (quorum.Votes[*readReply], error) {
 	r := newBallotRound(c, fetchMethod, nil)
@@ -102,16 +143,13 @@ func (c *coordinator) hasSecondPrimary(isMember func(ring.DeviceID) bool) bool {
 	return len(others) == 0 || slices.ContainsFunc(others, isMember)
 }
 
-// loadForUpdate is loadChosen for one key whose record a node is about to replace, in a proposal that has no Checkpoint.
-func (c *coordinator) loadForUpdate(key catalog.Key, needsSecondPrimary bool) ([]view, error) {
-	views, err := c.loadChosen([]change{{Key: key}})
-	if err != nil || !rules.MayBeOutdated(views[0].toHeldVersion()) && !c.isIdle() {
+// loadForUpdate is loadChosen for keys of one bucket whose records a node is about to replace, in proposals that have no Checkpoint.
+func (c *coordinator) loadForUpdate(keys []catalog.Key, needsSecondPrimary bool) ([]view, error) {
+	views, err := c.loadChosen(makeChanges(keys))
+	if err != nil || !slices.ContainsFunc(views, func(v view) bool { return rules.MayBeOutdated(v.toHeldVersion()) }) && !c.isIdle() {
 		return views, err
 	}
-	restored, err := c.confirmOnQuorum(key, views[0], nil, needsSecondPrimary)
-	if restored != nil {
-		views[0] = *restored
-	}
+	_, err = c.confirmOnQuorum(keys, views, nil, needsSecondPrimary)
 	return views, err
 }
 

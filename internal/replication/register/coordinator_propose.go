@@ -66,10 +66,10 @@ func (a *acceptRound) recycle() {
 }
 
 // propose assigns a version to each proposal of request and has a quorum accept them. The caller
-// holds the locks of their keys. onChosen runs before any checkpoint can cover them. evidence is nil but for client writes.
+// holds the locks of their keys. onChosen runs before any checkpoint can cover them. evidence is nil, or has an element for each proposal.
 //
 // An error with rpc.CodeUnavailable is an unknown outcome. After any other, no device has stored a proposal.
-func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, onChosen func()) error {
+func (c *coordinator) propose(request acceptRequest, evidence []*writeEvidence, onChosen func()) error {
 	s, self := c.server, c.replica.device.ID
 	m := s.environment.Maps.Current()
 	if err := s.checkQuorum(m, c.placement, !request.UsesReserve); err != nil {
@@ -93,7 +93,8 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 		c.recordUnsent(r)
 		return toRefusal(err)
 	}
-	if evidence != nil {
+	// A hint shortens the wait of one write. For a batch it would only double the requests to the index.
+	if len(evidence) == 1 && request.Proposals[0].Record.Stage != StageIntent {
 		s.feed.AnnounceProposal(request.Proposals[0].Key, request.Proposals[0].Record.Version)
 	}
 	votes, err := accepts.runAndConfirm()
@@ -108,8 +109,11 @@ func (c *coordinator) propose(request acceptRequest, evidence *writeEvidence, on
 	if !votes.Contains(self) {
 		s.startStallCheck(c.replica.device)
 	}
-	if !evidence.isComplete(m, c.placement, &request.Proposals[0], votes.Contains) {
-		evidence = nil
+	for index := range evidence {
+		if !evidence[index].isComplete(m, c.placement, &request.Proposals[index], votes.Contains) {
+			evidence = nil
+			break
+		}
 	}
 	c.mutex.Lock()
 	c.confirmedAt = startedAt
@@ -178,7 +182,7 @@ func (c *coordinator) finishRound(r *round) {
 	r.finished.Set()
 }
 
-// maxProposalBytes is the size from which proposeAll starts another round.
+// maxProposalBytes is the size from which proposals continue in another round.
 const maxProposalBytes = 1 << 20
 
 type proposeOptions struct {
@@ -186,17 +190,32 @@ type proposeOptions struct {
 	usesReserve bool
 	// publishesToFeed passes each chosen record to the Feed.
 	publishesToFeed bool
+	// evidence is that of propose, for all proposals.
+	evidence []*writeEvidence
+}
+
+// countRoundProposals returns how many of the first of count proposals, at least one, share a round.
+func countRoundProposals(count int, getSize func(index int) int) int {
+	sharedCount := 1
+	for byteCount := 0; sharedCount < count; sharedCount++ {
+		byteCount += getSize(sharedCount - 1)
+		if byteCount >= maxProposalBytes {
+			break
+		}
+	}
+	return sharedCount
 }
 
 // proposeAll proposes internal changes, in as many rounds as their size requires.
 func (c *coordinator) proposeAll(proposals []proposal, options proposeOptions) error {
 	for len(proposals) > 0 {
-		count := 0
-		for byteCount := 0; count < len(proposals) && byteCount < maxProposalBytes; count++ {
-			byteCount += proposals[count].Msgsize()
+		count := countRoundProposals(len(proposals), func(index int) int { return proposals[index].Msgsize() })
+		var evidence []*writeEvidence
+		if options.evidence != nil {
+			evidence, options.evidence = options.evidence[:count], options.evidence[count:]
 		}
 		batch, since := proposals[:count], c.server.environment.Runtime.Now()
-		err := c.propose(acceptRequest{Proposals: batch, UsesReserve: options.usesReserve}, nil, func() {
+		err := c.propose(acceptRequest{Proposals: batch, UsesReserve: options.usesReserve}, evidence, func() {
 			for index := 0; options.publishesToFeed && index < len(batch); index++ {
 				c.server.feed.PublishRecord(c.placement.Partition, Entry{Key: batch[index].Key, Record: batch[index].Record}, since, nil)
 			}

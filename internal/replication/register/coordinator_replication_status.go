@@ -66,7 +66,7 @@ func showsEveryCopy(m *catalog.Map, placement ring.Placement, receipts blob.Rece
 
 // isComplete judges a chosen proposal by m, which was read before it was sent. hasVoted names its acceptors.
 func (e *writeEvidence) isComplete(m *catalog.Map, placement ring.Placement, p *proposal, hasVoted func(ring.DeviceID) bool) bool {
-	if e == nil || placement.IsJoint() {
+	if placement.IsJoint() {
 		return false
 	}
 	for _, receipts := range e.receipts {
@@ -77,25 +77,32 @@ func (e *writeEvidence) isComplete(m *catalog.Map, placement ring.Placement, p *
 	return len(p.Blobs) == 0 || !slices.ContainsFunc(placement.BlobPrimaries(), func(device ring.DeviceID) bool { return !hasVoted(device) })
 }
 
-// recordChosenLocked precedes the end of the round r. evidence is nil unless it shows every copy of the only proposal.
-func (c *coordinator) recordChosenLocked(r *round, generation Generation, evidence *writeEvidence) {
+// recordChosenLocked precedes the end of the round r. evidence is nil unless it shows every copy of each proposal.
+func (c *coordinator) recordChosenLocked(r *round, generation Generation, evidence []*writeEvidence) {
 	known := &c.replicationStatus
 	if known.generation < generation {
 		known.generation, known.sequences = generation, nil
 		known.unconfirmedSequence = max(known.unconfirmedSequence, known.highestSequence)
 	}
-	if evidence == nil || generation < known.generation || len(known.sequences) >= maxConfirmedCount ||
-		c.replica.visible.Load().markers.CompleteThrough.Less(evidence.previous) && !c.isConfirmedLocked(evidence.previous) {
+	if evidence == nil || generation < known.generation {
 		known.unconfirmedSequence = max(known.unconfirmedSequence, r.last)
 		return
 	}
-	if known.sequences == nil {
-		known.sequences = map[uint64]struct{}{}
+	for index := range evidence {
+		previous, sequence := evidence[index].previous, r.first+uint64(index)
+		if len(known.sequences) >= maxConfirmedCount ||
+			c.replica.visible.Load().markers.CompleteThrough.Less(previous) && !c.isConfirmedLocked(previous) {
+			known.unconfirmedSequence = max(known.unconfirmedSequence, sequence)
+			continue
+		}
+		if known.sequences == nil {
+			known.sequences = map[uint64]struct{}{}
+		}
+		if previous.Ballot == c.ballot {
+			delete(known.sequences, previous.Sequence)
+		}
+		known.sequences[sequence], known.highestSequence = struct{}{}, max(known.highestSequence, sequence)
 	}
-	if evidence.previous.Ballot == c.ballot {
-		delete(known.sequences, evidence.previous.Sequence)
-	}
-	known.sequences[r.last], known.highestSequence = struct{}{}, max(known.highestSequence, r.last)
 }
 
 func (c *coordinator) isConfirmedLocked(changed version.Version) bool {

@@ -41,21 +41,31 @@ type queuedUpdate struct {
 
 func (s *Server) handleUpdate(caller rpc.Peer, request *updateRequest, respond func(*updateReply, error)) {
 	c, err := s.findCoordinator(caller, request.Route)
+	var update *queuedUpdate
 	if err == nil {
-		err = c.checkUpdate(caller, request)
+		update, err = c.admitUpdate(caller, request, respond)
 	}
 	if err == nil {
-		s.recordAccess(request.Access)
-		s.acknowledgments.addWrites(request.Acknowledged)
-		update := &queuedUpdate{updateRequest: request, caller: caller.Role, respond: respond}
-		if request.Timing != nil {
-			update.receivedAt, update.receivedReferenceTime = s.readClock(), s.environment.Maps.ReferenceTime().UnixMilli()
-		}
 		err = c.enqueueUpdate(update)
 	}
 	if err != nil {
 		respond(nil, err)
 	}
+}
+
+// admitUpdate does not call respond.
+func (c *coordinator) admitUpdate(caller rpc.Peer, request *updateRequest, respond func(*updateReply, error)) (*queuedUpdate, error) {
+	if err := c.checkUpdate(caller, request); err != nil {
+		return nil, err
+	}
+	s := c.server
+	s.recordAccess(request.Access)
+	s.acknowledgments.addWrites(request.Acknowledged)
+	update := &queuedUpdate{updateRequest: request, caller: caller.Role, respond: respond}
+	if request.Timing != nil {
+		update.receivedAt, update.receivedReferenceTime = s.readClock(), s.environment.Maps.ReferenceTime().UnixMilli()
+	}
+	return update, nil
 }
 
 func (c *coordinator) checkUpdate(caller rpc.Peer, request *updateRequest) error {
@@ -108,7 +118,7 @@ func (c *coordinator) serveUpdates(key catalog.Key, state *keyState) {
 		state.updates = state.updates[count:]
 		c.mutex.Unlock()
 
-		c.applyUpdates(key, updates)
+		c.applyUpdates(keyUpdates{key, updates})
 		state.lock.Release(1)
 
 		c.mutex.Lock()
@@ -121,9 +131,15 @@ func (c *coordinator) serveUpdates(key catalog.Key, state *keyState) {
 	}
 }
 
-// draft is the proposal that a batch of updates builds.
+// draft is the proposal that the updates of one key build.
 type draft struct {
-	record Record
+	// keyUpdates holds the updates whose answers depend on the draft.
+	keyUpdates
+	// current is the chosen record that the proposal replaces.
+	current view
+	// previousSize is the size of the value in record before the first update.
+	previousSize int
+	record       Record
 	// version is above the Observed of every update, and below the version of the proposal.
 	version version.Version
 	// inlineUpdates holds the updates whose inline blobs the record references.
@@ -150,87 +166,138 @@ type draft struct {
 
 func (c *coordinator) newDraft(key catalog.Key, current view) *draft {
 	d := &draft{
+		keyUpdates: keyUpdates{key: key}, current: current,
 		record: c.getTrimmedContents(key, current), hasIntent: current.record.IsIntent(),
 		version:       version.Version{Ballot: c.ballot, Sequence: c.server.sequence.Add(1)},
 		mayBeOutdated: rules.MayBeOutdated(current.toHeldVersion()),
 	}
 	d.record.Attached, d.record.Revision, d.record.Stage, d.record.History = nil, 0, 0, d.record.History.Clone()
-	d.record.ContentVersion = nil
+	d.record.ContentVersion, d.previousSize = nil, len(d.record.State.Value)
 	c.server.acknowledgments.trimHistory(d.record.History)
 	return d
 }
 
-// applyUpdates evaluates updates in order, and answers them. They share one proposal unless it lacks space.
-func (c *coordinator) applyUpdates(key catalog.Key, updates []*queuedUpdate) {
-	s := c.server
-	current, err := c.loadWithIntent(key, updates)
+// applyUpdates evaluates the updates of each key in order, and answers them. The keys belong to one bucket, and share their rounds.
+func (c *coordinator) applyUpdates(groups ...keyUpdates) {
+	views, err := c.loadWithIntents(groups)
 	if err != nil {
-		c.answerUpdates(updates, toRefusal(err))
+		for _, group := range groups {
+			c.answerUpdates(group.updates, toBatchRefusal(err, len(groups)))
+		}
 		return
 	}
-	d := c.newDraft(key, current)
-	previousSize := len(d.record.State.Value)
-	evaluated := c.evaluateBatch(d, updates)
-	if len(evaluated) == 0 {
-		return
+	drafts := make([]*draft, 0, 1)
+	for index, group := range groups {
+		d := c.newDraft(group.key, views[index])
+		d.updates = c.evaluateBatch(d, group.updates)
+		if len(d.updates) > 0 {
+			drafts = append(drafts, d)
+		}
 	}
-	var restored *view
-	since, isConfirmed := s.environment.Runtime.Now(), d.needsSecondPrimary || c.needsConfirmation(d)
+	since, isConfirmed, isRestored := c.server.environment.Runtime.Now(), slices.ContainsFunc(drafts, c.needsConfirmation), false
 	if isConfirmed {
-		restored, err = c.confirmOnQuorum(key, current, d.accesses, d.needsSecondPrimary)
+		isRestored, err = c.confirmDrafts(drafts)
 	}
-	switch {
-	case err != nil:
-		c.answerUpdates(evaluated, toRefusal(err))
-	case restored != nil:
-		c.applyUpdates(key, evaluated)
-	case !d.isRequired:
-		c.answerWithoutChange(Entry{Key: key, Record: current.record}, since, evaluated)
-	case d.deadline != 0 && s.environment.Maps.ReferenceTime().UnixMilli() > d.deadline:
-		c.answerUpdates(evaluated, rpc.Errorf(rpc.CodeOverloaded, "a write to key=%v has passed its deadline since its evaluation", key))
-	default:
+	var repeated []keyUpdates
+	proposed := drafts[:0]
+	for _, d := range drafts {
+		switch {
+		case err != nil:
+			c.answerUpdates(d.updates, toBatchRefusal(err, len(drafts)))
+		case isRestored:
+			repeated = append(repeated, d.keyUpdates)
+		case !d.isRequired:
+			c.answerWithoutChange(Entry{Key: d.key, Record: d.current.record}, since, d.updates)
+		default:
+			proposed = append(proposed, d)
+		}
+	}
+	if len(repeated) > 0 {
+		c.applyUpdates(repeated...)
+	}
+	for len(proposed) > 0 {
+		count := countRoundProposals(len(proposed), func(index int) int { return proposed[index].record.Msgsize() })
+		c.proposeDrafts(proposed[:count], isConfirmed)
+		proposed = proposed[count:]
+	}
+}
+
+// toBatchRefusal is toRefusal for a step that keyCount keys have shared. One of them may be the only cause of err, so
+// the client repeats each by itself.
+func toBatchRefusal(err error, keyCount int) error {
+	if keyCount > 1 && rpc.GetCode(err) != rpc.CodeStaleMap {
+		return rpc.Errorf(rpc.CodeConflict, "%v", err)
+	}
+	return toRefusal(err)
+}
+
+// proposeDrafts has drafts chosen in one round, and answers their updates. isConfirmed means that confirmDrafts has followed their evaluation.
+func (c *coordinator) proposeDrafts(drafts []*draft, isConfirmed bool) {
+	s := c.server
+	drafts = slices.DeleteFunc(drafts, func(d *draft) bool {
+		isLate := d.deadline != 0 && s.environment.Maps.ReferenceTime().UnixMilli() > d.deadline
+		if isLate {
+			c.answerUpdates(d.updates, rpc.Errorf(rpc.CodeOverloaded, "a write to key=%v has passed its deadline since its evaluation", d.key))
+		}
+		return isLate
+	})
+	if len(drafts) == 0 {
+		return
+	}
+	request, evidence := acceptRequest{Proposals: make([]proposal, 0, len(drafts)), UsesReserve: true}, make([]*writeEvidence, 0, 1)
+	for _, d := range drafts {
 		if d.record.State.IsTombstone {
 			// A retry proposes this tombstone although its command has changed nothing.
 			d.record.WrittenAt = s.environment.GetStampTime()
 		}
-		request, since := d.makeAcceptRequest(key, previousSize), s.environment.Runtime.Now()
-		d.evidence.previous, request.Proposals[0].Predecessor = current.record.GetVersion(), c.makePredecessorVersion(current.record)
-		if !isConfirmed && rules.MayBeOutdated(current.toHeldVersion()) {
-			request.Proposals[0].Checkpoint = new(current.markers.CompleteThrough)
+		p := d.addProposal(&request, len(drafts) > 1)
+		d.evidence.previous, p.Predecessor = d.current.record.GetVersion(), c.makePredecessorVersion(d.current.record)
+		if !isConfirmed && d.mayBeOutdated {
+			p.Checkpoint = new(d.current.markers.CompleteThrough)
 		}
-		err := c.propose(request, &d.evidence, func() {
+		evidence = append(evidence, &d.evidence)
+	}
+	since := s.environment.Runtime.Now()
+	err := c.propose(request, evidence, func() {
+		for _, d := range drafts {
 			c.replica.device.Blobs.EvictPlainCopies(d.retired)
 			if s.OnRetirement != nil && (len(d.retired) > 0 || d.retiresUnlisted) {
-				s.OnRetirement(c.placement.Partition, key, d.retired, d.retiresUnlisted)
+				s.OnRetirement(c.placement.Partition, d.key, d.retired, d.retiresUnlisted)
 			}
-			s.feed.PublishRecord(c.placement.Partition, Entry{Key: key, Record: &d.record}, since, c.makeFeedCallback(evaluated))
-		})
+			s.feed.PublishRecord(c.placement.Partition, Entry{Key: d.key, Record: &d.record}, since, c.makeFeedCallback(d.updates))
+		}
+	})
+	if err == nil {
+		return
+	}
+	if errors.Is(err, storage.ErrCompacting) {
+		// No device has stored the proposals. A delete waits in the retries of its client, where it delays no election.
+		err = rpc.Errorf(rpc.CodeConflict, "%v", err)
+	}
+	for index, d := range drafts {
 		if rpc.HasUnknownOutcome(err) {
-			c.retainAfterFailure(request.Proposals[0], current.record)
+			c.retainAfterFailure(request.Proposals[index], d.current.record)
 		}
-		if errors.Is(err, storage.ErrCompacting) {
-			// No device has stored the proposal. The delete waits in the retries of its client, where it delays no election.
-			err = rpc.Errorf(rpc.CodeConflict, "%v", err)
+		if rpc.GetCode(err) != rpc.CodeNoSpace || request.UsesReserve || len(d.updates) == 1 {
+			c.answerUpdates(d.updates, err)
+			continue
 		}
-		if rpc.GetCode(err) == rpc.CodeNoSpace && !request.UsesReserve && len(evaluated) > 1 {
-			// No device has stored the proposal, and a delete among its updates may use the reserve.
-			for _, update := range evaluated {
-				c.applyUpdates(key, []*queuedUpdate{update})
-			}
-		} else if err != nil {
-			c.answerUpdates(evaluated, err)
+		// No device has stored the proposal, and a delete among its updates may use the reserve.
+		for _, update := range d.updates {
+			c.applyUpdates(keyUpdates{d.key, []*queuedUpdate{update}})
 		}
 	}
 }
 
-// makeAcceptRequest attaches the inline blobs to the record. previousSize is the size of the value that d replaces.
-func (d *draft) makeAcceptRequest(key catalog.Key, previousSize int) acceptRequest {
-	isNoLarger := d.record.State.IsTombstone || len(d.record.State.Value) <= previousSize+d.freeingGrowth
-	request := acceptRequest{Accesses: d.accesses, UsesReserve: len(d.inlineUpdates) == 0 && isNoLarger}
+// addProposal appends the proposal of d, with its inline blobs, to request. isShared means that request has other proposals too.
+func (d *draft) addProposal(request *acceptRequest, isShared bool) *proposal {
+	isNoLarger := d.record.State.IsTombstone || len(d.record.State.Value) <= d.previousSize+d.freeingGrowth
+	request.Accesses = mergeAccesses(request.Accesses, d.accesses)
+	request.UsesReserve = request.UsesReserve && len(d.inlineUpdates) == 0 && isNoLarger
 	var blobs []*blob.Copy
 	for _, update := range d.inlineUpdates {
 		inline := update.Inline
-		if len(d.inlineUpdates) == 1 {
+		if len(d.inlineUpdates) == 1 && !isShared {
 			request.Payload = update.Payload
 		} else {
 			// A slow voter's request can outlast the payload of update, which is valid until its answer.
@@ -238,8 +305,8 @@ func (d *draft) makeAcceptRequest(key catalog.Key, previousSize int) acceptReque
 		}
 		blobs, d.record.Attached = append(blobs, inline), append(d.record.Attached, inline.Header.ID)
 	}
-	request.Proposals = []proposal{{Key: key, Record: &d.record, Blobs: blobs}}
-	return request
+	request.Proposals = append(request.Proposals, proposal{Key: d.key, Record: &d.record, Blobs: blobs})
+	return &request.Proposals[len(request.Proposals)-1]
 }
 
 // answerWithoutChange answers updates that leave current as it is. The Feed may not have delivered a recent
@@ -374,7 +441,7 @@ func (s *Server) handleRaiseFence(caller rpc.Peer, request *fenceRequest) (*fenc
 	reply := &fenceReply{}
 	return reply, c.withKeysLocked([]catalog.Key{request.Key}, s.environment.Runtime.Now().Add(callTimeout), func() error {
 		// If the disk has returned to an older record, the blobs of the lost one look like orphans, and this proposal would replace it.
-		views, err := c.loadForUpdate(request.Key, true)
+		views, err := c.loadForUpdate([]catalog.Key{request.Key}, true)
 		if err != nil {
 			return err
 		}
@@ -390,66 +457,4 @@ func (s *Server) handleRaiseFence(caller rpc.Peer, request *fenceRequest) (*fenc
 		p.Record.History.RaiseBlobFence(request.Origin.Class, version.Min(request.Origin.UploadStartVersion.Next(), bound))
 		return c.proposeAll([]proposal{p}, proposeOptions{usesReserve: true, publishesToFeed: true})
 	})
-}
-
-func (u *queuedUpdate) isInternal() bool { return u.Access == catalog.Access{} }
-
-// loadWithIntent returns the chosen record of key to which updates apply.
-func (c *coordinator) loadWithIntent(key catalog.Key, updates []*queuedUpdate) (view, error) {
-	if !slices.ContainsFunc(updates, (*queuedUpdate).isInternal) {
-		views, err := c.loadChosen([]change{{Key: key}})
-		if err != nil {
-			return view{}, err
-		}
-		return views[0], nil
-	}
-	views, err := c.loadForUpdate(key, false)
-	if err != nil {
-		return view{}, err
-	}
-	err = c.proposeIntent(key, &views[0], updates)
-	return views[0], err
-}
-
-// proposeIntent replaces current, the chosen record of key, with an intent if an internal one of updates would change it.
-func (c *coordinator) proposeIntent(key catalog.Key, current *view, updates []*queuedUpdate) error {
-	trial := c.newDraft(key, *current)
-	trial.hasIntent = true
-	for _, update := range updates {
-		// The evaluation after the intent reports the error.
-		_ = c.evaluateUpdate(trial, &queuedUpdate{updateRequest: update.updateRequest, caller: update.caller})
-	}
-	if trial.record.Stage != StageExecution {
-		return nil
-	}
-	p, err := c.makeReproposal(key, *current)
-	if err != nil {
-		return err
-	}
-	p.Record.Stage, current.record = StageIntent, p.Record
-	return c.proposeAll([]proposal{p}, proposeOptions{usesReserve: true, publishesToFeed: true})
-}
-
-// addInternalChange precedes the change of an internal update that was evaluated under m.
-func (d *draft) addInternalChange(m *catalog.Map) error {
-	if !d.hasIntent {
-		return rpc.Errorf(rpc.CodeOverloaded, "the update became applicable at revision=%d, and has no intent yet", m.Revision)
-	}
-	d.record.Stage = StageExecution
-	// Voters that know a later change of the bucket refuse the proposal, as they do that of a client.
-	if access := m.MakeAccess(0); !slices.Contains(d.accesses, access) {
-		d.accesses = append(d.accesses, access)
-	}
-	return nil
-}
-
-// checkExecutionAge refuses the first proposal of an internal update more than writeTimeout after its evaluation.
-func (s *Server) checkExecutionAge(request *acceptRequest, p proposal) error {
-	if p.Record.Stage != StageExecution || len(request.Accesses) == 0 {
-		return nil
-	}
-	if age := s.environment.GetStampTime() - p.Record.WrittenAt; age > writeTimeout.Milliseconds() {
-		return rpc.Errorf(rpc.CodeConflict, "proposal for key=%v has age_ms=%d, above timeout=%v", p.Key, age, writeTimeout)
-	}
-	return nil
 }

@@ -80,7 +80,9 @@ var (
 )
 
 // IsIdempotent reports whether a second delivery of a request of method is harmless.
-func IsIdempotent(method *rpc.Descriptor) bool { return method.ID != updateMethod.ID }
+func IsIdempotent(method *rpc.Descriptor) bool {
+	return method.ID != updateMethod.ID && method.ID != updateBatchMethod.ID
+}
 
 // header starts every request to an acceptor.
 type header struct {

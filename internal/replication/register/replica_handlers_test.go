@@ -49,7 +49,8 @@ func TestProposalWithSeveralBlobsOwnsTheirData(t *testing.T) {
 		request := &updateRequest{Inline: &blob.Copy{Header: blob.Header{ID: blob.ID{index}}}, Payload: rpc.Payload{Data: []byte{index}}}
 		d.inlineUpdates = append(d.inlineUpdates, &queuedUpdate{updateRequest: request})
 	}
-	request := d.makeAcceptRequest(testKey, 0)
+	var request acceptRequest
+	d.addProposal(&request, false)
 	for index, inline := range request.Proposals[0].Blobs {
 		d.inlineUpdates[index].Data[0] = 0xff
 		if !bytes.Equal(inline.Data, []byte{byte(index)}) || inline.Header.ID != d.record.Attached[index] {

@@ -81,6 +81,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	s.registerAcceptor(mux)
 	observeMethod.Handle(mux, s.handleObserve)
 	updateMethod.HandleAsync(mux, s.handleUpdate)
+	updateBatchMethod.HandleAsync(mux, s.handleUpdateBatch)
 	resolveMethod.Handle(mux, s.handleResolve)
 	recoverMethod.Handle(mux, s.handleRecover)
 	fenceMethod.Handle(mux, s.handleRaiseFence)
