@@ -8,6 +8,7 @@ import contextlib
 import os
 import sys
 import time
+from pathlib import Path
 
 INTERVAL_SECONDS = 0.5
 
@@ -15,7 +16,7 @@ INTERVAL_SECONDS = 0.5
 def evict_directory(directory: str) -> None:
     for parent, _, names in os.walk(directory):
         for name in names:
-            with contextlib.suppress(FileNotFoundError), open(os.path.join(parent, name), "rb", buffering=0) as file:
+            with contextlib.suppress(FileNotFoundError), Path(parent, name).open("rb", buffering=0) as file:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 

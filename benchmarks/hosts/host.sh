@@ -1,5 +1,5 @@
 #!/bin/bash
-# One step of a run on separate hosts, which share no filesystem. docs/seeding.md gives the order of the steps.
+# One step of a run on separate hosts, which share no filesystem. docs/seeding.md lists the steps, and fleet.sh runs them.
 #
 #   host.sh prepare BUNDLE CONTROLLER_HOST SEED_PLAN_FLAG...   in a checkout; then copy BUNDLE to every host
 #   BUNDLE/host.sh STEP WORK_DIRECTORY RESULT_DIRECTORY ARGUMENT...
@@ -12,7 +12,7 @@ shopt -s nullglob
 base_port=${BASE_PORT:-7010}
 controller_port=${CONTROLLER_PORT:-7000}
 controller_ports=("$controller_port" $((controller_port + 2)) $((controller_port + 4)))
-listen_host=${LISTEN_HOST:-}
+listen_host=${LISTEN_HOST:-} metrics_host=${LISTEN_HOST:-127.0.0.1}
 
 fail() {
 	echo "$*" >&2
@@ -36,10 +36,12 @@ prepare_bundle() {
 	mkdir -p "$(dirname "$bundle")"
 	mkdir "$bundle"
 	if [[ -n ${RINGSTORE:-} ]]; then cp "$RINGSTORE" "$bundle/ringstore"; else CGO_ENABLED=0 go build -o "$bundle/ringstore" ./cmd/ringstore; fi
-	cp "$0" "$bundle/host.sh"
+	cp "$0" "$(dirname "$0")/sample_host.py" "$bundle"
 	"$bundle/ringstore" cluster create --controllers "${addresses[*]}" -o "$bundle/cluster" >/dev/null
 	"$bundle/ringstore" seed plan "$@" >"$bundle/dataset.json"
 }
+
+record_event() { printf '%s %.200s\n' "$EPOCHREALTIME" "$*" >>"$result_directory/events.txt"; }
 
 run_admin() { "$ringstore" --config "$work_directory/cluster/admin.toml" "$@"; }
 
@@ -83,8 +85,10 @@ step_seed() {
 }
 
 # step_limit-memory AVAILABLE_MIB leaves that much to processes and the page cache, by filling a tmpfs. It needs root, and no swap.
+# 0 means no limit.
 step_limit-memory() {
 	local directory=$work_directory/memory excess_mib
+	(($1 > 0)) || return 0
 	mkdir -p "$directory"
 	mountpoint --quiet "$directory" || mount -t tmpfs -o size=100% tmpfs "$directory"
 	rm -f "$directory/filler"
@@ -94,41 +98,26 @@ step_limit-memory() {
 
 # step_start NODE_FLAG... starts the node and its daemon.
 step_start() {
-	start_process node "$ringstore" node --config "$work_directory/node/node.toml" --metrics-address "127.0.0.1:$((base_port + 2))" --profiling "$@"
-	start_process daemon "$ringstore" daemon --config "$work_directory/node/daemon.toml" --metrics-address "127.0.0.1:$((base_port + 3))"
+	start_process node "$ringstore" node --config "$work_directory/node/node.toml" --metrics-address "$metrics_host:$((base_port + 2))" \
+		--profiling "$@"
+	start_process daemon "$ringstore" daemon --config "$work_directory/node/daemon.toml" --metrics-address "$metrics_host:$((base_port + 3))"
 	retry 180 fetch_page $((base_port + 2)) -/ready >/dev/null
 }
 
-step_sample() { start_process sampler run_sampler; }
-
-fetch_page() { curl --silent --show-error --fail --max-time "${3:-1}" "http://127.0.0.1:$1/$2"; }
-
-# read_process_counters NAME prints the CPU ticks and the resident pages.
-read_process_counters() { awk '{ print $14 + $15, $24 }' "/proc/$(<"$work_directory/$1.pid")/stat" || echo 0 0; }
-
-# run_sampler appends the COLUMNS of report.py every 2 s, until the node exits.
-run_sampler() {
-	local repaired_count=0 count
-	set +e
-	while kill -0 "$(<"$work_directory/node.pid")"; do
-		# A paused daemon does not answer.
-		count=$(fetch_page $((base_port + 3)) metrics 0.5 2>/dev/null | awk '/^ringstore_daemon_repaired_copies_total/ { sum += $2 } END { printf "%.0f", sum }') &&
-			repaired_count=$count
-		echo "$EPOCHREALTIME $(awk '/^cpu / { printf "%.0f %.0f", $2 + $3 + $4 + $7 + $8, $9 }' /proc/stat)" \
-			"$(read_process_counters node) $(read_process_counters daemon)" \
-			"$(awk '$3 ~ /^([sv]d[a-z]+|nvme[0-9]+n[0-9]+)$/ { r += $4; s += $6; w += $8 } END { printf "%.0f %.0f %.0f", r, s, w }' /proc/diskstats)" \
-			"$(awk '/^(Active|Inactive)\(file\)/ { sum += $2 } END { print sum }' /proc/meminfo) $repaired_count" >>"$result_directory/samples.txt"
-		sleep 2
-	done
+# step_sample records this host's counters until step_stop, and on the controllers' host also the cluster's status.
+step_sample() {
+	local status_command=()
+	[[ ! -f $work_directory/sampler.pid ]] || return 0
+	[[ ! -f $work_directory/controller-1.pid ]] || status_command=("$ringstore" --config "$work_directory/cluster/admin.toml" status --json)
+	"$bundle/sample_host.py" "$work_directory" "$metrics_host" "$base_port" "${status_command[@]}" </dev/null \
+		>>"$work_directory/samples.jsonl" 2>>"$work_directory/sampler.log" &
+	echo $! >"$work_directory/sampler.pid"
 }
 
-# step_admin COMMAND... runs an administrative command, and records its output and times.
-step_admin() {
-	{
-		echo "$EPOCHSECONDS begin $*"
-		run_admin "$@" 2>&1 && echo "$EPOCHSECONDS end after $SECONDS s"
-	} | tee -a "$result_directory/admin.log"
-}
+fetch_page() { curl --silent --show-error --fail --max-time "${3:-1}" "http://$metrics_host:$1/$2"; }
+
+# step_admin COMMAND... runs an administrative command, and records its output.
+step_admin() { run_admin "$@" 2>&1 | tee -a "$result_directory/admin.log"; }
 
 # step_signal NAME SIGNAL, such as "daemon STOP".
 step_signal() { kill "-$2" "$(<"$work_directory/$1.pid")"; }
@@ -136,13 +125,24 @@ step_signal() { kill "-$2" "$(<"$work_directory/$1.pid")"; }
 # step_profile NAME SECONDS saves a CPU profile of the node.
 step_profile() { fetch_page $((base_port + 2)) "debug/pprof/profile?seconds=$2" $(($2 + 10)) >"$result_directory/$1.prof"; }
 
+# summarize_report FILE prints one line, which shows whether the generator has kept its schedule.
+summarize_report() {
+	python3 - "$1" <<-'EOF'
+		import json, sys
+		report = json.load(open(sys.argv[1]))
+		total, delay = report.get("total", {}), report.get("start_delay") or {}
+		counts = ", ".join(f"{name} {total.get(name, 0):.0f}" for name in ("ops_per_s", "p99_ms", "live_errors", "wrong_answers"))
+		print(f"{counts}, start delay p99 {delay.get('p99_ms', 0):.0f} ms, unsent {report.get('unsent')}", report.get("error", ""))
+	EOF
+}
+
 # run_generator NAME GENERATOR_INDEX ENDPOINTS BENCH_ARGUMENT...
 run_generator() {
 	local report=$result_directory/$1.$2.json endpoints=$3 status=0
 	shift 3
 	"$ringstore" bench "$@" --dataset "$bundle/dataset.json" --endpoint "$endpoints" --probe-timeout 2s --json >"$report" \
 		2>>"$result_directory/bench.log" || status=$?
-	grep -m 1 '^  "error"' "$report" || true
+	summarize_report "$report" || true
 	gzip --force "$report"
 	return "$status"
 }
@@ -174,7 +174,7 @@ step_verify() { run_generators run_on_slice "$@"; }
 # step_load-new NAME INDEXES ENDPOINTS BENCH_FLAG... uses keys that its first call writes, in the same buckets.
 step_load-new() { run_generators load_new_keys "$@"; }
 
-# step_collect adds a bounded summary of the logs to the results.
+# step_collect adds the samples and a bounded summary of the logs to the results.
 step_collect() {
 	local log
 	for log in "$work_directory"/*.log; do
@@ -182,7 +182,9 @@ step_collect() {
 		sed -n 's/.*level=\(WARN\|ERROR\) msg=\("[^"]*"\).*/\1 \2/p' "$log" | sort | uniq -c | sort -rn | sed -n 1,20p
 		grep -v level=INFO "$log" | tail -n 20 | cut -c 1-400 || true
 	done >"$result_directory/logs.txt"
-	[[ ! -f $work_directory/node.pid ]] || fetch_page $((base_port + 2)) metrics 5 | grep -v '^#\|_bucket' | gzip >"$result_directory/metrics.txt.gz"
+	[[ ! -f $work_directory/samples.jsonl ]] || xz <"$work_directory/samples.jsonl" >"$result_directory/samples.jsonl.xz"
+	[[ ! -f $work_directory/node.pid ]] || fetch_page $((base_port + 2)) metrics 5 | grep -v '^#\|_bucket' |
+		gzip >"$result_directory/metrics.txt.gz" || true
 }
 
 step_stop() {
@@ -211,4 +213,6 @@ if [[ ! -d $work_directory/cluster ]]; then
 	chmod -R go= "$work_directory/cluster"
 fi
 ulimit -n "$(ulimit -Hn)"
+record_event begin "$1" "${@:4}"
 "step_$1" "${@:4}"
+record_event end "$1"
