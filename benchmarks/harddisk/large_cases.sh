@@ -32,6 +32,33 @@ case_large_hot() { measure_large_objects hot put 0; }
 
 case_large_parts() { measure_large_objects parts multipart 1; }
 
+# measure_streams LABEL OPERATION STREAM_COUNT prints the rate of each of the concurrent streams of cold objects of 64 MiB.
+measure_streams() {
+	local before report
+	before=$(read_counters)
+	report=$(run_bench --no-preload --fail-on-error --state "$case_directory/streams-$1-$3.state" --keys $((4 * $3)) --operations $((4 * $3)) \
+		--cold-share 1 --size 64MiB --distribution sequential --workload "$2" --connections "$3")
+	jq -c --arg name "$1-$2" --argjson stream_count "$3" --argjson per_32_mib "$(compute_disk_costs "$before" $((8 * $3)))" \
+		'{$name, $stream_count, mib_per_s_per_stream: (.total.mib_per_s / $stream_count | round), busy_ms_per_32_mib: $per_32_mib.busy_ms}' <<<"$report"
+}
+
+# One stream, alone and beside another. Without the delay of the disks, the processors limit it.
+case_streams() {
+	create_cluster
+	restart_uncached
+	run_bench --workload put --keys 8 --operations 8 --cold-share 1 --size 4MiB --connections 1 >/dev/null
+	set_delay 0
+	measure_streams no-delay multipart 2
+	set_delay 1
+	measure_streams parts multipart 1
+	measure_streams parts multipart 2
+	measure_streams whole put 1
+	measure_streams whole put 2
+	restart_uncached
+	measure_streams whole get 1
+	measure_streams parts get 2
+}
+
 # Small reads at 20 per second and disk, beside uploads and then beside downloads of cold masters.
 case_beside_masters() {
 	local operation load_pid

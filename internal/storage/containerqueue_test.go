@@ -20,12 +20,12 @@ func TestAppendQueueFormsGroups(t *testing.T) {
 	}{
 		"blob without a run":           {[]arrival{{}}, "[0s:1]"},
 		"repair":                       {[]arrival{{"a", SuccessorExpected, PriorityRepair}}, "[0s:1]"},
-		"single part":                  {[]arrival{{runKey: "a"}}, "[50ms:1]"},
+		"single part":                  {[]arrival{{runKey: "a"}}, "[0s:1]"},
 		"stalled upload":               {[]arrival{extent("a"), extent("a")}, "[300ms:2]"},
-		"short upload":                 {[]arrival{extent("a"), {runKey: "a", successor: SuccessorNone}}, "[50ms:2]"},
-		"whole and partial run":        {[]arrival{extent("a"), extent("a"), extent("a"), extent("a"), extent("a")}, "[50ms:4 300ms:1]"},
+		"short upload":                 {[]arrival{extent("a"), {runKey: "a", successor: SuccessorNone}}, "[0s:2]"},
+		"whole and partial run":        {[]arrival{extent("a"), extent("a"), extent("a"), extent("a"), extent("a")}, "[0s:4 300ms:1]"},
 		"partial run and another blob": {[]arrival{extent("a"), {}}, "[0s:1 300ms:1]"},
-		"concurrent uploads":           {[]arrival{extent("a"), {runKey: "b"}, {runKey: "a"}}, "[300ms:3]"},
+		"concurrent uploads":           {[]arrival{extent("a"), {runKey: "b"}, {runKey: "a"}}, "[0s:3]"},
 		"full group":                   {make([]arrival, 17), "[0s:16 0s:1]"},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -251,10 +250,10 @@ func TestInterleavedUploadsFormRuns(t *testing.T) {
 
 func TestQueuedBlobsShareOneWriteAndSync(t *testing.T) {
 	filesystem := newFaultFS()
-	options := buildContainerOptions(filesystem)
-	options.tuning.runDelay = time.Hour
-	device := openDevice(t, options)
+	device := openDevice(t, buildContainerOptions(filesystem))
 	defer device.Close()
+	// The disk is busy with another group.
+	lanes := <-device.appender.idleLanes
 	var calls []string
 	setIntercept(filesystem, func(call, name string) error {
 		if name == firstContainerPath {
@@ -266,13 +265,18 @@ func TestQueuedBlobsShareOneWriteAndSync(t *testing.T) {
 	for _, key := range []string{"b3", "b1", "b2"} {
 		uploads.Go(func() error { return putRunBlob(device, key, testBlobBytes) })
 	}
-	testutil.RequireNoError(t, waitUntil("the blobs of the run are queued", func() bool {
-		device.appender.queue.mutex.Lock()
-		defer device.appender.queue.mutex.Unlock()
-		return len(device.appender.queue.requests) == 3
-	}))
-	// A blob without a run is due at once.
-	testutil.RequireNoError(t, errors.Join(putBlob(device, "a", makeTestBlob("a")), uploads.Wait()))
+	waitForQueue := func(requestCount int) {
+		testutil.RequireNoError(t, waitUntil("the blobs are queued", func() bool {
+			device.appender.queue.mutex.Lock()
+			defer device.appender.queue.mutex.Unlock()
+			return len(device.appender.queue.requests) == requestCount
+		}))
+	}
+	waitForQueue(3)
+	uploads.Go(func() error { return putBlob(device, "a", makeTestBlob("a")) })
+	waitForQueue(4)
+	device.appender.idleLanes <- lanes
+	testutil.RequireNoError(t, uploads.Wait())
 	if offset := findLocation(device, "b3").getRecordRange().start; fmt.Sprint(calls) != "[create write sync]" || offset != 2*testRecordBytes {
 		t.Errorf("calls=%v offset=%d, expected one write with the run in the order of its keys", calls, offset)
 	}

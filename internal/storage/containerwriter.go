@@ -43,7 +43,7 @@ func newContainerWriter(table *containerTable) *containerWriter {
 	w := &containerWriter{containerTable: table, policy: flashPolicy}
 	w.queue = appendQueue{life: &w.life, arrivalSignal: make(chan struct{}, 1)}
 	if table.space.hasSeparateIndex() {
-		w.policy, w.queue.runDelay = hardDiskPolicy, w.options.tuning.runDelay
+		w.policy, w.queue.joinsRuns = hardDiskPolicy, true
 	}
 	w.writer, w.queue.maxGroupBytes = directio.NewWriter(w.policy.maxWriteBytes), w.policy.maxGroupBytes
 	w.idleLanes = make(chan laneSet, w.policy.groupCount)

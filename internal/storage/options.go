@@ -76,7 +76,6 @@ type tuning struct {
 	fileThresholdBytes  int
 	containerBytes      int64
 	laneAllocationBytes int64
-	runDelay            time.Duration
 	sealDelay           time.Duration
 	maintenanceInterval time.Duration
 	preparedFileTimeout time.Duration
@@ -96,7 +95,6 @@ var defaultTuning = tuning{
 	fileThresholdBytes:  512 << 10,
 	containerBytes:      4<<30 - 256<<20, // The last group must end below 4 GiB, because offsets have 32 bits.
 	laneAllocationBytes: 32 << 20,
-	runDelay:            50 * time.Millisecond,
 	sealDelay:           time.Second,
 	maintenanceInterval: 100 * time.Millisecond,
 	preparedFileTimeout: time.Minute,
