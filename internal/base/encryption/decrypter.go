@@ -4,13 +4,10 @@ import (
 	"crypto/cipher"
 	"errors"
 	"fmt"
-	"io"
+	"slices"
 
 	"ringstore/internal/base/buffer"
 )
-
-// OutputBufferSize is the plaintext that a Decrypter with a destination collects for one write. It fits the L2 cache.
-const OutputBufferSize = 4 * ChunkSize
 
 // ErrAuthentication means that a chunk is not the one that was sealed for its position.
 var ErrAuthentication = errors.New("the ciphertext fails authentication")
@@ -36,27 +33,26 @@ type Decrypter struct {
 	// skippedSize bytes of the next chunk precede the remainingSize bytes of the range.
 	skippedSize, remainingSize int64
 	// partial collects a chunk that spans several writes.
-	partial     *buffer.Buffer
-	output      *buffer.Buffer
-	destination io.Writer
+	partial *buffer.Buffer
+	// output is nil after TakePlaintext. Its capacity is at least outputSize.
+	output     *buffer.Buffer
+	outputSize int
 }
 
-// NewDecrypter selects length bytes from offset of the plaintext, which must have them. They go to destination or,
-// if that is nil, to TakePlaintext. The caller releases the result.
-func (k *DataKey) NewDecrypter(blobs []Blob, offset, length int64, destination io.Writer) *Decrypter {
-	d := &Decrypter{key: k, remainingSize: length, destination: destination}
+// NewDecrypter selects length bytes from offset of the plaintext, which must have them. The caller releases the result.
+func (k *DataKey) NewDecrypter(blobs []Blob, offset, length int64) *Decrypter {
+	d := &Decrypter{key: k, remainingSize: length}
 	if length > 0 {
 		first, last := locateChunk(blobs, offset), locateChunk(blobs, offset+length-1)
 		d.blobs, d.chunkIndex, d.skippedSize = blobs[first.blobIndex:], first.blobOffset/ChunkSize, first.blobOffset%ChunkSize
 		d.CiphertextOffset, d.CiphertextLength = first.ciphertextStart, last.ciphertextEnd-first.ciphertextStart
 	}
-	outputSize := d.CiphertextLength
-	if destination != nil {
-		outputSize = min(outputSize, OutputBufferSize)
-	}
-	d.output = getEmptyBuffer(int(outputSize))
+	d.outputSize = int(d.CiphertextLength)
 	return d
 }
+
+// LimitOutput precedes the first Write, if the caller takes the plaintext of at most ciphertextSize bytes of whole chunks at a time.
+func (d *Decrypter) LimitOutput(ciphertextSize int) { d.outputSize = min(d.outputSize, ciphertextSize) }
 
 // chunkPosition locates a byte of the plaintext in its blob, and its sealed chunk in the concatenated ciphertext.
 type chunkPosition struct {
@@ -80,7 +76,7 @@ func getEmptyBuffer(capacity int) *buffer.Buffer {
 	return pooled
 }
 
-// Write returns the errors of the destination unchanged.
+// Write adds the plaintext of each chunk that it completes to the result of TakePlaintext.
 func (d *Decrypter) Write(ciphertext []byte) (int, error) {
 	for rest := ciphertext; len(rest) > 0; {
 		if d.remainingSize == 0 {
@@ -121,9 +117,14 @@ func (d *Decrypter) openChunk(sealed []byte) error {
 	if d.cipher == nil {
 		d.cipher = d.key.newChunkCipher(d.blobs[0].Salt)
 	}
+	if d.output == nil {
+		d.output = getEmptyBuffer(d.outputSize)
+	}
 	start, isLast := len(d.output.Data), (d.chunkIndex+1)*ChunkSize >= d.blobs[0].PlaintextSize
+	d.output.Data = slices.Grow(d.output.Data, len(sealed)-tagSize)
 	plaintext, err := d.cipher.Open(d.output.Data[start:], d.nonce.encodePosition(d.chunkIndex, isLast), sealed, nil)
 	if err != nil {
+		d.output.Data = d.output.Data[:0]
 		return fmt.Errorf("chunk_index=%d: %w", d.chunkIndex, ErrAuthentication)
 	}
 	size := min(int64(len(plaintext))-d.skippedSize, d.remainingSize)
@@ -132,16 +133,15 @@ func (d *Decrypter) openChunk(sealed []byte) error {
 	}
 	d.output.Data = d.output.Data[:start+int(size)]
 	d.chunkIndex, d.skippedSize, d.remainingSize = d.chunkIndex+1, 0, d.remainingSize-size
-	if d.destination != nil && (d.remainingSize == 0 || len(d.output.Data)+ChunkSize > OutputBufferSize) {
-		_, err = d.destination.Write(d.output.Data)
-		d.output.Data = d.output.Data[:0]
-	}
-	return err
+	return nil
 }
 
-// TakePlaintext follows the last Write to a Decrypter without a destination. The caller releases the result.
+// TakePlaintext returns the bytes since its last call, in a buffer that the caller releases.
 func (d *Decrypter) TakePlaintext() *buffer.Buffer {
 	plaintext := d.output
+	if plaintext == nil {
+		return getEmptyBuffer(0)
+	}
 	d.output = nil
 	return plaintext
 }

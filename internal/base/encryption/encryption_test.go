@@ -39,7 +39,7 @@ func TestRangesOfConcatenatedBlobsRoundTrip(t *testing.T) {
 	transferSizes := rapid.SampledFrom([]int{1000, chunkSize, sealedSize, 1 << 20})
 	rapid.Check(t, func(t *rapid.T) {
 		key, _ := encryption.GenerateWithCustomerKey(&encryption.Key{})
-		var plaintext, ciphertext, output bytes.Buffer
+		var plaintext, ciphertext bytes.Buffer
 		var blobs []encryption.Blob
 		for _, size := range rapid.SliceOfN(sizes, 1, 3).Draw(t, "sizes") {
 			blob := encryption.Blob{PlaintextSize: int64(size), Salt: encryption.GenerateSalt()}
@@ -58,16 +58,20 @@ func TestRangesOfConcatenatedBlobsRoundTrip(t *testing.T) {
 		offset := rapid.IntRange(0, plaintext.Len()).Draw(t, "offset")
 		length := rapid.IntRange(0, plaintext.Len()-offset).Draw(t, "length")
 		original := bytes.Clone(ciphertext.Bytes())
-		for _, destination := range []io.Writer{nil, &output} {
-			decrypter := key.NewDecrypter(blobs, int64(offset), int64(length), destination)
+		for _, takesEachPiece := range []bool{false, true} {
+			decrypter := key.NewDecrypter(blobs, int64(offset), int64(length))
+			if takesEachPiece {
+				decrypter.LimitOutput(sealedSize)
+			}
+			var actual []byte
 			selected := ciphertext.Bytes()[decrypter.CiphertextOffset:][:decrypter.CiphertextLength]
 			for piece := range slices.Chunk(selected, transferSizes.Draw(t, "write_size")) {
 				testutil.MustSucceed(decrypter.Write(piece))
+				if takesEachPiece {
+					actual = append(actual, decrypter.TakePlaintext().Data...)
+				}
 			}
-			actual := output.Bytes()
-			if destination == nil {
-				actual = decrypter.TakePlaintext().Data
-			}
+			actual = append(actual, decrypter.TakePlaintext().Data...)
 			decrypter.Release()
 			if !bytes.Equal(actual, plaintext.Bytes()[offset:][:length]) || !bytes.Equal(original, ciphertext.Bytes()) {
 				t.Fatalf("decrypted %d wrong bytes, or modified the ciphertext", len(actual))
@@ -88,11 +92,11 @@ func TestAlteredCiphertextYieldsNoPlaintext(t *testing.T) {
 		"other salt":     encryptBytes(key, encryption.GenerateSalt(), plaintext),
 		"other key":      encryptBytes(otherKey, salt, plaintext),
 	} {
-		var output bytes.Buffer
 		size := encryption.GetPlaintextSize(int64(len(ciphertext)))
-		_, err := key.NewDecrypter([]encryption.Blob{{PlaintextSize: size, Salt: salt}}, 0, size, &output).Write(ciphertext)
-		if !errors.Is(err, encryption.ErrAuthentication) || output.Len() > 0 {
-			t.Errorf("%s: error=%v output_size=%d", name, err, output.Len())
+		decrypter := key.NewDecrypter([]encryption.Blob{{PlaintextSize: size, Salt: salt}}, 0, size)
+		_, err := decrypter.Write(ciphertext)
+		if output := decrypter.TakePlaintext().Data; !errors.Is(err, encryption.ErrAuthentication) || len(output) > 0 {
+			t.Errorf("%s: error=%v output_size=%d", name, err, len(output))
 		}
 	}
 }
@@ -173,7 +177,7 @@ func BenchmarkObject(b *testing.B) {
 		b.Run(fmt.Sprint("decrypt/", size), func(b *testing.B) {
 			b.SetBytes(int64(size))
 			for b.Loop() {
-				decrypter := testutil.MustSucceed(envelope.OpenWithCustomerKey(customerKey)).NewDecrypter(blobs, 0, int64(size), io.Discard)
+				decrypter := testutil.MustSucceed(envelope.OpenWithCustomerKey(customerKey)).NewDecrypter(blobs, 0, int64(size))
 				testutil.MustSucceed(decrypter.Write(ciphertext))
 				decrypter.Release()
 			}

@@ -96,7 +96,8 @@ type GetInput struct {
 // MemoryReserver bounds the memory of concurrent reads.
 type MemoryReserver interface {
 	// ReserveMemory precedes the reading of a Body of size bytes that policy stores. Get returns its error.
-	ReserveMemory(policy ring.Policy, size int64) error
+	// The Body takes whatever exceeds EstimateGetMemory from the result, during WriteTo.
+	ReserveMemory(policy ring.Policy, size int64) (blob.ReadAheadBudget, error)
 }
 
 // GetOutput is the output of Get and Head.

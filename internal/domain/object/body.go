@@ -73,19 +73,10 @@ func (s *section) writeStoredBytes(writer io.Writer, offset, length int64) error
 	return convertReadError(err)
 }
 
-func (s *section) writeBytes(writer io.Writer) error {
-	if s.dataKey == nil {
-		return s.writeStoredBytes(writer, s.offset, s.length)
-	}
-	decrypter := s.dataKey.NewDecrypter(s.encrypted, s.offset, s.length, writer)
-	defer decrypter.Release()
-	return s.writeStoredBytes(decrypter, decrypter.CiphertextOffset, decrypter.CiphertextLength)
-}
-
 // readBytes returns all bytes in a buffer that the caller releases.
 func (s *section) readBytes() (*buffer.Buffer, error) {
 	if s.dataKey != nil {
-		decrypter := s.dataKey.NewDecrypter(s.encrypted, s.offset, s.length, nil)
+		decrypter := s.dataKey.NewDecrypter(s.encrypted, s.offset, s.length)
 		defer decrypter.Release()
 		if err := s.writeStoredBytes(decrypter, decrypter.CiphertextOffset, decrypter.CiphertextLength); err != nil {
 			return nil, err
@@ -93,7 +84,7 @@ func (s *section) readBytes() (*buffer.Buffer, error) {
 		return decrypter.TakePlaintext(), nil
 	}
 	pooled := buffer.Get(int(s.length))
-	if err := s.writeBytes(bytes.NewBuffer(pooled.Data[:0])); err != nil {
+	if err := s.writeStoredBytes(bytes.NewBuffer(pooled.Data[:0]), s.offset, s.length); err != nil {
 		pooled.Release()
 		return nil, err
 	}
@@ -145,7 +136,7 @@ func (r *sectionReader) releaseBuffer() {
 // Body is the selected bytes of one version.
 type Body struct {
 	// streamed is nil if data holds the bytes. pooled may own data.
-	streamed *section
+	streamed *download
 	data     []byte
 	pooled   buffer.List
 }
@@ -160,9 +151,7 @@ func (b *Body) WriteTo(writer io.Writer) (int64, error) {
 		count, err := writer.Write(b.data)
 		return int64(count), err
 	}
-	counter := countingWriter{destination: writer}
-	err := b.streamed.writeBytes(&counter)
-	return counter.byteCount, err
+	return b.streamed.writeBytes(writer)
 }
 
 // Bytes returns all bytes if they are in memory (always, up to 1 MiB). They are valid until Close,

@@ -12,6 +12,9 @@ import (
 	"ringstore/internal/replication/blob"
 )
 
+// maxParallelRangeSize covers the ranges into which the AWS CLI and s5cmd split a download by default.
+const maxParallelRangeSize = 64 << 20
+
 // versionPool holds the zero values of objectRequest.versionMemory. A GetOutput does not point into one.
 var versionPool = sync.Pool{New: func() any { return new([1]machine.Descriptor) }}
 
@@ -43,8 +46,9 @@ func (s *Service) Get(input GetInput) (GetOutput, error) {
 	if err != nil || output.IsNotModified {
 		return output, err
 	}
+	var budget blob.ReadAheadBudget
 	if input.Memory != nil {
-		if err := input.Memory.ReserveMemory(GetContentPolicy(h.bucket, output.StorageClass), output.Length); err != nil {
+		if budget, err = input.Memory.ReserveMemory(GetContentPolicy(h.bucket, output.StorageClass), output.Length); err != nil {
 			return GetOutput{}, err
 		}
 	}
@@ -60,7 +64,7 @@ func (s *Service) Get(input GetInput) (GetOutput, error) {
 		output.Body, h.probedBuffers = &Body{data: data[output.Offset:][:output.Length], pooled: h.probedBuffers}, nil
 		return output, nil
 	}
-	output.Body, err = h.openBody(version, dataKey, output.Offset, output.Length)
+	output.Body, err = h.openBody(version, dataKey, &output, blob.StreamOptions{Budget: budget, IsSeek: input.Range != nil && isSeek(&output)})
 	return output, err
 }
 
@@ -80,13 +84,20 @@ func (h *objectRequest) readSmallBlob(ref blob.Ref, cached *cachedBlob, copies [
 	return data, nil
 }
 
-func (h *objectRequest) openBody(version *machine.Descriptor, dataKey *encryption.DataKey, offset, length int64) (*Body, error) {
-	selected, err := h.makeSection(version, dataKey, offset, length)
+// isSeek reports whether a range looks like that of a player, and not like a part of a parallel download.
+func isSeek(output *GetOutput) bool {
+	return output.Offset+output.Length == output.Size || output.Length > maxParallelRangeSize
+}
+
+func (h *objectRequest) openBody(
+	version *machine.Descriptor, dataKey *encryption.DataKey, output *GetOutput, options blob.StreamOptions,
+) (*Body, error) {
+	selected, err := h.makeSection(version, dataKey, output.Offset, output.Length)
 	if err != nil {
 		return nil, err
 	}
-	if length > maxBufferedSize {
-		return &Body{streamed: &selected}, nil
+	if output.Length > maxBufferedSize {
+		return &Body{streamed: &download{section: selected, options: options}}, nil
 	}
 	pooled, err := selected.readBytes()
 	if err != nil {
@@ -98,7 +109,7 @@ func (h *objectRequest) openBody(version *machine.Descriptor, dataKey *encryptio
 // decryptBody returns a range of the plaintext of a version whose only blob is ciphertext.
 func decryptBody(dataKey *encryption.DataKey, ciphertext []byte, offset, length int64) (*Body, error) {
 	blobs := []encryption.Blob{{PlaintextSize: encryption.GetPlaintextSize(int64(len(ciphertext)))}}
-	decrypter := dataKey.NewDecrypter(blobs, offset, length, nil)
+	decrypter := dataKey.NewDecrypter(blobs, offset, length)
 	defer decrypter.Release()
 	if _, err := decrypter.Write(ciphertext[decrypter.CiphertextOffset:][:decrypter.CiphertextLength]); err != nil {
 		return nil, convertReadError(err)

@@ -2,14 +2,24 @@ package object
 
 import (
 	"ringstore/internal/base/buffer"
+	"ringstore/internal/base/encryption"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 )
 
-// EstimateGetMemory returns the number of bytes that a Body of size bytes buffers.
+// EstimateGetMemory returns the number of bytes that a Body of size bytes buffers, without its read-ahead.
 func EstimateGetMemory(policy ring.Policy, size int64) int64 {
+	if size > maxBufferedSize {
+		// A segment is on its way to the client, and the Decrypter may keep the start of a chunk.
+		return buffer.GetCapacity(blob.MaxSegmentSize) + buffer.GetCapacity(encryption.SealedChunkSize)
+	}
+	return estimateBufferedReadMemory(policy, size)
+}
+
+// estimateBufferedReadMemory returns the number of bytes that section.readBytes buffers for size bytes.
+func estimateBufferedReadMemory(policy ring.Policy, size int64) int64 {
 	memorySize := buffer.GetCapacity(min(size, MaxPutSize))
 	if policy == ring.Cold {
 		// The fragments are joined in a further buffer.
@@ -38,7 +48,7 @@ func EstimateCopyMemory(source, destination ring.Policy, size int64) int64 {
 		size = MaxPutSize
 	}
 	chunkSize := min(size, copyChunkSize)
-	return min(buffer.GetCapacity(chunkSize), copyChunkSize) + EstimateGetMemory(source, chunkSize) + EstimatePutMemory(destination, size)
+	return min(buffer.GetCapacity(chunkSize), copyChunkSize) + estimateBufferedReadMemory(source, chunkSize) + EstimatePutMemory(destination, size)
 }
 
 // maxMetadataReadBytes bounds the encoded pages and manifests that a Service reads at a time for one tenant's buckets.

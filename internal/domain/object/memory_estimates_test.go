@@ -16,10 +16,10 @@ func TestMemoryEstimatesCoverPooledBuffers(t *testing.T) {
 	for _, size := range []int{20 << 10, 300 << 10, 1100 << 10} {
 		whole, fragment := measureBuffer(size), measureBuffer(size/ring.DataFragmentCount)
 		for name, sizes := range map[string][2]int64{
-			"hot upload":    {EstimatePutMemory(ring.Hot, int64(size)), whole + int64(size)},
-			"cold upload":   {EstimatePutMemory(ring.Cold, int64(size)), 12*fragment + int64(size)},
-			"hot download":  {EstimateGetMemory(ring.Hot, int64(size)), whole},
-			"cold download": {EstimateGetMemory(ring.Cold, int64(size)), whole + 8*fragment},
+			"hot upload":  {EstimatePutMemory(ring.Hot, int64(size)), whole + int64(size)},
+			"cold upload": {EstimatePutMemory(ring.Cold, int64(size)), 12*fragment + int64(size)},
+			"hot read":    {estimateBufferedReadMemory(ring.Hot, int64(size)), whole},
+			"cold read":   {estimateBufferedReadMemory(ring.Cold, int64(size)), whole + 8*fragment},
 		} {
 			if estimate, used := sizes[0], sizes[1]; estimate < used {
 				t.Errorf("%s of size=%d has estimate=%d, expected at least %d", name, size, estimate, used)

@@ -36,38 +36,19 @@ func (c *Client) ReadStream(writer io.Writer, owner catalog.Key, refs []Ref, off
 }
 
 func (c *Client) readSpans(writer io.Writer, owner catalog.Key, refs []Ref, offset, length uint64, copies []Copy, throttle Throttle) error {
-	var size uint64
-	for _, ref := range refs {
-		size += ref.Size
-	}
-	if offset > size || length > size-offset {
-		return rpc.Errorf(rpc.CodeInvalid, "offset=%d length=%d exceeds size=%d of the blobs of owner=%v", offset, length, size, owner)
-	}
-	if length == 0 {
-		return nil
-	}
-	// The blobs with bytes share one partition.
-	first := slices.IndexFunc(refs, func(ref Ref) bool { return ref.Size > 0 })
-	if refs[first].IsAnchored {
-		c.WaitForColdRing(owner)
-	}
-	placement, err := c.locateOwner(refs[first].ResolveOwner(owner))
+	cursor, err := c.makeSpanCursor(owner, refs, offset, length)
 	if err != nil {
 		return err
 	}
 	transfers := pipeline[*rangeReader]{runtime: c.environment.Runtime}
-	writeRange := func(reader *rangeReader) error { return reader.writeRange(writer) }
-	for start, end := int(offset), int(offset+length); start < end; {
-		if skipped := int(refs[0].Size); start >= skipped {
-			refs, start, end = refs[1:], start-skipped, end-skipped
-			continue
-		}
-		reader := &rangeReader{extentReader: extentReader{client: c, partition: placement.Partition, ref: refs[0], priority: c.priority}}
-		reader.owner = refs[0].ResolveOwner(owner)
-		reader.isSequential = length > maxHotSpanSize && length >= min(size, minSequentialSize)
-		start += reader.selectSpan(start, end)
+	writeRange := func(reader *rangeReader) error {
+		defer reader.contents.release()
+		return reader.writePrefix(writer, reader.end-reader.start)
+	}
+	for !cursor.isAtEnd() {
+		reader := cursor.selectNextSpan(coldExtentSize)
 		reader.addProbedFragments(copies)
-		if start == end && len(transfers.pending) == 0 && throttle == nil {
+		if cursor.isAtEnd() && len(transfers.pending) == 0 && throttle == nil {
 			return writeRange(reader.fetchRange())
 		}
 		transfers.startTask(reader.throttleFetch(throttle))
@@ -76,6 +57,52 @@ func (c *Client) readSpans(writer io.Writer, owner catalog.Key, refs []Ref, offs
 		}
 	}
 	return transfers.drainTo(0, writeRange)
+}
+
+// spanCursor divides the bytes [start, end) of the concatenation of refs into spans.
+type spanCursor struct {
+	client       *Client
+	owner        catalog.Key
+	partition    ring.PartitionID
+	isSequential bool
+	refs         []Ref
+	start, end   int
+}
+
+func (c *Client) makeSpanCursor(owner catalog.Key, refs []Ref, offset, length uint64) (spanCursor, error) {
+	var size uint64
+	for _, ref := range refs {
+		size += ref.Size
+	}
+	if offset > size || length > size-offset {
+		return spanCursor{}, rpc.Errorf(rpc.CodeInvalid, "offset=%d length=%d exceeds size=%d of the blobs of owner=%v", offset, length, size, owner)
+	}
+	if length == 0 {
+		return spanCursor{}, nil
+	}
+	// The blobs with bytes share one partition.
+	first := slices.IndexFunc(refs, func(ref Ref) bool { return ref.Size > 0 })
+	if refs[first].IsAnchored {
+		c.WaitForColdRing(owner)
+	}
+	placement, err := c.locateOwner(refs[first].ResolveOwner(owner))
+	return spanCursor{
+		client: c, owner: owner, partition: placement.Partition, refs: refs, start: int(offset), end: int(offset + length),
+		isSequential: length > maxHotSpanSize && length >= min(size, minSequentialSize),
+	}, err
+}
+
+func (c *spanCursor) isAtEnd() bool { return c.start == c.end }
+
+// selectNextSpan moves c past the result, which crosses no multiple of maxSize in its blob.
+func (c *spanCursor) selectNextSpan(maxSize int) *rangeReader {
+	for size := int(c.refs[0].Size); c.start >= size; size = int(c.refs[0].Size) {
+		c.refs, c.start, c.end = c.refs[1:], c.start-size, c.end-size
+	}
+	reader := &rangeReader{extentReader: extentReader{client: c.client, partition: c.partition, ref: c.refs[0], priority: c.client.priority}}
+	reader.owner, reader.isSequential = c.refs[0].ResolveOwner(c.owner), c.isSequential
+	c.start += reader.selectSpan(c.start, min(c.end, reader.findBoundary(c.start, maxSize)))
+	return reader
 }
 
 // ReadAll returns a whole blob.
@@ -144,16 +171,27 @@ type rangeReader struct {
 	err      error
 }
 
+// findBoundary returns the first multiple of plainSize after offset, scaled to the format of the blob.
+func (r *rangeReader) findBoundary(offset, plainSize int) int {
+	size := r.ref.Format.scaleSize(plainSize)
+	return (offset/size + 1) * size
+}
+
+// measureMemory returns the size of the buffers that the span will fill.
+func (r *rangeReader) measureMemory() int64 {
+	return int64(r.fragments.count()) * buffer.GetCapacity(int64(r.getStoredSize()))
+}
+
 // selectSpan selects the longest prefix of the blob's bytes [start, end) that needs the same blocks of
 // each of its fragments, and returns its length.
 func (r *rangeReader) selectSpan(start, end int) int {
 	policy, format := r.partition.Policy(), r.ref.Format
-	maxExtentSize, maxSpanSize := format.scaleSize(getMaxExtentSize(policy)), format.scaleSize(maxHotSpanSize)
+	maxExtentSize := format.scaleSize(getMaxExtentSize(policy))
 	r.extent, r.start = start/maxExtentSize, start%maxExtentSize
 	geometry := r.ref.makeLayout(policy, r.extent)
 	limit, fragmentSize := min(r.start+end-start, geometry.extentSize), geometry.payloadSize()
 	if policy == ring.Hot {
-		limit = min(limit, (r.start/maxSpanSize+1)*maxSpanSize)
+		limit = min(limit, r.findBoundary(r.start, maxHotSpanSize))
 	}
 	for r.end = r.start; r.end < limit; {
 		fragment, offset := r.end/fragmentSize, r.end%fragmentSize
@@ -234,31 +272,23 @@ func (r *rangeReader) takeCachedChunks() (admitted fragmentSet) {
 	return admitted
 }
 
-func (r *rangeReader) writeRange(writer io.Writer) error {
-	defer r.contents.release()
+// writePrefix moves r.start past the byteCount bytes that it writes.
+func (r *rangeReader) writePrefix(writer io.Writer, byteCount int) error {
 	if r.err != nil {
 		return r.err
 	}
-	if r.fragments.count() > 1 && r.end-r.start <= 2*r.ref.Format.blockSize() {
-		// One copy costs less than a system call for each short fragment.
-		joined := buffer.Get(r.end - r.start)
-		defer joined.Release()
-		for offset := r.start; offset < r.end; {
-			offset += copy(joined.Data[offset-r.start:], r.sliceFragment(offset))
+	for end := r.start + byteCount; r.start < end; {
+		contents := r.sliceFragment(r.start)
+		contents = contents[:min(len(contents), end-r.start)]
+		if _, err := writer.Write(contents); err != nil {
+			return fmt.Errorf("write blob contents: %w", err)
 		}
-		return writeContents(writer, joined.Data)
-	}
-	for offset := r.start; offset < r.end; {
-		contents := r.sliceFragment(offset)
-		if err := writeContents(writer, contents); err != nil {
-			return err
-		}
-		offset += len(contents)
+		r.start += len(contents)
 	}
 	return nil
 }
 
-// sliceFragment returns the bytes of the range that are contiguous in memory from offset.
+// sliceFragment returns the bytes of the span that are contiguous in memory from offset.
 func (r *rangeReader) sliceFragment(offset int) []byte {
 	format, fragmentSize := r.ref.Format, r.ref.makeLayout(r.partition.Policy(), r.extent).payloadSize()
 	contents, start := r.contents[offset/fragmentSize].Data, offset%fragmentSize-r.firstBlock*format.blockSize()
@@ -266,13 +296,5 @@ func (r *rangeReader) sliceFragment(offset int) []byte {
 		contents, _ = format.splitBlock(contents, start/format.blockSize())
 		start %= format.blockSize()
 	}
-	contents = contents[start:]
-	return contents[:min(len(contents), r.end-offset)]
-}
-
-func writeContents(writer io.Writer, contents []byte) error {
-	if _, err := writer.Write(contents); err != nil {
-		return fmt.Errorf("write blob contents: %w", err)
-	}
-	return nil
+	return contents[start:]
 }

@@ -11,7 +11,6 @@ import (
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
-	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/testing/testutil"
 )
@@ -229,20 +228,5 @@ func testCopyKeepAlive(f *fixture) {
 	_, err := f.newSDKClient().CopyObject(f.Context(), input)
 	if !strings.Contains(fmt.Sprint(err), "PreconditionFailed") {
 		f.Errorf("error=%v, expected PreconditionFailed", err)
-	}
-}
-
-// testDownloadReservation leaves its responses unread. A reservation of 24 MiB for each would admit three.
-func testDownloadReservation(f *fixture) {
-	f.send("PUT", "/key", strings.Repeat("a", 24<<20)).expect("200")
-	f.dependencies.Limits = admission.Limits{MaxBufferedBytes: 96 << 20, MaxWait: time.Millisecond}
-	f.startServer(ServerOptions{})
-	for index := range 25 {
-		expected := "HTTP/1.1 200"
-		if index == 24 {
-			expected = "HTTP/1.1 503"
-		}
-		statusLine := testutil.MustSucceed(f.sendHeaders("GET", "/key", "Connection: close").reader.Peek(len(expected)))
-		checkEqual(f, fmt.Sprint("status of download ", index), string(statusLine), expected)
 	}
 }

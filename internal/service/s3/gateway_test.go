@@ -78,7 +78,7 @@ func TestGateway(t *testing.T) {
 		"absent-principals": testAbsentPrincipals, "stored-policies": testUnvalidatedPolicies,
 		"ignored-fields": testIgnoredFields, "ignored-conditions": testIgnoredFieldsSatisfyNoCondition,
 		"lifecycle-syntax": testLifecycleSyntax,
-		"absent-features":  testAbsentFeatures, "downloads": testDownloadReservation,
+		"absent-features":  testAbsentFeatures, "downloads": testDownloadReservation, "paused-downloads": testPausedDownloads,
 		"transition-size": testTransitionSize, "storage-classes": testStorageClasses, "default-checksum": testDefaultChecksum,
 		"undeclared-checksum": testUndeclaredChecksum, "many-uploads": testManyOpenUploads, "creation-tags": testCreationTags,
 		"absent-targets": testAbsentTargets, "ranges": testRanges, "copy-keep-alive": testCopyKeepAlive,

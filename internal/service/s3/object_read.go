@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
+	"ringstore/internal/replication/blob"
 	"ringstore/internal/service/s3/access"
 	"ringstore/internal/service/s3/s3xml"
 )
@@ -32,8 +33,8 @@ func bindRead(method func(readHandler) error) func(*call) error {
 }
 
 // ReserveMemory admits a download of size bytes.
-func (c *call) ReserveMemory(policy ring.Policy, size int64) error {
-	return reserveTransferMemory(&c.permit, object.EstimateGetMemory(policy, size), size)
+func (c *call) ReserveMemory(policy ring.Policy, size int64) (blob.ReadAheadBudget, error) {
+	return &c.permit, reserveTransferMemory(&c.permit, object.EstimateGetMemory(policy, size), size)
 }
 
 func (h readHandler) parseGetInput() (input object.GetInput, err error) {

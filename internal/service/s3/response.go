@@ -137,6 +137,10 @@ func (r *response) sendXML(status int, writer *s3xml.Writer) error {
 	return r.send(status, body)
 }
 
+// maxUnsentDownloadBytes keeps a paused download from filling a send buffer of several MiB, which would also count as the progress
+// of its client.
+const maxUnsentDownloadBytes = 512 << 10
+
 // responseStream sends the headers with the first byte, so that an earlier failure gets an error response.
 type responseStream struct {
 	response      *response
@@ -161,6 +165,8 @@ func (s *responseStream) Write(data []byte) (int, error) {
 
 func (r *response) streamBody(status int, body *object.Body, requester *requester) error {
 	stream := &responseStream{response: r, status: status, requester: requester}
+	r.exchange.LimitUnsentBytes(maxUnsentDownloadBytes)
+	defer r.exchange.LimitUnsentBytes(0)
 	_, err := body.WriteTo(stream)
 	if err != nil && r.hasResponded && !stream.hasSendFailed {
 		r.logFailure(err)

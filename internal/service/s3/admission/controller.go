@@ -65,6 +65,8 @@ type Controller struct {
 	updates          pool
 	abortedCount     uint64
 	rateRefusalCount uint64
+	// readAheadRefusedAt is the last time at which a download got less read-ahead than it asked for.
+	readAheadRefusedAt time.Time
 	// isTimerPending means that runTimer will be called.
 	isTimerPending bool
 }
@@ -119,7 +121,7 @@ func (p *pool) fitsShare(a *account, usage, amount int64) bool {
 	return amount <= free && usage < shareFactor*free && fitsMaximumShare
 }
 
-// Permit is the capacity that one request holds. Only the goroutine of the request calls its methods.
+// Permit is the capacity that one request holds. Only the goroutine of the request calls its methods, except those for read-ahead.
 type Permit struct {
 	tenant *Tenant
 	client clientState

@@ -43,6 +43,8 @@ type pool struct {
 type account struct {
 	used  int64
 	queue []*claim
+	// readAheadBytes is the sum of that field in the claims that are held.
+	readAheadBytes int64
 	// changedAt is the time of the last grant or release.
 	changedAt time.Time
 	// sibling is the other account of the tenant in the same pool, or nil.
@@ -63,6 +65,8 @@ func (a *account) getTenantUsage() int64 {
 type claim struct {
 	account *account
 	amount  int64
+	// readAheadBytes is the part of amount that a download has added with AcquireReadAhead.
+	readAheadBytes int64
 	// since is the start of the wait, and then the time of the grant.
 	since time.Time
 	// decided receives whether a claim that waited was granted.
@@ -110,6 +114,7 @@ func (p *pool) release(entry *claim, now time.Time) {
 	last := p.holders[lastIndex]
 	p.holders[entry.index], last.index = last, entry.index
 	p.holders[lastIndex], p.holders, entry.isHeld = nil, p.holders[:lastIndex], false
+	entry.account.readAheadBytes -= entry.readAheadBytes
 	p.addUsage(entry.account, -entry.amount, now)
 }
 

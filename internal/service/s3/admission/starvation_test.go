@@ -57,7 +57,7 @@ func TestUnsatisfiableReservationDelaysOthersBriefly(t *testing.T) {
 	})
 }
 
-func TestSlowTransfersRefuseAnotherTenantBelowItsFairShare(t *testing.T) {
+func TestSlowUploadsRefuseAnotherTenantBelowItsFairShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := NewController(Limits{MaxBufferedBytes: 400 * mebibyte})
 		slowRequests := startRequestsUntilRefused(c, 1)
@@ -67,7 +67,7 @@ func TestSlowTransfersRefuseAnotherTenantBelowItsFairShare(t *testing.T) {
 		for _, request := range slowRequests {
 			request.Release()
 		}
-		checkEqual(t, "count of the second tenant after the slow transfers", admittedCount+len(startRequestsUntilRefused(c, 2)), 300)
-		testutil.ExpectFailure(t, "slow transfers that advance keep another tenant below its fair share of memory", admittedCount < 150)
+		checkEqual(t, "count of the second tenant after the slow uploads", admittedCount+len(startRequestsUntilRefused(c, 2)), 300)
+		testutil.ExpectFailure(t, "slow uploads that advance keep another tenant below its fair share of memory", admittedCount < 150)
 	})
 }
