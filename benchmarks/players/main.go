@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,8 +32,9 @@ const (
 )
 
 type gateway struct {
-	pid  int
-	urls [masterCount]string
+	// nodePIDs starts with the gateway.
+	nodePIDs []int
+	urls     [masterCount]string
 	// Master i holds masterSize bytes from offset i of contents.
 	contents []byte
 }
@@ -82,8 +84,8 @@ func uploadMasters(clusterPath, bucket string) *gateway {
 	g := &gateway{contents: make([]byte, masterSize+masterCount)}
 	mustSucceed(rand.NewChaCha8([32]byte{}).Read(g.contents))
 	for _, process := range cluster.Processes {
-		if process.Name == "node-0" {
-			g.pid = process.PID
+		if strings.HasPrefix(process.Name, "node-") {
+			g.nodePIDs = append(g.nodePIDs, process.PID)
 		}
 	}
 	presigner := s3.NewPresignClient(s3.New(s3.Options{
@@ -109,10 +111,22 @@ func sendRequest(request *http.Request) io.ReadCloser {
 	return response.Body
 }
 
-// readProcessField returns a number from a file of the gateway in /proc.
-func (g *gateway) readProcessField(fileName, field string) int {
-	text := mustSucceed(os.ReadFile(fmt.Sprintf("/proc/%d/%s", g.pid, fileName)))
+// readProcessField returns a number from a file in /proc.
+func readProcessField(pid int, fileName, field string) int {
+	text := mustSucceed(os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, fileName)))
 	return mustSucceed(strconv.Atoi(string(regexp.MustCompile(field + `:\s+(\d+)`).FindSubmatch(text)[1])))
+}
+
+// countReadBytes returns the bytes that all nodes have read from files.
+func (g *gateway) countReadBytes() (byteCount int) {
+	for _, pid := range g.nodePIDs {
+		byteCount += readProcessField(pid, "io", "rchar")
+	}
+	return byteCount
+}
+
+func (g *gateway) readPeakMebibytes() int {
+	return readProcessField(g.nodePIDs[0], "status", "VmHWM") >> 10
 }
 
 type download struct {
@@ -163,11 +177,11 @@ func (g *gateway) measureWholeMasters(streamCount int) {
 	fmt.Printf("whole x%d: %.0f MiB/s, first byte %s\n", streamCount, rate, formatLatencies(latencies))
 }
 
-// measureSeeks reads 64 KiB after each seek. The bytes that the gateway reads include those of its own disk and of heartbeats.
+// measureSeeks reads 64 KiB after each seek.
 func (g *gateway) measureSeeks() {
 	const streamCount = 16
 	for _, closeDelay := range []time.Duration{0, 100 * time.Millisecond} {
-		latencies, initialBytes := make([]time.Duration, 10*streamCount), g.readProcessField("io", "rchar")
+		latencies, initialBytes := make([]time.Duration, 10*streamCount), g.countReadBytes()
 		runConcurrently(streamCount, func(stream int) {
 			for index := stream; index < len(latencies); index += streamCount {
 				d := g.seek(index)
@@ -177,7 +191,7 @@ func (g *gateway) measureSeeks() {
 			}
 		})
 		time.Sleep(time.Second)
-		fetchedSize := float64(g.readProcessField("io", "rchar")-initialBytes) / float64(len(latencies)<<20)
+		fetchedSize := float64(g.countReadBytes()-initialBytes) / float64(len(latencies)<<20)
 		fmt.Printf("seeks x%d, closed after %v: %.1f MiB each, first byte %s\n", streamCount, closeDelay, fetchedSize, formatLatencies(latencies))
 	}
 }
@@ -200,7 +214,7 @@ func (g *gateway) measurePlayers(playerCount int) {
 			stalledCount.Add(1)
 		}
 	})
-	fmt.Printf("%d playing: %d stalled, peak resident %d MiB\n", playerCount, stalledCount.Load(), g.readProcessField("status", "VmHWM")>>10)
+	fmt.Printf("%d playing: %d stalled, peak resident %d MiB\n", playerCount, stalledCount.Load(), g.readPeakMebibytes())
 }
 
 // measurePausedPlayers pauses each player after 1 MiB, seeks beside them, and lets each read 2 MiB more.
@@ -227,5 +241,5 @@ func (g *gateway) measurePausedPlayers(playerCount int) {
 		}
 	})
 	fmt.Printf("%d paused: first byte beside them %s, peak resident %d MiB\n",
-		playerCount, formatLatencies(latencies), g.readProcessField("status", "VmHWM")>>10)
+		playerCount, formatLatencies(latencies), g.readPeakMebibytes())
 }
