@@ -19,7 +19,7 @@ type mutationGroup struct {
 	mutations []mutation
 }
 
-var groups = slices.Concat(confirmationGroups, siteGroups,
+var groups = slices.Concat(downloadGroups, confirmationGroups, siteGroups,
 	reconfigurationGroups,
 	versionTableGroups,
 	proposalGroups, barrierGroups, registerGroups, startGroups, removalGroups, requestGroups, accessGroups,

@@ -32,7 +32,7 @@ var storageClassGroups = []mutationGroup{
 		{"inspection-checks-cold-epoch", "domain/repair", "checkPlacementsAreCurrent", "status.Ref.IsAnchored", "status == nil"},
 		{"both-rings-confirm-at-once", "replication/blob", "refreshBothRings", "len(sets), len(sets)", "0, 1"},
 		{"fenced-upload-is-copied", "domain/object", "sendStreamedCommand", "copyCount < maxFencedCopyCount", "false"},
-		{"read-follows-transition", "domain/object", "writeStoredBytes", "s.followTransition()", "false"},
+		{"read-follows-transition", "domain/object", "readSegment", "d.section.followTransition()", "false"},
 		{"anchored-blobs-are-repaired", "domain/repair", "selectLiveObjects", "i.followsAnchors && ", ""},
 	}},
 	{[]string{"internal/service/controller/scheduler"}, []mutation{
