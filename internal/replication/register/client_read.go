@@ -26,6 +26,8 @@ type readAttempt struct {
 	retry     retryState
 	// resolvedCopy is the blob copy that came with the coordinator's answer.
 	resolvedCopy probedCopy
+	// needsAllRecords means that omissions have left a probe without the winning record.
+	needsAllRecords bool
 	// singleKey and singleView save Read their allocations.
 	singleKey  [1]catalog.Key
 	singleView [1]view
@@ -99,6 +101,7 @@ func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]view
 	var source ring.DeviceID
 	a.probes.First, source = a.planProbes()
 	a.probes.HedgesEarly, a.probes.BlobSource, a.probes.ReplacementCount = hedge == &a.client.probeHedge, 0, 0
+	mayOmit := a.mayOmitRecords(source, hedge)
 	if a.options.WithBlob {
 		a.probes.BlobSource, a.probes.ReplacementCount = source, 1
 		if source == 0 && a.placement.Partition.Policy() == ring.Cold {
@@ -108,23 +111,39 @@ func (a *readAttempt) probeKeys(keys []catalog.Key, hedge *quorum.Hedge) ([]view
 		if a.probes.BlobSource != 0 {
 			a.probes.ReplacementCount = blob.CountDataFragments(a.placement.Partition.Policy())
 		}
+	} else if mayOmit {
+		// Only the source reads its disk, so the round waits for it as for a blob.
+		a.probes.BlobSource, a.probes.ReplacementCount = source, 1
 	}
 	replies, err := runProbes(a, a.probes, func(m *catalog.Map, device ring.DeviceID) *readRequest {
 		isSource := source == 0 || device == source
-		a.requests = append(a.requests, readRequest{
-			Header: header{Route: m.MakeRoute(a.placement, device)}, Keys: keys, Access: a.access, KnownBlob: a.options.KnownBlob,
-			WithBlob: a.options.WithBlob && isSource, WithHistory: a.options.WithHistory,
-		})
-		return &a.requests[len(a.requests)-1]
+		a.requests = append(a.requests, a.makeProbe(m, device, keys))
+		request := &a.requests[len(a.requests)-1]
+		request.WithBlob, request.MayOmit = a.options.WithBlob && isSource, mayOmit && !isSource
+		return request
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	views, err := appendViews(a.singleView[:0], a.placement, replies, len(keys))
-	if err != nil {
+	views, isComplete, err := a.evaluateProbes(keys, replies, hedge)
+	switch {
+	case err != nil:
 		return nil, nil, err
+	case isComplete:
+		return views, replies, a.resolveViews(keys, views, replies)
+	case !mayOmit:
+		return nil, nil, rpc.Errorf(rpc.CodeInternal, "a voter of partition=%v has omitted a required record", a.placement.Partition)
 	}
-	return views, replies, a.resolveViews(keys, views, replies)
+	probeFallbackCounter.Inc()
+	a.needsAllRecords = true
+	return a.probeKeys(keys, hedge)
+}
+
+func (a *readAttempt) makeProbe(m *catalog.Map, device ring.DeviceID, keys []catalog.Key) readRequest {
+	return readRequest{
+		Header: header{Route: m.MakeRoute(a.placement, device)}, Keys: keys, Access: a.access, KnownBlob: a.options.KnownBlob,
+		WithHistory: a.options.WithHistory,
+	}
 }
 
 // resolveViews is read rule 3: it asks the coordinator for each record that is not known to be chosen, is an intent, or
@@ -351,7 +370,7 @@ func findHeld(records []heldRecord, key catalog.Key) heldRecord {
 }
 
 // planProbes returns the device to probe before the primaries, or 0, and the only device that must read
-// the blob, or 0 for all. Every quorum satisfies the read rules, so the plan affects only the number of remote calls.
+// the record and the blob, or 0 for all. Every quorum satisfies the read rules, so the plan affects only the cost.
 //
 // A local handoff replaces the last primary. It usually lacks the record, which then counts as chosen by the checkpoint
 // or by the mark of the coordinator. A retry probes the primaries, whose replies can prove that without a coordinator.

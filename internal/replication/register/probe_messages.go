@@ -22,7 +22,7 @@ type readRequest struct {
 	WithBlob, WithHistory bool
 	// KnownBlob, if not zero, is exempt from WithBlob.
 	KnownBlob blob.ID
-	// MayOmit is ignored. It keeps the tuple of earlier releases.
+	// MayOmit, from rpc.GateVersion6, permits heldRecord.IsOmitted.
 	MayOmit bool
 }
 
@@ -38,7 +38,7 @@ type heldRecord struct {
 	// Encoded ends before the history, unless HasHistory is set.
 	Encoded                           []byte `msg:",zerocopy"`
 	HasHistory, IsTombstone, IsChosen bool
-	// IsOmitted is never set. It keeps the tuple of earlier releases, which set it only after readRequest.MayOmit.
+	// IsOmitted means that only Version and IsChosen are set, and that the key either has that version or is absent.
 	IsOmitted bool
 }
 

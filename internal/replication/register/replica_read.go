@@ -94,7 +94,7 @@ func (r *replica) readKeys(request *readRequest) (reply *readReply, err error) {
 	var probeBlob blob.ID
 	reply.Markers, err = r.readSnapshot(func() (err error) {
 		for index, key := range request.Keys {
-			reply.Records[index], probeBlob, err = r.readHeld(key, request.WithHistory)
+			reply.Records[index], probeBlob, err = r.readForProbe(key, request)
 			if err != nil {
 				break
 			}

@@ -245,7 +245,7 @@ func (s *Server) ExecuteRecordRemoval(plan *RecordRemoval, checkPermit func() er
 			next.CompleteThrough, batch.isSwitch = version.Version{}, !next.CompleteThrough.IsZero()
 		}
 		for _, planned := range plan.records {
-			held, err := r.readVersionLocked(planned.Key)
+			held, err := r.confirmVersionLocked(planned.Key, planned.Version)
 			if err != nil {
 				return err
 			}

@@ -2,6 +2,7 @@ package register
 
 import (
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register/versiontable"
 	"ringstore/internal/replication/version"
 )
@@ -29,4 +30,32 @@ func (r *replica) findTableVersion(key catalog.Key) (_ version.Version, isKnown 
 func (r *replica) isInTable(key catalog.Key, expected version.Version) bool {
 	held, isKnown := r.findTableVersion(key)
 	return isKnown && held == expected
+}
+
+// readForProbe is readHeld for one key of request. With MayOmit, it reads no disk if the table knows the version.
+func (r *replica) readForProbe(key catalog.Key, request *readRequest) (heldRecord, blob.ID, error) {
+	if !request.MayOmit {
+		return r.readHeld(key, request.WithHistory)
+	}
+	held, isKnown := r.findTableVersion(key)
+	if !isKnown {
+		return r.readHeld(key, request.WithHistory)
+	}
+	if r.visible.Load().markers.CompleteThrough.Less(held) {
+		// The source may not have this record yet, so a cached one can save the reader a round trip.
+		storageKey := r.acquireRecordKey(key)
+		defer recordKeyPool.Put(storageKey)
+		if encoded, isCached, _ := r.device.Store.PeekCached(*storageKey); isCached {
+			return inspectRecord(encoded, request.WithHistory)
+		}
+	}
+	return heldRecord{Version: held, IsOmitted: !held.IsZero()}, blob.ID{}, nil
+}
+
+// confirmVersionLocked is readVersionLocked without a lookup if key still has the version expected.
+func (r *replica) confirmVersionLocked(key catalog.Key, expected version.Version) (version.Version, error) {
+	if r.isInTable(key, expected) {
+		return expected, nil
+	}
+	return r.readVersionLocked(key)
 }

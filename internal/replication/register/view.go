@@ -17,6 +17,8 @@ type view struct {
 	isUndecided bool
 	// isRefuted means that rules.IsRefuted holds for record, which is not chosen.
 	isRefuted bool
+	// omittedBy, unless it is zero, is a voter that has omitted the winning record. The view is then empty and proves nothing.
+	omittedBy ring.DeviceID
 	// markers holds the highest of each marker among the replies.
 	markers record.Markers
 	// holders is a subset of the devices that hold record. It is nil if isChosen is set.
@@ -39,13 +41,17 @@ func evaluateKey(
 	for index, v := range replies {
 		held := getHeld(index)
 		votes = append(votes, rules.Vote{
-			Device: v.Device, Version: held.Version, IsChosen: held.IsChosen, CompleteThrough: v.Reply.Markers.CompleteThrough,
+			Device: v.Device, Version: held.Version, IsChosen: held.IsChosen, IsOmitted: held.IsOmitted,
+			CompleteThrough: v.Reply.Markers.CompleteThrough,
 		})
 	}
 	var winner heldRecord
 	winnerIndex, isChosen := rules.SelectVote(placement, votes, highest.CompleteThrough)
 	if winnerIndex >= 0 {
 		winner = getHeld(winnerIndex)
+	}
+	if winner.IsOmitted {
+		return view{omittedBy: replies[winnerIndex].Device}, nil
 	}
 	record, err := winner.decode()
 	result := view{record: record, isChosen: isChosen, markers: highest}
@@ -78,7 +84,7 @@ func appendViews(views []view, placement ring.Placement, replies quorum.Votes[*r
 		if err != nil {
 			return nil, err
 		}
-		v.isRefuted = !v.isChosen && isRefutedBy(replies, keyIndex, v.record)
+		v.isRefuted = !v.isChosen && !isOmitted(v) && isRefutedBy(replies, keyIndex, v.record)
 		views = append(views, v)
 	}
 	return views, nil

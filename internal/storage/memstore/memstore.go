@@ -72,6 +72,9 @@ func Open(runtime sched.Runtime, snapshot *Snapshot, options Options) *Store {
 // HasFormat5 implements storage.HasFormat5.
 func (s *Store) HasFormat5() bool { return s.options.HasFormat5 }
 
+// EnableFormat5 sets Options.HasFormat5. It must not be concurrent with any other call.
+func (s *Store) EnableFormat5() { s.options.HasFormat5 = true }
+
 // HasCostlySeeks implements storage.HasCostlySeeks.
 func (s *Store) HasCostlySeeks() bool { return s.options.HasCostlySeeks }
 

@@ -17,6 +17,8 @@ type Vote struct {
 	Version version.Version
 	// IsChosen means that the voter knows that Version was chosen.
 	IsChosen bool
+	// IsOmitted means that the vote lacks its record, and that Version may be that of another key.
+	IsOmitted bool
 	// CompleteThrough is the checkpoint of the voter.
 	CompleteThrough version.Version
 	// SkippedKeys holds the voter's entries for the key. Only SelectLowerVoters reads it.
@@ -37,7 +39,8 @@ func CheckFloor(highest record.Markers) error {
 // Rule 2: a version at or below checkpoint is void if its voter lacks that checkpoint, because its tombstone may have been reclaimed.
 // Rule 3: the highest remaining version wins. It is chosen if a voter says so, checkpoint covers it, or a quorum holds it.
 //
-// winnerIndex is -1 if the key is absent. Unless isChosen is set, a coordinator must resolve the key before a read returns it.
+// winnerIndex is -1 if the key is absent, and names an omitted vote only if all that count for its version are omitted.
+// Unless isChosen is set, a coordinator must resolve the key before a read returns it.
 func SelectVote(placement ring.Placement, votes []Vote, checkpoint version.Version) (winnerIndex int, isChosen bool) {
 	var highest version.Version
 	winnerIndex = -1
@@ -50,6 +53,9 @@ func SelectVote(placement ring.Placement, votes []Vote, checkpoint version.Versi
 			winnerIndex, highest, isChosen = index, vote.Version, vote.IsChosen
 		case 0:
 			isChosen = isChosen || vote.IsChosen
+			if winnerIndex >= 0 && votes[winnerIndex].IsOmitted && !vote.IsOmitted {
+				winnerIndex = index
+			}
 		}
 	}
 	return winnerIndex, isChosen || !checkpoint.Less(highest) || placement.HasQuorum(func(device ring.DeviceID) bool {
