@@ -39,5 +39,8 @@ func TestIndexLookupsOfSmallRequests(t *testing.T) {
 		checkEqual(t, "lookups of a HEAD of a recent key", f.countLookups(func() { f.checkHead("", "") }), lookupCounts{recordCount: 1})
 		takeCheckpoint()
 		checkEqual(t, "lookups of a GET", f.countLookups(getObject), lookupCounts{recordCount: 1, blobReaderCount: 1})
+		checkEqual(t, "lookups of a PUT of a checkpointed key", f.countLookups(putObject), lookupCounts{recordCount: 1})
+		takeCheckpoint()
+		checkEqual(t, "lookups of a DELETE", f.countLookups(func() { f.deleteVersion("") }), lookupCounts{recordCount: 1})
 	})
 }

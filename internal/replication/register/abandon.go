@@ -172,7 +172,7 @@ func (c *coordinator) recordAbandoned(key catalog.Key, request *abandonRequest) 
 			AppliedAt: uint32(environment.Maps.ReferenceTime().Unix()), Class: request.Origin.Class, Result: record.AbandonedResult,
 		}, environment.Maps.Current().Settings.OrphanAge)
 		p.Record.History, p.Record.ContentVersion, isAbandoned = history, nil, true
-		p.Predecessor = c.makePredecessorVersion(views[0].record)
+		c.setPredecessor(&p, views[0])
 		return c.proposeAbandonment(p, views[0], request.Origin.Class)
 	})
 	return isAbandoned && err == nil, err

@@ -21,19 +21,23 @@ import (
 )
 
 func TestOnlySourceReadsFromClusterVersion6(t *testing.T) {
-	for clusterVersion, lookupCount := range map[rpc.ClusterVersion]int{rpc.ClusterVersion5: 3, rpc.ClusterVersion6: 1} {
-		c := newScriptedClusterWithOptions(t, registertest.Options{Machine: swapMachine{}, ClusterVersion: clusterVersion})
+	for _, testCase := range []struct {
+		clusterVersion            rpc.ClusterVersion
+		readCount, overwriteCount int
+	}{{rpc.ClusterVersion5, 3, 4}, {rpc.ClusterVersion6, 1, 1}} {
+		c := newScriptedClusterWithOptions(t, registertest.Options{Machine: swapMachine{}, ClusterVersion: testCase.clusterVersion})
 		c.writeValue(firstKey, 1)
 		c.writeValue(secondKey, 1)
 		c.requireNoError(c.takeCheckpoint())
 		c.World.RunFor(time.Second)
-		c.requireLookups("read", memstore.LookupCounts{RecordCount: lookupCount}, func() { c.requireValue(firstKey, 1) })
-		c.requireLookups("read a batch", memstore.LookupCounts{RecordCount: 2 * lookupCount}, func() {
+		c.requireLookups("read", memstore.LookupCounts{RecordCount: testCase.readCount}, func() { c.requireValue(firstKey, 1) })
+		c.requireLookups("read a batch", memstore.LookupCounts{RecordCount: 2 * testCase.readCount}, func() {
 			c.requireNoError(c.runTask(c.daemon, func() error {
 				_, err := c.daemon.Records.ReadBatch(hotPartition, []catalog.Key{firstKey, secondKey}, register.ReadOptions{})
 				return err
 			}))
 		})
+		c.requireLookups("overwrite", memstore.LookupCounts{RecordCount: testCase.overwriteCount}, func() { c.writeValue(firstKey, 2) })
 	}
 }
 
@@ -76,6 +80,7 @@ func TestFetchDoesNotReturnLaterProposal(t *testing.T) {
 	fetchCount := 0
 	for value := uint64(1); value <= omittedValueCount; value++ {
 		c := newScriptedCluster(t, swapMachine{})
+		c.writeKeys(0, int(value))
 		c.dropRequests("register.accept", 2)
 		c.writeValue(firstKey, value)
 		reader, probeCount := &c.Node(2).Client, 0

@@ -251,7 +251,8 @@ func (c *coordinator) proposeDrafts(drafts []*draft, isConfirmed bool) {
 			d.record.WrittenAt = s.environment.GetStampTime()
 		}
 		p := d.addProposal(&request, len(drafts) > 1)
-		d.evidence.previous, p.Predecessor = d.current.record.GetVersion(), c.makePredecessorVersion(d.current.record)
+		d.evidence.previous = d.current.record.GetVersion()
+		c.setPredecessor(p, d.current)
 		if !isConfirmed && d.mayBeOutdated {
 			p.Checkpoint = new(d.current.markers.CompleteThrough)
 		}
@@ -451,7 +452,8 @@ func (s *Server) handleRaiseFence(caller rpc.Peer, request *fenceRequest) (*fenc
 		}
 		reply.WasAlreadyRaised = views[0].record != nil &&
 			request.Origin.UploadStartVersion.Less(p.Record.History.BlobFences[request.Origin.Class])
-		p.Record.History, p.Record.ContentVersion, p.Predecessor = p.Record.History.Clone(), nil, c.makePredecessorVersion(views[0].record)
+		p.Record.History, p.Record.ContentVersion = p.Record.History.Clone(), nil
+		c.setPredecessor(&p, views[0])
 		// The bound keeps an upload start version from the future from fencing later writes.
 		bound := version.Version{Ballot: c.ballot, Sequence: s.sequence.Add(1)}
 		p.Record.History.RaiseBlobFence(request.Origin.Class, version.Min(request.Origin.UploadStartVersion.Next(), bound))

@@ -180,6 +180,8 @@ type proposal struct {
 	// Checkpoint, from rpc.GateSettlementBarrier, is that of the replica from which Predecessor was read. Unless it is nil,
 	// the voter applies rules.IsOutdated.
 	Checkpoint *version.Version
+	// PredecessorRecord, from rpc.GateVersion6, is empty or the stored encoding of Predecessor. It saves the voter a lookup.
+	PredecessorRecord []byte
 }
 
 // predecessorRequest asks for the chosen record that the proposal of version Proposed has replaced.

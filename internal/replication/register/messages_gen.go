@@ -2683,8 +2683,8 @@ func (z *progress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *proposal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -2729,6 +2729,7 @@ func (z *proposal) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBytes(o, z.PredecessorRecord)
 	return
 }
 
@@ -2842,6 +2843,30 @@ func (z *proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PredecessorRecord")
+			return
+		}
+		if zb0003 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.PredecessorRecord == nil || uint32(cap(z.PredecessorRecord)) < zb0003 {
+			z.PredecessorRecord = make([]byte, zb0003)
+		} else {
+			z.PredecessorRecord = z.PredecessorRecord[:zb0003]
+		}
+		if uint32(len(bts)) < zb0003 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.PredecessorRecord, bts[:zb0003])
+		bts = bts[zb0003:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2880,6 +2905,7 @@ func (z *proposal) Msgsize() (s int) {
 	} else {
 		s += z.Checkpoint.Msgsize()
 	}
+	s += msgp.BytesPrefixSize + len(z.PredecessorRecord)
 	return
 }
 

@@ -422,7 +422,7 @@ func (r *replica) accept(request *acceptRequest, isPrimary bool, check func() er
 	r.progress.recordAccept(request)
 	batch.FreesNoSpace = len(request.Proposals) > 0
 	for _, p := range request.Proposals {
-		held, heldBlob, err := r.readHeadLocked(p.Key)
+		held, heldBlob, err := r.readReplacedLocked(p)
 		if err != nil {
 			return err
 		}

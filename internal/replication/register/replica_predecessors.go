@@ -22,9 +22,19 @@ func (r *replica) makePredecessorKey(proposed version.Version) []byte {
 	return proposed.AppendOrdered(makePartitionPrefix(storage.PrefixPredecessor, r.partition, version.EncodedSize))
 }
 
-// makePredecessorVersion returns the proposal.Predecessor of a change to chosen, which is nil for an absent key.
-func (c *coordinator) makePredecessorVersion(chosen *Record) *version.Version {
-	return new(chosen.GetVersion())
+// maxSentPredecessorBytes bounds proposal.PredecessorRecord. Sending a larger one to every voter costs more than their lookups.
+const maxSentPredecessorBytes = 4 << 10
+
+// setPredecessor makes p a change to chosen. The voters usually have a record above the checkpoint cached, so that is not sent.
+func (c *coordinator) setPredecessor(p *proposal, chosen view) {
+	p.Predecessor = new(chosen.record.GetVersion())
+	if chosen.record == nil || chosen.markers.CompleteThrough.Less(chosen.record.Version) ||
+		!c.server.environment.Maps.Current().ClusterVersion.Permits(rpc.GateVersion6) {
+		return
+	}
+	if maxBytes := 1 + chosen.record.Msgsize(); maxBytes <= maxSentPredecessorBytes {
+		p.PredecessorRecord = appendRecord(make([]byte, 0, maxBytes), chosen.record)
+	}
 }
 
 func (d *device) loadRetainedVersions() error {

@@ -26,7 +26,7 @@ func (r *replica) findTableVersion(key catalog.Key) (_ version.Version, isKnown 
 }
 
 // isInTable reports whether the table proves that the durable record of key has version expected, which is either zero
-// for an absent record, or a version of key.
+// for an absent record, or a version of key. No record of key is then queued.
 func (r *replica) isInTable(key catalog.Key, expected version.Version) bool {
 	held, isKnown := r.findTableVersion(key)
 	return isKnown && held == expected
@@ -58,4 +58,16 @@ func (r *replica) confirmVersionLocked(key catalog.Key, expected version.Version
 		return expected, nil
 	}
 	return r.readVersionLocked(key)
+}
+
+// readReplacedLocked is readHeadLocked for the key of p, without a lookup if the replica holds the predecessor that p carries.
+func (r *replica) readReplacedLocked(p proposal) (heldRecord, blob.ID, error) {
+	if len(p.PredecessorRecord) > 0 {
+		held, probeBlob, err := inspectRecord(p.PredecessorRecord, false)
+		if err == nil && r.isInTable(p.Key, held.Version) {
+			held.Encoded = p.PredecessorRecord
+			return held, probeBlob, nil
+		}
+	}
+	return r.readHeadLocked(p.Key)
 }

@@ -1,6 +1,7 @@
 package register_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"testing"
@@ -10,9 +11,11 @@ import (
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/replication/register/registertest"
 	"ringstore/internal/replication/register/versiontable"
+	"ringstore/internal/storage"
 	"ringstore/internal/storage/memstore"
 	"ringstore/internal/testing/sim"
 	"ringstore/internal/testing/sim/simtest"
+	"ringstore/internal/testing/testutil"
 )
 
 func (c *scriptedCluster) sumLookups() (sum memstore.LookupCounts) {
@@ -64,6 +67,19 @@ func TestRefusedCommitLeavesTableUsable(t *testing.T) {
 	c.requireValue(firstKey, 1)
 	if after := c.Node(2).Store.CountLookups(); after != before {
 		t.Errorf("node 2 has lookups=%+v after %+v, expected none for the record that it has refused", after, before)
+	}
+}
+
+func TestVoterRetainsSentPredecessorUnchanged(t *testing.T) {
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	c.requireNoError(c.takeCheckpoint())
+	_, expected := c.readStoredRecord(2)
+	c.writeValue(firstKey, 2)
+	iterator := testutil.MustSucceed(c.Node(2).Store.NewIterator([]byte{storage.PrefixPredecessor}, []byte{storage.PrefixPredecessor + 1}))
+	defer iterator.Close()
+	if !iterator.Last() || !bytes.Equal(iterator.Value(), expected) {
+		t.Errorf("node 2 has not retained the predecessor %x", expected)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tidwall/btree"
-	"github.com/zeebo/xxh3"
 
 	"ringstore/internal/storage"
 )
@@ -27,10 +26,11 @@ func (s *Store) Get(key []byte) ([]byte, error) {
 	return bytes.Clone(value), err
 }
 
-// PeekCached implements storage.Store. It treats three of four values as uncached, so that callers take both paths.
+// PeekCached implements storage.Store. It treats three of four keys as uncached, which change with each commit, so that
+// callers take both paths. The bytes of keys and values have no effect, because some are not reproducible.
 func (s *Store) PeekCached(key []byte) (value []byte, isCached bool, err error) {
 	value, err = s.findValue(key, false)
-	if err != nil || (xxh3.Hash(key)^xxh3.Hash(value))%4 != 0 {
+	if err != nil || (uint64(len(key))+s.Status().Sequence)%4 != 0 {
 		return nil, false, err
 	}
 	return value, true, nil
