@@ -57,8 +57,6 @@ type Options struct {
 	// PermitsFormat5, if set, reports whether the device may take format 5, which the previous release refuses. It is polled
 	// until it returns true, and must not block.
 	PermitsFormat5 func() bool
-	// DefersHeadroom, if set, keeps the headroom file from growing while it returns true. It must not block.
-	DefersHeadroom func() bool
 
 	tuning tuning
 }

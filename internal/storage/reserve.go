@@ -74,9 +74,6 @@ func (r *reserveFile) openFileLocked() error {
 func (r *reserveFile) getNextHeadroomSize(estimate spaceEstimate) int64 {
 	size, step := r.sizeBytes.Load(), r.options.tuning.reserveStepBytes
 	target := estimate.ownHeadroomBytes / step * step
-	if r.options.DefersHeadroom != nil && r.options.DefersHeadroom() {
-		target = min(target, size)
-	}
 	if r.isUnsupported.Load() || size > target && size <= target+target/8 || size <= target && estimate.indexFreeBytes <= 0 {
 		return size
 	}

@@ -8,7 +8,7 @@ image less than a second old, and the other two start 8 s later with intact disk
 **Cause.** No reported position exposes such an image, so it and the two handoffs recovered the partition. The records of the returning replicas
 then looked like proposals that were never chosen, and the coordinator superseded them with the old contents.
 
-**Fix.** The coordinator [reinstates](../../docs/protocol.md#cluster-version-3) such a record if an unclean start may have removed one of its votes.
+**Fix.** The coordinator reinstates such a record if an unclean start may have removed one of its votes.
 Versions alone cannot select it, because the old contents are proposed again during the outage. So a re-proposal now stores `ContentVersion`.
 
 **Cost.** One byte in each record, and a version in a re-proposal. After an unclean start, scans fetch the keys on which replicas disagree, and a

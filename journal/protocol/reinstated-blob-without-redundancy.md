@@ -1,7 +1,7 @@
 # A reinstated write replaced a redundant object with a single copy
 
 **Found.** By a model's reading of the code, and reproduced in a Go test. A write failed on its coordinator alone, and two holders of its blob lost their copies.
-When the coordinator returned, the write was [reinstated](../../docs/protocol.md#cluster-version-3) with one copy. Until repair ran, the loss of one node would have lost the key.
+When the coordinator returned, the write was reinstated with one copy. Until repair ran, the loss of one node would have lost the key.
 
 **Cause.** Reinstatement required only a readable blob. Repair covers chosen records, so nothing had replaced the lost copies.
 

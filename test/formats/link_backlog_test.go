@@ -80,7 +80,7 @@ func writeLinkBacklog(t *testing.T, primary, replica *site) {
 	waitUntilReplicated(t, primary, replica)
 	primary.deleteVersion(t, linkedBucket, "replicated-delete", versionIDs["replicated-delete"])
 	waitUntilReplicated(t, primary, replica)
-	if primary.fetchClusterVersion(t).Permits(rpc.GateSiteProtocol1) {
+	if primary.fetchClusterVersion(t) >= rpc.ClusterVersion5 {
 		replica.putRetention(t, deferredKey, types.ObjectLockRetention{
 			Mode: types.ObjectLockRetentionModeGovernance, RetainUntilDate: new(time.Now().AddDate(90, 0, 0)),
 		})

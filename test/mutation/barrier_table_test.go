@@ -37,7 +37,13 @@ var barrierGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/controller"}, []mutation{
 		{"change-waits-for-barrier", "service/controller", "waitForChange", "reply.IsPending = true", ""},
-		{"activation-waits-for-barrier", "service/controller", "endReadSettlements", "l.barrier.PollSettled(revision, 0)",
-			"l.barrier.PollSettled(revision, 0) || true"},
+		{"activation-waits-for-barrier", "service/controller", "runFirstBarrier", "l.barrier.PollSettled(m.Revision, 0)",
+			"l.barrier.PollSettled(m.Revision, 0) || true"},
+		{"changes-wait-for-activation", "service/controller", "checkGates", "l.checkMinClusterVersion(m)", "error(nil)"},
+		{"only-revocation-precedes-activation", "service/controller", "isPermittedBeforeActivation", "membership != nil && ",
+			"membership != nil || false && "},
+		{"older-process-is-refused", "transport/rpc", "checkPeerVersion", "supported < min(MinClusterVersion, e.supportedVersion)", "false"},
+		{"controller-joins-no-older-cluster", "service/controller", "watchPeers", " c.checkPeerReleases(),", ""},
+		{"process-joins-no-older-cluster", "cluster/member", "checkControllerReleases", "!m.IsMigrated()", "false"},
 	}},
 }

@@ -5,7 +5,6 @@ var bucketLoggingGroups = []mutationGroup{
 		{"log-target-has-same-tenant", "service/s3", "findLogTarget", "bucket.Tenant != owner", "false"},
 		{"log-needs-permission", "service/s3", "checkDelivery", "!sharing.Allows(", "false && !sharing.Allows("},
 		{"log-requester-is-authenticated", "service/s3", "formatIdentity", "!r.isAuthenticated", "r.credential == nil || r.credential == anonymousCredential"},
-		{"logging-needs-gate", "service/s3", "checkLoggingGate", "r.catalog.ClusterVersion.Permits(rpc.GateBucketLogging)", "true"},
 		{"outdated-gateway-holds-lines", "service/s3", "findBucketLog", "c.requester.hadCatalogLease", "true"},
 		{"log-replication-is-passive", "service/s3", "mayReplicateLog", "c.hasOnlyLogChanges || ", ""},
 		{"log-service-excludes-clients", "service/s3/access", "coversRequester", "return request.IsLogDelivery", "return true"},

@@ -40,7 +40,6 @@ var confirmationGroups = []mutationGroup{
 		{"conditional-put-is-no-overwrite", "domain/object", "isOverwrite", "put.Conditions == WriteConditions{} && ", ""},
 		{"conditions-need-second-primary", "domain/object/machine", "Apply", "u.command.HasClientConditions()", "false"},
 		{"refused-condition-protects-abandonment", "domain/object", "sendCommand", "err != nil && m.command.HasClientConditions()", "false"},
-		{"busy-key-has-no-reservation", "domain/object", "ReserveVersionID", "if isBusy {", "if isBusy && false {"},
 		{"late-copy-keeps-its-position", "domain/object/machine", "assignReservedID", "reserved.Timestamp <= previousTimestamp", "false"},
 		{"relocated-copy-is-found", "domain/object/machine", "assignReservedID", "u.openImportMark().RelocationCount++", ""},
 	}},

@@ -26,7 +26,7 @@ var continuityGroups = []mutationGroup{
 	}},
 	{packages: []string{"internal/service/node"}, mutations: []mutation{
 		{"node-records-position", "service/node", "openEntry", " ObserveSequence: evidence.ObserveSequence,", ""},
-		{"stop-of-image-is-not-current", "service/node", "MakeStopBatch", "disk.Continuity.IsCurrent() && ", ""},
+		{"stop-of-image-is-not-current", "service/node", "MakeStopBatch", "disk.Continuity.IsCurrent()", "true"},
 		{"current-stop-names-incarnation", "service/node", "readDisk", "current == incarnation", "current != 0"},
 		{"declared-device-does-not-resume", "service/node", "resumeDisk", "isDeclaredLost(s.environment.Maps.Current(), closed.Device)", "false"},
 	}},

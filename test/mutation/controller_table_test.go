@@ -61,7 +61,6 @@ var controllerGroups = []mutationGroup{
 		{"raft-group-identity", "service/controller", "areInDifferentGroups", "own.GroupID != peer.GroupID", "false"},
 		{"state-digests-differ", "service/controller", "judgeDigest", "len(counts) > 1", "false"},
 		{"dispute-stops-changes", "service/controller", "checkTrusted", "if l.isStateDisputed() {", "if false {"},
-		{"changes-await-nodes", "service/controller", "checkVersion3History", "\tl.waitForFollowers()\n", ""},
 		{"rollback-ends-allowances", "service/controller/state", "recoverClusterTime",
 			"t.persistent.discardOutdatedGrants(t.delta.Revision)", ""},
 		{"no-token-before-restore", "service/controller", "answerIdentityQuery", "cmp.Or(l.checkNoRestoreIsDue(), ", "cmp.Or("},

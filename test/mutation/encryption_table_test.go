@@ -23,7 +23,6 @@ var encryptionGroups = []mutationGroup{
 		{"part-has-own-salt", "domain/object", "putPart", "encryption.GenerateSalt()", "encryption.GenerateSalt()[:0]"},
 		{"key-failure-stores-no-plaintext", "domain/object", "generateDataKey", "!errors.Is(err, encryption.ErrNoKeys)", "errors.Is(err, nil)"},
 		{"required-encryption-needs-keys", "domain/object", "generateDataKey", "case request.IsRequired:", "case false:"},
-		{"encryption-is-gated", "domain/object", "generateDataKey", "h.checkEncryptionGate()", "nil"},
 		{"read-needs-customer-key", "domain/object", "openCustomerEnvelope", "case needsKey && !hasKey:", "case false:"},
 		{"checksum-needs-customer-key", "domain/object", "checkUploadKey", "declared == checksum.None", "true"},
 		{"customer-etag-is-masked", "domain/object", "setDigests", "h.encryption.CustomerKey != nil", "false"},

@@ -197,7 +197,6 @@ var gatewayGroups = []mutationGroup{
 		{"expired-write-uploads-nothing", "domain/object", "beginWrite", "CodeSlowDown), h.checkExpired())", "CodeSlowDown), nil)"},
 		{"expired-write-confirms-no-copies", "domain/object", "sendCommand", "h.checkExpired()", "nil"},
 		{"work-limit-is-per-segment", "domain/object", "finishSegment", "min(r.byteCount, workSegmentSize)", "r.byteCount"},
-		{"reserved-id-is-newest", "domain/object/machine", "checkReservedID", "reserved.Timestamp <= u.value.LastTimestamp", "false"},
 		{"reserved-id-precedes-commit", "domain/object", "ReserveVersionID", "r.isCommitting && !selector.IsNull", "false"},
 	}},
 }

@@ -37,9 +37,7 @@ var importGroups = []mutationGroup{
 		{"second-retention-protects", "domain/object/machine", "checkRemoval", "l.Resolve(now)", "l"},
 		{"extension-keeps-second-retention", "domain/object/machine", "setRetention", "next.Mode != Compliance", "true"},
 		{"late-source-shortens-no-lock", "domain/object/machine", "MeasureClockOffset", "sourceTime.IsZero()", "true"},
-		{"import-promotes-newer-versions", "domain/object/machine", "promoteNewerVersions", "!u.value.IsPositionPaged(version)", "true"},
 		{"lost-bytes-are-a-finding", "domain/object", "CheckStoredBytes", "len(unreadable) == 0", "true"},
-		{"streamed-import-promotes", "domain/object", "anticipatePromotion", "put.Import == nil", "true"},
 	}},
 	{[]string{"test/simulation"}, []mutation{
 		{"import-marker-waits-for-batch", "domain/importer", "recordReply", "first.isDone {", "first.isDone || len(d.spans) > 1 {"},

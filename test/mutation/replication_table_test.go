@@ -20,7 +20,7 @@ var replicationGroups = []mutationGroup{
 		{"failed-deletion-stays-queued", "domain/importer", "selectRemainingEvents", "isDeletion(e.Type) && o.isUndeleted[change{e.Name, e.Version.ID}]", "false"},
 		{"failed-version-stays-queued", "domain/importer", "selectRemainingEvents", "o.isIncomplete[e.Name] && !isSelected[described]", "false"},
 		{"failed-key-is-not-acknowledged", "domain/importer", "DeliverEvents", "!outcome.isIncomplete[name]", "name != \"\""},
-		{"base-protocol-gets-no-failed-key", "domain/importer", "handleApplyChanges", "len(w.failedDeletions) > 0", "len(w.failedDeletions) < 0"},
+		{"older-sender-is-refused", "domain/importer", "checkSenderProtocol", "sender < Protocol1", "false"},
 		{"sender-waits-for-older-site", "domain/importer", "checkReceiverProtocol", "receiver < sender", "false"},
 		{"next-ballot-finds-deferred-events", "domain/stream", "loadQueue", "h.HasDeferredQueue", "false"},
 		{"locked-mirrored-delete-needs-no-permit", "domain/object", "CheckDeletionLock", "k.FindDeletionTarget(id, deletedAt) == nil", "true"},

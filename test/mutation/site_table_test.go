@@ -21,10 +21,9 @@ var siteGroups = []mutationGroup{
 		{"no-site-is-a-witness-majority", "service/controller/state", "selectWitnesses", "len(zones) < 3", "true"},
 		{"no-rack-is-a-witness-majority", "service/controller/state", "selectWitnesses", "len(zones) < 3", "false"},
 		{"witnesses-of-a-site-span-its-racks", "service/controller/state", "selectWitnesses", "m.ClusterVersion.Permits(rpc.GateWitnessSpread)", "false"},
-		{"replay-refuses-sites-before-their-gate", "service/controller/state", "checkMembershipGates", "CheckGates(version)", "CheckGates(version + 9)"},
+		{"replay-refuses-sites-before-their-gate", "service/controller/state", "checkMembershipGates", "!version.Permits(rpc.GateSites)", "false"},
 	}},
 	{[]string{"internal/service/controller"}, []mutation{
-		{"sites-need-their-gate", "cluster/controlapi", "checkGatedUses", "!version.Permits(use.gate)", "false"},
 		{"gates-precede-the-append", "service/controller", "appendCommand", "l.checkGates(&command); err != nil", "l.checkGates(&command); false"},
 	}},
 }

@@ -11,7 +11,7 @@ var storageClassGroups = []mutationGroup{
 	{[]string{"internal/domain/removal"}, []mutation{
 		{"anchor-release-needs-garbage", "domain/removal", "releaseAnchors", "i.selectCandidates(findingRemove)", "i.candidates"},
 		{"lost-anchor-keeps-fragments", "domain/object", "ListRetainedBlobs", "case isReferenced:", "case isReferenced && false:"},
-		{"lost-anchor-is-surveyed", "domain/repair", "addLostAnchors", "!isLive {", "false {"},
+		{"lost-anchor-is-surveyed", "domain/repair", "addLostAnchors", "!isLive {", "!isLive && false {"},
 		{"lost-anchor-is-repaired", "domain/repair", "listReferences", "== catalog.KindAnchor", "== catalog.KindIndex"},
 		{"transition-needs-all-fragments", "domain/removal", "checkAllFragmentsExist", "!status.IsFullyRedundant()", "false"},
 		{"transition-repeats-inventory", "domain/removal", "commitTransitions", "if errs[index] != nil {", "if false {"},

@@ -12,7 +12,7 @@ import (
 
 func newClusterAtMinVersion(world *sim.World) *cluster {
 	options := drawOptions(world)
-	options.clusterVersion = rpc.ClusterVersion5
+	options.clusterVersion = rpc.MinClusterVersion
 	return newCluster(world, options)
 }
 
@@ -23,8 +23,8 @@ func TestSimulationAtMinClusterVersion(t *testing.T) {
 		defer world.Close()
 		c := newClusterAtMinVersion(world)
 		counts, err := runFaults(c, seed)
-		if version := c.getMap().ClusterVersion; version != rpc.ClusterVersion5 {
-			t.Errorf("seed=%d: cluster_version=%d, expected %d", seed, version, rpc.ClusterVersion5)
+		if version := c.getMap().ClusterVersion; version != rpc.MinClusterVersion {
+			t.Errorf("seed=%d: cluster_version=%d, expected %d", seed, version, rpc.MinClusterVersion)
 		}
 		return counts, err
 	})

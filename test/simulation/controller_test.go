@@ -255,7 +255,7 @@ func (l *leader) waitForNodes(result state.Result, err error) (*controlapi.Chang
 }
 
 func (l *leader) waitForChange(result state.Result, id catalog.BucketID) (*controlapi.ChangeReply, error) {
-	if !result.IsRestricting || !l.state.Map().ClusterVersion.Permits(rpc.GateSettlementBarrier) {
+	if !result.IsRestricting || l.state.Map().ClusterVersion < rpc.MinClusterVersion {
 		return l.waitForNodes(result, nil)
 	}
 	c, finished, isSettled := l.controllers, new(sched.Event), false

@@ -19,7 +19,6 @@ import (
 	"ringstore/internal/replication/version"
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/testing/testutil"
-	"ringstore/internal/transport/rpc"
 )
 
 // eventScenario is a scenario whose key sends its events to two targets.
@@ -309,11 +308,4 @@ func TestPartitionRebuildCausesAnIncompleteGap(t *testing.T) {
 		}
 		return nil
 	})
-}
-
-func TestTargetNeedsItsClusterVersion(t *testing.T) {
-	s := newScenarioAtVersion(t, rpc.ClusterVersion3, ring.Hot)
-	if isAccepted := s.applyChange(makeTargetChange("early", 1)); isAccepted {
-		t.Error("the target was added at cluster_version=3")
-	}
 }

@@ -92,7 +92,7 @@ func (d *disk) openStore() {
 	d.evidence.ObserveSequence(d.store.Status().Sequence)
 	d.store = memstore.Open(h.node, d.store.Snapshot(), memstore.Options{
 		MinCommitLatency: 100 * time.Microsecond, MaxCommitLatency: 2 * time.Millisecond, HasCostlySeeks: h.id%2 == 0,
-		HasFormat5: h.id%4 != 3 && h.getMap().ClusterVersion.Permits(rpc.GateDeviceFormat5),
+		HasFormat5: h.id%4 != 3,
 		OnDurable: func(batch *storage.Batch) {
 			d.evidence.ObserveSequence(d.store.Status().Sequence)
 			h.disks.observeDisk(d, batch)

@@ -19,7 +19,6 @@ import (
 	"ringstore/internal/replication/register/registertest"
 	"ringstore/internal/testing/sim"
 	"ringstore/internal/testing/sim/simtest"
-	"ringstore/internal/transport/rpc"
 )
 
 const importTimeout = 5 * time.Minute
@@ -305,11 +304,4 @@ func TestCorruptSourceVersionStopsOnlyItsKey(t *testing.T) {
 	m.startRun()
 	m.waitForRun()
 	m.checkComplete()
-}
-
-func TestImportWaitsForItsClusterVersion(t *testing.T) {
-	s := newScenarioAtVersion(t, rpc.ClusterVersion3, ring.Hot)
-	if m := newImportModel(s.cluster, 1, 1); s.getMap().FindBucket(m.bucket).Import != nil {
-		t.Fatal("an import has started at cluster_version=3")
-	}
 }

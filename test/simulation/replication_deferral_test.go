@@ -116,7 +116,7 @@ func TestUnlinkErasesDeferredEvents(t *testing.T) {
 }
 
 // Such a Sender takes any reply for the arrival of all keys.
-func TestSenderOfBaseProtocolGetsErrorForFailedKey(t *testing.T) {
+func TestSenderBelowProtocol1IsRefused(t *testing.T) {
 	s := newSiteScenario(t)
 	s.sites.isCut = true
 	id := s.writeVersion(s.putVersion, 0, "")
@@ -127,9 +127,9 @@ func TestSenderOfBaseProtocolGetsErrorForFailedKey(t *testing.T) {
 	for index := len(s.sites.messages) - 1; len(changes.Keys) == 0; index-- {
 		testutil.MustSucceed(changes.UnmarshalMsg(s.sites.messages[index].encoded))
 	}
-	changes.Protocol = importer.BaseProtocol
+	changes.Protocol = 0
 	message.encoded = testutil.MustSucceed(changes.MarshalMsg(nil))
-	s.requireResult(object.CodeServiceUnavailable, func() error { return s.repeatMessage(message) })
+	s.requireResult(object.CodeInvalidBucketState, func() error { return s.repeatMessage(message) })
 }
 
 func TestSenderWaitsForOlderSite(t *testing.T) {

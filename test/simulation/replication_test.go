@@ -22,7 +22,6 @@ import (
 	"ringstore/internal/testing/sim"
 	"ringstore/internal/testing/sim/simtest"
 	"ringstore/internal/testing/testutil"
-	"ringstore/internal/transport/rpc"
 )
 
 func TestSimulationWithReplication(t *testing.T) {
@@ -567,11 +566,4 @@ func TestNewLinkRefusesMessagesOfPreviousOne(t *testing.T) {
 	s.waitForSite(1)
 	s.linkSite(1, "other")
 	s.repeatAllMessages(object.CodeInvalidBucketState)
-}
-
-func TestReplicationWaitsForItsClusterVersion(t *testing.T) {
-	s := newScenarioAtVersion(t, rpc.ClusterVersion3, ring.Hot)
-	if m := newSiteModel(s.cluster, 1, map[string][]byte{}); m.getImport(0) != nil {
-		t.Fatal("a bucket is linked at cluster_version=3")
-	}
 }

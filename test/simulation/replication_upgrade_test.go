@@ -3,17 +3,13 @@ package simulation
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
-	"time"
 
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/event"
-	"ringstore/internal/domain/importer"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/register"
-	"ringstore/internal/testing/testutil"
 )
 
 // adaptOutcome accepts a nil p.
@@ -77,22 +73,6 @@ func TestFailbackReportsRemovalOfUnknownCause(t *testing.T) {
 	s.waitForVersions(1)
 }
 
-// Such a Sender repeats one window until all of it is applied, so the deletion of the version would never follow.
-func TestSenderOfBaseProtocolDeletesMarkerBeforeItsVersion(t *testing.T) {
-	s := newSiteScenario(t)
-	id, marker := s.writeVersion(s.putVersion, 0, ""), s.writeVersion(s.putMarker, 0, "")
-	s.waitForSite(1)
-	for _, deletedID := range []object.VersionID{marker, id} {
-		changes := importer.Changes{Link: "link", Protocol: importer.BaseProtocol, Keys: []importer.KeyChanges{
-			{Name: siteKey, Deleted: []importer.Deletion{{ID: deletedID, Time: s.world.Now().UnixMilli()}}},
-		}}
-		s.requireResult("", func() error {
-			return s.repeatMessage(siteMessage{s.sites.buckets[1], testutil.MustSucceed(changes.MarshalMsg(nil))})
-		})
-	}
-	s.requireStatus(1, id, "absent")
-}
-
 // A restore at the replica cannot remove a marker from the fourth release, which did not state its origin.
 func TestBackfillRemovesMarkerThatThePrimaryHasUndone(t *testing.T) {
 	s := newHistoryScenario(t)
@@ -116,23 +96,5 @@ func TestRestoreProvesRemovalOfMarkerThatHadExpiredToo(t *testing.T) {
 	s.runTask(func() { _, err = s.objects.Head(object.GetInput{Target: s.makeTarget(0, siteKey), VersionID: marker}) })
 	if failure, found := errors.AsType[*object.Error](err); !found || failure.DeletedAt == 0 || failure.IsExpired {
 		t.Fatalf("error=%#v, expected the time of the restore", err)
-	}
-}
-
-// A gateway of the fourth release passes any reply of a node on to a Sender that discards the failed keys.
-func TestNodeGivesSenderOfBaseProtocolNoReplyWithFailedKeys(t *testing.T) {
-	s := newSiteScenario(t)
-	id := s.writeVersion(s.putVersion, 0, "")
-	s.waitForSite(1)
-	s.applyChange(controlapi.AdminChange{PauseRemovals: true})
-	s.world.RunFor(10 * time.Second)
-	changes := importer.Changes{Link: "link", Keys: []importer.KeyChanges{{Name: siteKey, Deleted: []importer.Deletion{{ID: id, Time: 1}}}}}
-	var err error
-	s.runTask(func() {
-		err = s.repeatMessage(siteMessage{s.sites.buckets[1], testutil.MustSucceed(changes.MarshalMsg(nil))})
-	})
-	// The gateway names the node only for an error of its request.
-	if err == nil || !strings.Contains(err.Error(), "node=") || !strings.Contains(err.Error(), "removals are paused") {
-		t.Fatalf("error=%v, expected the refusal of a node", err)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/service/admin"
-	"ringstore/internal/transport/rpc"
 )
 
 const maxListedRebuildCount = 40
@@ -117,17 +116,12 @@ func orderRebuilds(in *invocation) error {
 	if err := in.requireConfirmation("rebuild", writePlan); err != nil {
 		return err
 	}
-	connection, err := in.client.Connect(in.Context())
-	if err != nil {
-		return err
-	}
-	marksDiscarded := connection.Environment.Maps.Current().ClusterVersion.Permits(rpc.GateDiscardedRecords)
 	var result changeResult
 	for start := 0; start < len(partitions); start += controlapi.MaxRebuildPartitionCount {
 		request := controlapi.RebuildRequest{Reason: reason}
 		for _, partition := range partitions[start:min(start+controlapi.MaxRebuildPartitionCount, len(partitions))] {
 			request.Partitions = append(request.Partitions, controlapi.PartitionEpoch{Partition: partition.ID, Epoch: partition.Epoch})
-			if marksDiscarded && partition.PossibleLoss == register.LossAfterMove {
+			if partition.PossibleLoss == register.LossAfterMove {
 				request.DiscardedPartitions = append(request.DiscardedPartitions, partition.ID)
 			}
 		}

@@ -9,9 +9,7 @@ import (
 	"strings"
 
 	"ringstore/internal/cluster/controlapi"
-	"ringstore/internal/domain/importer"
 	"ringstore/internal/service/admin"
-	"ringstore/internal/transport/rpc"
 )
 
 // failback moves the primary role from peer to local. It can be repeated after an interruption at any step.
@@ -105,9 +103,6 @@ func (f *failback) planSteps(staysReplica bool) (steps []func() error, _ error) 
 	switch link := peer.Bucket.Import.FindLink(); {
 	case link == nil || link.ID != local.Bucket.Import.Link.ID || formatIdentity(local) == formatIdentity(peer):
 		return nil, fmt.Errorf("--peer-config names no cluster that is linked to bucket=%q", local.Bucket.Name)
-	case min(importer.SelectProtocol(local.Map), importer.SelectProtocol(peer.Map)) < importer.Protocol1:
-		return nil, fmt.Errorf("a failback needs cluster_version=%d at both sites, which have %d and %d: finish their upgrades",
-			rpc.GateSiteProtocol1, local.Map.ClusterVersion, peer.Map.ClusterVersion)
 	case local.Role() == admin.RolePrimary && peer.Role() == admin.RoleFenced && !staysReplica:
 		return []func() error{f.finishSwitch}, nil
 	case local.Role() == admin.RolePrimary && peer.Role() == admin.RoleReplica && !staysReplica:

@@ -160,7 +160,7 @@ func (f *linkFlags) linkSites(in *invocation) error {
 	parity := cmp.Or(f.primary.Bucket.Import.FindLink(), &catalog.Link{}).TimestampParity
 	isPeerPrimary := f.replica.Role() == admin.RolePrimary
 	change := f.makeChange(&f.primary, catalog.Link{ID: id, TimestampParity: 1 - parity, IsPrimary: isPeerPrimary})
-	change.Start.Link.BeganAsReplica = f.replica.Map.ClusterVersion.Permits(rpc.GateSiteHistories)
+	change.Start.Link.BeganAsReplica = true
 	startsBackfill, err := f.replica.canFollowPrimary(ctx, id)
 	if err != nil {
 		return fmt.Errorf("other site: %w", err)

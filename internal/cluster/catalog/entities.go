@@ -234,8 +234,7 @@ type Bucket struct {
 	Quota      Quota
 	// Import is nil unless the bucket has ever had one. It needs rpc.GateImport.
 	Import *Import `msg:",omitempty"`
-	// Unconfirmed is set from the restore of a catalog that may be outdated until an administrator confirms the bucket. It
-	// needs rpc.GateRestoreConfirmation.
+	// Unconfirmed is set from the restore of a catalog that may be outdated until an administrator confirms the bucket.
 	Unconfirmed *UnconfirmedOrders `msg:",omitempty"`
 	// HasSequencerPrefix puts ID before the sequencers of its events, so that they exceed those of earlier buckets of its name. It
 	// never changes, and needs rpc.GateEventDetails.

@@ -112,7 +112,7 @@ func (m *Map) CheckKey(route Route, key Key, access Access) error {
 	if err := m.CheckLineage(access); err != nil {
 		return err
 	}
-	// Before rpc.GateCatalogLineage, only their distance shows them.
+	// After a restore that has assigned no lineage, only their distance shows them.
 	if access.Revision > m.Revision+ChainLength && m.GetRestoreEpoch() != 0 && m.Lineage.ID == 0 {
 		return m.refuseStale("request_revision=%d is far above revision=%d, and may be one that a restore has discarded", access.Revision, m.Revision)
 	}

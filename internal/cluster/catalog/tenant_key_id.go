@@ -16,7 +16,7 @@ func (m *Map) MakeTenantKeyID(randomID string) string {
 	return prefix + base32.StdEncoding.EncodeToString(digest[:])[:tenantKeyChecksumLength]
 }
 
-// IsTenantKeyID reports whether id is a result of MakeTenantKeyID in this cluster. It is false before rpc.GateCredentials.
+// IsTenantKeyID reports whether id is a result of MakeTenantKeyID in this cluster.
 func (m *Map) IsTenantKeyID(id string) bool {
-	return CheckCredentialsGate(m.ClusterVersion) == nil && id == m.MakeTenantKeyID(id)
+	return id == m.MakeTenantKeyID(id)
 }

@@ -63,13 +63,13 @@ type AdminChange struct {
 	RemoveTarget string          `msg:",omitempty"`
 
 	// ReplacedQuota and ReplacedTarget hold the values from which the caller has derived SetQuota or PutTarget. If those are no longer
-	// current, the change fails with rpc.CodeStaleMap. Both need rpc.GateConditionalChange.
+	// current, the change fails with rpc.CodeStaleMap.
 	ReplacedQuota  *catalog.Quota  `msg:",omitempty"`
 	ReplacedTarget *catalog.Target `msg:",omitempty"`
 
 	ChangeImport *ImportChange `msg:",omitempty"`
 
-	// ConfirmBuckets ends what a restore has suspended in these buckets. It needs rpc.GateRestoreConfirmation.
+	// ConfirmBuckets ends what a restore has suspended in these buckets.
 	ConfirmBuckets []catalog.BucketID `msg:",omitempty"`
 	// RecoverBucket needs rpc.GateBucketRecovery.
 	RecoverBucket *BucketRecovery `msg:",omitempty"`

@@ -40,14 +40,7 @@ func (c *Client) Administer(change AdminChange) (*ChangeReply, error) {
 	} else if err := c.checkActiveVersion(change.CheckGates); err != nil {
 		return nil, err
 	}
-	reply, err := checkInForce(c.sendWithTicket(change))
-	// The first version is known only afterwards.
-	if err == nil && change.Initialize != nil {
-		if err := c.checkActiveVersion(change.CheckGates); err != nil {
-			return reply, fmt.Errorf("the cluster is initialized, but may lack its device classes: %w", err)
-		}
-	}
-	return reply, err
+	return checkInForce(c.sendWithTicket(change))
 }
 
 // UnknownTicket is the AdminChange.Ticket of a first attempt.
@@ -78,9 +71,6 @@ func (c *Client) ChangeTenantKey(change TenantKeyChange) (*ChangeReply, error) {
 
 // PreviewMembership checks change and reports what it would move, without applying it.
 func (c *Client) PreviewMembership(change MembershipChange) (*Preview, error) {
-	if err := c.checkActiveVersion(change.CheckGates); err != nil {
-		return nil, err
-	}
 	return callLeader(c, PreviewMethod, &change, c.timeout)
 }
 

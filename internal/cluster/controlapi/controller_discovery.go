@@ -66,7 +66,7 @@ func (c *Client) refreshDirectory(id uint32, err error, deadline time.Time) {
 // AskNodeForControllers asks a random node of m in the background, because all known controllers may have been replaced.
 func (c *Client) AskNodeForControllers(m *catalog.Map) {
 	nodes := slices.DeleteFunc(slices.Collect(m.AllNodes()), func(node *catalog.Node) bool { return node.IsRevoked })
-	if len(nodes) == 0 || !m.ClusterVersion.Permits(rpc.GateControllerMembership) {
+	if len(nodes) == 0 {
 		return
 	}
 	node := nodes[c.runtime.Uint64()%uint64(len(nodes))]

@@ -5,7 +5,6 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/transport/rpc"
 )
 
 // MakeIntactTest returns a function that reports whether a device is up, and known to have recovered from every loss of its data.
@@ -29,7 +28,7 @@ func (s *Status) MakeAwaitedVoterTest(m *catalog.Map) func(ring.Placement) bool 
 		return !m.IsDeviceDown(id) && (hasNoUncleanStart || !isRecovering[device.Node])
 	}
 	mayReturn := func(id ring.DeviceID) bool { return m.IsDeviceDown(id) && !m.FindDevice(id).IsDeclaredLost }
-	mayWait := m.ClusterVersion.Permits(rpc.GateTrustedQuorum) && s.Statistics.RecoveringPartitionCount > 0
+	mayWait := s.Statistics.RecoveringPartitionCount > 0
 	return func(placement ring.Placement) bool {
 		return mayWait && slices.ContainsFunc(placement.Voters(), mayReturn) && m.HasQuorum(placement) && !placement.HasQuorum(isTrusted)
 	}

@@ -19,6 +19,8 @@ type Status struct {
 	// ClusterVersion is the active one. OutdatedProcesses keep a higher one, which the leader supports, from becoming active.
 	ClusterVersion    uint8    `json:"cluster_version"`
 	OutdatedProcesses []string `json:"outdated_processes,omitempty"`
+	// AwaitsFirstBarrier means that the version is active, and that not all partitions of an earlier release are settled yet.
+	AwaitsFirstBarrier bool `json:"awaits_first_barrier,omitempty" msg:",omitempty"`
 	// MasterKeyID is empty until encryption is enabled. MasterKeyErrors names the controllers that fail to store the key.
 	MasterKeyID     string   `json:"master_key_id" msg:",omitempty"`
 	MissingKeyID    string   `json:"missing_master_key_id,omitempty" msg:",omitempty"`

@@ -597,40 +597,44 @@ func (z *NodeStatus) Msgsize() (s int) {
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(33)
-	var zb0001Mask uint64 /* 33 bits */
+	zb0001Len := uint32(34)
+	var zb0001Mask uint64 /* 34 bits */
 	_ = zb0001Mask
-	if z.MasterKeyID == "" {
+	if z.AwaitsFirstBarrier == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.MissingKeyID == "" {
+	if z.MasterKeyID == "" {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.MasterKeyErrors == nil {
+	if z.MissingKeyID == "" {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.MissingFormerKeyIDs == nil {
+	if z.MasterKeyErrors == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.IsUnconfirmed == false {
+	if z.MissingFormerKeyIDs == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask |= 0x400
 	}
-	if z.SilentWitnesses == nil {
+	if z.IsUnconfirmed == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.MissingWitnessCount == 0 {
+	if z.SilentWitnesses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
+	if z.MissingWitnessCount == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4000
+	}
 	if z.ControllerSet == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000000
+		zb0001Mask |= 0x100000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -667,16 +671,21 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.OutdatedProcesses[za0001])
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "AwaitsFirstBarrier"
+			o = append(o, 0xb2, 0x41, 0x77, 0x61, 0x69, 0x74, 0x73, 0x46, 0x69, 0x72, 0x73, 0x74, 0x42, 0x61, 0x72, 0x72, 0x69, 0x65, 0x72)
+			o = msgp.AppendBool(o, z.AwaitsFirstBarrier)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "MasterKeyID"
 			o = append(o, 0xab, 0x4d, 0x61, 0x73, 0x74, 0x65, 0x72, 0x4b, 0x65, 0x79, 0x49, 0x44)
 			o = msgp.AppendString(o, z.MasterKeyID)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "MissingKeyID"
 			o = append(o, 0xac, 0x4d, 0x69, 0x73, 0x73, 0x69, 0x6e, 0x67, 0x4b, 0x65, 0x79, 0x49, 0x44)
 			o = msgp.AppendString(o, z.MissingKeyID)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "MasterKeyErrors"
 			o = append(o, 0xaf, 0x4d, 0x61, 0x73, 0x74, 0x65, 0x72, 0x4b, 0x65, 0x79, 0x45, 0x72, 0x72, 0x6f, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MasterKeyErrors)))
@@ -684,7 +693,7 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.MasterKeyErrors[za0002])
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "MissingFormerKeyIDs"
 			o = append(o, 0xb3, 0x4d, 0x69, 0x73, 0x73, 0x69, 0x6e, 0x67, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x4b, 0x65, 0x79, 0x49, 0x44, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MissingFormerKeyIDs)))
@@ -695,12 +704,12 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "ForkEvidence"
 		o = append(o, 0xac, 0x46, 0x6f, 0x72, 0x6b, 0x45, 0x76, 0x69, 0x64, 0x65, 0x6e, 0x63, 0x65)
 		o = msgp.AppendString(o, z.ForkEvidence)
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "IsUnconfirmed"
 			o = append(o, 0xad, 0x49, 0x73, 0x55, 0x6e, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.IsUnconfirmed)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "SilentWitnesses"
 			o = append(o, 0xaf, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SilentWitnesses)))
@@ -708,7 +717,7 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.SilentWitnesses[za0004])
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "MissingWitnessCount"
 			o = append(o, 0xb3, 0x4d, 0x69, 0x73, 0x73, 0x69, 0x6e, 0x67, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 			o = msgp.AppendInt(o, z.MissingWitnessCount)
@@ -793,7 +802,7 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "ControllerSet"
 			o = append(o, 0xad, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x6c, 0x65, 0x72, 0x53, 0x65, 0x74)
 			if z.ControllerSet == nil {
@@ -894,6 +903,12 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "OutdatedProcesses", za0001)
 					return
 				}
+			}
+		case "AwaitsFirstBarrier":
+			z.AwaitsFirstBarrier, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AwaitsFirstBarrier")
+				return
 			}
 		case "MasterKeyID":
 			z.MasterKeyID, bts, err = msgp.ReadStringBytes(bts)
@@ -1205,7 +1220,7 @@ func (z *Status) Msgsize() (s int) {
 	for za0001 := range z.OutdatedProcesses {
 		s += msgp.StringPrefixSize + len(z.OutdatedProcesses[za0001])
 	}
-	s += 12 + msgp.StringPrefixSize + len(z.MasterKeyID) + 13 + msgp.StringPrefixSize + len(z.MissingKeyID) + 16 + msgp.ArrayHeaderSize
+	s += 19 + msgp.BoolSize + 12 + msgp.StringPrefixSize + len(z.MasterKeyID) + 13 + msgp.StringPrefixSize + len(z.MissingKeyID) + 16 + msgp.ArrayHeaderSize
 	for za0002 := range z.MasterKeyErrors {
 		s += msgp.StringPrefixSize + len(z.MasterKeyErrors[za0002])
 	}

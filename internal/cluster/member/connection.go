@@ -63,6 +63,9 @@ func ConnectWithCredentials(
 	} else {
 		err = follower.Start(ctx, endpoint)
 	}
+	if err == nil {
+		err = checkControllerReleases(endpoint, follower.Current())
+	}
 	// An administrator must be able to find and revoke the nodes that prevent the activation.
 	if err == nil && !credentials.Peer().Role.IsOperator() {
 		err = waitForMinClusterVersion(ctx, follower)
@@ -78,6 +81,16 @@ func ConnectWithCredentials(
 	}
 	connection.Client = follower.Client()
 	return connection, nil
+}
+
+// checkControllerReleases refuses a cluster that an earlier release still serves with protocols which this one lacks.
+func checkControllerReleases(endpoint *rpc.Endpoint, m *catalog.Map) error {
+	for peer, supported := range endpoint.ListPeerVersions() {
+		if peer.Role == rpc.RoleController && supported < rpc.SupportedClusterVersion && !m.IsMigrated() {
+			return rpc.NewRunningClusterError(peer, supported)
+		}
+	}
+	return nil
 }
 
 // waitForMinClusterVersion relies on the polls of follower, whose connection tells the leader which version this process supports.

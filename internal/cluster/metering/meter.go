@@ -12,7 +12,6 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
-	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -106,9 +105,7 @@ func (m *Meter) flushCounts() error {
 	if err := m.sendPending(); err != nil {
 		return err
 	}
-	if taken := m.takeCounts(); m.maps.Current().ClusterVersion.Permits(rpc.GateTrafficAccounting) {
-		m.enqueueReports(taken)
-	}
+	m.enqueueReports(m.takeCounts())
 	return m.sendPending()
 }
 

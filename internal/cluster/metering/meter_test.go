@@ -97,14 +97,6 @@ func TestOutageKeepsOneCollectionOfBoundedReports(t *testing.T) {
 	}
 }
 
-func TestMeterReportsNothingBeforeItsClusterVersion(t *testing.T) {
-	meter := NewMeter(fakeSource{version: rpc.ClusterVersion3}, func(*controlapi.TrafficReport) error { return errors.New("called") })
-	meter.RecordRequest(1, oneRead, "key", time.Now())
-	if err := meter.flushCounts(); err != nil {
-		t.Error(err)
-	}
-}
-
 func BenchmarkRecordRequest(b *testing.B) {
 	meter, now := NewMeter(nil, nil), time.Now()
 	var keys [300]string

@@ -69,7 +69,7 @@ type Version struct {
 	// ETag is empty for a removal and for a delete marker. Size is then 0.
 	ETag string
 	Size int64
-	// StorageClass is the new class of a transition, and otherwise empty. It needs rpc.GateEventDetails.
+	// StorageClass is the new class of a transition, and otherwise empty.
 	StorageClass string
 }
 

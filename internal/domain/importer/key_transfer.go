@@ -273,9 +273,9 @@ func (t *keyTransfer) mergeAttributes(version object.SourceVersion, stored *obje
 	if err != nil {
 		return false, err
 	}
-	comparison, err := t.key.CompareAttributes(version, source)
+	comparison := t.key.CompareAttributes(version, source)
 	expected, isDryRun := source.Attributes, t.bucket.Import.IsDryRun
-	if err == nil && comparison.NeedsUpdate && !isDryRun {
+	if comparison.NeedsUpdate && !isDryRun {
 		isUpdated, err = true, t.key.UpdateVersion(version, source)
 	}
 	hasOtherChecksum := source.Checksum.Algorithm == stored.Checksum.Algorithm && !bytes.Equal(source.Checksum.Digest, stored.Checksum.Digest)

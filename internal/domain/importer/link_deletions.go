@@ -62,8 +62,6 @@ type keyDeletions struct {
 	// expiredWrite and unreplacedWrite are those of the KeyChanges.
 	expiredWrite    machine.LatestWrite
 	unreplacedWrite uint64
-	// isInQueueOrder means that the Sender sends no later change until these are applied, so none may wait for a later one.
-	isInQueueOrder bool
 }
 
 // newKeyDeletions orders the deletions by ID. Those of this store then remove a version before the delete marker that hides it.
@@ -91,7 +89,7 @@ func (d *keyDeletions) classifyDeletion(deletion Deletion) controlapi.BucketRemo
 // checkDeletion returns the refusal of a deletion that must wait. It is repeated until then, and must not count against a breaker
 // each time.
 func (d *keyDeletions) checkDeletion(deletion Deletion) error {
-	if err := d.key.CheckDeletionLock(deletion.ID, deletion.Time); err != nil || d.isInQueueOrder {
+	if err := d.key.CheckDeletionLock(deletion.ID, deletion.Time); err != nil {
 		return err
 	}
 	return d.key.CheckDeletionOrder(object.SiteDeletion(deletion), d.history, d.expiredWrite)

@@ -73,12 +73,8 @@ func ApplyPermittedChanges(message []byte, isReplica bool, check ActionCheck, ap
 			permitted, originalIndexes = append(permitted, key), append(originalIndexes, index)
 		}
 	}
-	switch {
-	case refusal == nil:
+	if refusal == nil {
 		return apply(message)
-	case changes.Protocol == BaseProtocol:
-		// That Sender would discard the failed changes.
-		return nil, refusal
 	}
 	changes.Keys = permitted
 	if message, err = changes.MarshalMsg(nil); err != nil {

@@ -47,9 +47,4 @@ func TestDeniedChangesAreDeferredWithoutDelayingOthers(t *testing.T) {
 	if len(applied.Keys) != 2 {
 		t.Errorf("applied=%+v at a primary, expected only the two keys with whole histories", applied.Keys)
 	}
-
-	changes.Protocol = BaseProtocol
-	if _, err := ApplyPermittedChanges(testutil.MustSucceed(changes.MarshalMsg(nil)), true, check, apply); object.GetCode(err) != object.CodeAccessDenied {
-		t.Errorf("error=%v for BaseProtocol, expected AccessDenied", err)
-	}
 }

@@ -50,15 +50,13 @@ func decodeChanges(bucket *catalog.Bucket, message []byte) (changes Changes, _ e
 // except for the keys that it names. Without IsDone it asks for the same message again.
 func ApplyChanges(environment catalog.Environment, bucket *catalog.Bucket, accessKeyID string, message []byte) ([]byte, error) {
 	changes, err := decodeChanges(bucket, message)
-	protocol := SelectProtocol(environment.Maps.Current())
-	if err = cmp.Or(err, checkReceiverProtocol(changes.Protocol, protocol)); err != nil {
+	if err = cmp.Or(err, checkSenderProtocol(changes.Protocol), checkReceiverProtocol(changes.Protocol, Protocol1)); err != nil {
 		return nil, err
 	}
 	runtime, run := environment.Runtime, bucket.Import.Run
-	request := changesRequest{ID: xxh3.HashSeed(message, uint64(run)), Bucket: bucket.ID, Run: run, Changes: changes}
-	if environment.Maps.Current().ClusterVersion.Permits(rpc.GateLinkAccess) {
-		request.AccessKeyID, request.BucketRevision = accessKeyID, bucket.Revision
-		request.ID = xxh3.HashStringSeed(accessKeyID, request.ID+uint64(bucket.Revision))
+	request := changesRequest{
+		ID:     xxh3.HashStringSeed(accessKeyID, xxh3.HashSeed(message, uint64(run))+uint64(bucket.Revision)),
+		Bucket: bucket.ID, Run: run, Changes: changes, AccessKeyID: accessKeyID, BucketRevision: bucket.Revision,
 	}
 	nodes, deadline := listServingNodes(environment.Maps.Current()), runtime.Now().Add(changesTimeout)
 	cause := errors.New("no node is in service")
@@ -69,8 +67,8 @@ func ApplyChanges(environment catalog.Environment, bucket *catalog.Bucket, acces
 		switch {
 		case err != nil:
 			cause, failureCount = fmt.Errorf("node=%s: %w", node.Name, err), failureCount+1
-		case reply.IsDone, changes.Protocol != BaseProtocol && isOverdue:
-			reply.Protocol = protocol
+		case reply.IsDone, isOverdue:
+			reply.Protocol = Protocol1
 			return reply.MarshalMsg(nil)
 		default:
 			cause = fmt.Errorf("node=%s is still transferring, at byte_count=%d", node.Name, reply.Report.Counts.ByteCount)
@@ -98,7 +96,6 @@ func (s *Server) handleApplyChanges(_ rpc.Peer, request *changesRequest) (*batch
 			// The versions precede the deletions, because a key with many deletions refuses every older delete marker.
 			lacksMarker := t.applyKeyChanges(index, &keys[index])
 			remaining[index] = newKeyDeletions(t, &keys[index])
-			remaining[index].isInQueueOrder = request.Changes.Protocol == BaseProtocol
 			if lacksMarker {
 				remaining[index].deferDeletions(errEarlierMarkerWaits)
 			}
@@ -110,10 +107,6 @@ func (s *Server) handleApplyChanges(_ rpc.Peer, request *changesRequest) (*batch
 			return err
 		}
 		w.applyPermittedDeletions(remaining)
-		if request.Changes.Protocol == BaseProtocol && len(w.incompleteKeys)+len(w.failedDeletions) > 0 {
-			// That Sender would discard the events of those keys, and a gateway of its release passes any reply on.
-			return errors.New(cmp.Or(w.report.listCauses()...))
-		}
 		return w.checkActive()
 	})
 }

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -47,7 +46,7 @@ func (s *Sender) sendMessage(m *catalog.Map, changes Changes) (reply batchReply,
 	if bucket := m.FindBucket(s.Bucket); bucket.GetUnconfirmed().HasImport {
 		return reply, fmt.Errorf("the link of bucket=%q is from a restored backup: review it with `ringstore controller confirm`", bucket.Name)
 	}
-	changes.Link, changes.Protocol = m.FindBucket(s.Bucket).Import.Link.ID, SelectProtocol(m)
+	changes.Link, changes.Protocol = m.FindBucket(s.Bucket).Import.Link.ID, Protocol1
 	// The generated encoder of a struct of plain fields cannot fail.
 	message, _ := changes.MarshalMsg(nil)
 	// Only an equal message joins the transfers that are in progress.
@@ -57,7 +56,7 @@ func (s *Sender) sendMessage(m *catalog.Map, changes Changes) (reply batchReply,
 			return reply, err
 		}
 		reply = batchReply{}
-		if _, err := reply.UnmarshalMsg(encoded); err != nil || !reply.IsDone && reply.Protocol == BaseProtocol {
+		if _, err := reply.UnmarshalMsg(encoded); err != nil || !reply.IsDone && reply.Protocol == 0 {
 			return reply, fmt.Errorf("the endpoint has answered with %.64q, expected the reply of a ringstore gateway", encoded)
 		}
 	}
@@ -148,12 +147,8 @@ func (s *Sender) DeliverEvents(m *catalog.Map, events []event.Event) error {
 		})
 	}
 	deferral := &stream.DeferredError{Events: outcome.selectRemainingEvents(events), Causes: outcome.causes}
-	switch {
-	case err != nil || len(deferral.Events) == 0:
+	if err != nil || len(deferral.Events) == 0 {
 		return err
-	case SelectProtocol(m) == BaseProtocol:
-		// An older node of this cluster would not find deferred events.
-		return errors.New(deferral.Error())
 	}
 	return deferral
 }

@@ -101,7 +101,7 @@ type changesRequest struct {
 	Bucket  catalog.BucketID
 	Run     catalog.Revision
 	Changes Changes
-	// AccessKeyID has signed Changes, and a gateway has authorized it under BucketRevision. Both need rpc.GateLinkAccess.
+	// AccessKeyID has signed Changes, and a gateway has authorized it under BucketRevision.
 	AccessKeyID    string           `msg:",omitempty"`
 	BucketRevision catalog.Revision `msg:",omitempty"`
 }

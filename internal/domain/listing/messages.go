@@ -43,7 +43,7 @@ var (
 	markRebuiltMethod  = rpc.NewMethod[rebuiltRequest, rpc.Empty](rpc.ListingMethods+14, "listing.mark_rebuilt", writerRoles)
 	// relayHandoverMethod makes its receiver call handoverMethod at the device of the request's route.
 	relayHandoverMethod = rpc.NewMethod[handoverRequest, handoverReply](rpc.ListingMethods+15, "listing.relay_handover", rpc.RoleNode)
-	// commitMethod and flushMethod need rpc.GateDurableShardMove. The request of flushMethod has only a route.
+	// The request of flushMethod has only a route.
 	commitMethod = rpc.NewMethod[shardRequest, rpc.Empty](rpc.ListingMethods+16, "listing.commit", rpc.RoleNode)
 	flushMethod  = rpc.NewMethod[shardRequest, rpc.Empty](rpc.ListingMethods+17, "listing.flush", rpc.RoleNode)
 )

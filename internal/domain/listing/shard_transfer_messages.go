@@ -6,7 +6,6 @@ import "ringstore/internal/transport/rpc"
 //msgp:limit arrays:4096 maps:16
 //msgp:vartuple transferRequest
 
-// transferMethod needs rpc.GateShardTransfer.
 var transferMethod = rpc.NewMethod[transferRequest, rpc.Empty](rpc.ListingMethods+20, "listing.transfer", rpc.RoleNode)
 
 // transferRequest holds uncommitted updates and hints of a departing primary.

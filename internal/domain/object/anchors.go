@@ -7,7 +7,6 @@ import (
 	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
-	"ringstore/internal/transport/rpc"
 )
 
 // Anchor is the value of the record of an anchor key.
@@ -18,7 +17,7 @@ var RetiredAnchorsID = machine.RetiredAnchorsID
 
 // SupportsColdClasses reports whether m lets a version have another storage class than lifecycle.Standard.
 func SupportsColdClasses(m *catalog.Map) bool {
-	return m.ClusterVersion.Permits(rpc.GateStorageClasses) && m.HasRing(ring.Cold)
+	return m.HasRing(ring.Cold)
 }
 
 // ResolveStorageClass returns the class that a new version or upload gets if its request states name.

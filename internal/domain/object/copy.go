@@ -49,7 +49,7 @@ func (s *Service) attemptCopy(input CopyInput) (CopyOutput, error) {
 		return CopyOutput{}, err
 	}
 	h.reservation = input.Reservation
-	h.reservation.startTransfer(s.estimateTimestamp())
+	h.reservation.setCommitting(false)
 	source, reader, err := s.openCopySource(&input.Source, nil, &input.Target)
 	if err != nil {
 		return CopyOutput{}, err

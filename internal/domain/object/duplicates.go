@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"ringstore/internal/domain/object/machine"
-	"ringstore/internal/transport/rpc"
 )
 
 // listRemainingDescriptors returns the elements of raw, the page of ref, that s selects and that are not removed.
@@ -20,7 +19,7 @@ func listRemainingDescriptors(ref *machine.PageRef, raw []machine.Descriptor, s 
 
 // addPagedDuplicates completes paged, the result of findPagedVersion for s, for a removal.
 func (h *objectRequest) addPagedDuplicates(value *machine.Value, s machine.Selector, paged *machine.PagedVersion) (*machine.PagedVersion, error) {
-	if h.bucket.Import == nil || !h.maps.Current().ClusterVersion.Permits(rpc.GateDuplicateVersions) {
+	if h.bucket.Import == nil {
 		return paged, nil
 	}
 	for index := range value.Pages {

@@ -10,7 +10,6 @@ import (
 	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
-	"ringstore/internal/transport/rpc"
 )
 
 // Encryption is what a request states about the encryption of its target. With the zero value, a write uses the
@@ -22,13 +21,6 @@ type Encryption struct {
 	KeyName string
 	// IsRequired refuses a write that would store plaintext.
 	IsRequired bool
-}
-
-func (s *Service) checkEncryptionGate() error {
-	if active := s.maps.Current().ClusterVersion; !active.Permits(rpc.GateEncryption) {
-		return machine.NewError(CodeNotImplemented, "encryption needs cluster_version=%d, and %d is active", rpc.GateEncryption, active)
-	}
-	return nil
 }
 
 // SetKeyService enables SSE-KMS. It must precede all requests.
@@ -85,7 +77,7 @@ func (h *objectRequest) generateDataKey(
 	}
 	switch {
 	case err == nil:
-		return key, envelope, h.checkEncryptionGate()
+		return key, envelope, nil
 	case !errors.Is(err, encryption.ErrNoKeys):
 		return nil, nil, convertKeyError(err)
 	case request.IsRequired:

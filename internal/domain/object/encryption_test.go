@@ -7,15 +7,12 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/base/encryption"
 	"ringstore/internal/base/encryption/encryptiontest"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/domain/object/machine"
-	"ringstore/internal/replication/register/registertest"
-	"ringstore/internal/transport/rpc"
 )
 
 func (f *fixture) enableEncryption() *encryptiontest.Keyring {
@@ -193,22 +190,4 @@ func TestMissingOrWrongKeyFailsAndChangesNothing(t *testing.T) {
 		f.target.Encryption.CustomerKey = nil
 		f.checkGetCode(CodeInvalidRequest)
 	})
-}
-
-func TestEncryptionNeedsItsClusterVersion(t *testing.T) {
-	cluster := registertest.NewCluster(registertest.Options{
-		Machine: &Machine{}, ClusterVersion: rpc.ClusterVersion3, Catalog: catalogtest.Options{NodeCount: 5, PartitionCount: 1},
-	})
-	defer cluster.Close()
-	client := cluster.NewClient(rpc.RoleGateway)
-	service := NewService(client.Environment, client.Records, client.Blobs)
-	target := Target{Bucket: catalogtest.HotBucket, Name: "key", Authorizer: registertest.Authorizer{}}
-	target.Encryption.CustomerKey = &encryption.Key{1}
-	var putErr, uploadErr error
-	client.Process.Run(time.Minute, func() {
-		_, putErr = service.Put(PutInput{Target: target, Payload: makePayload(nil)})
-		_, uploadErr = service.CreateUpload(CreateUploadInput{Target: target})
-	})
-	checkCode(t, putErr, CodeNotImplemented)
-	checkCode(t, uploadErr, CodeNotImplemented)
 }

@@ -3,6 +3,7 @@ package object
 import (
 	"cmp"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/register"
-	"ringstore/internal/transport/rpc"
 )
 
 // The refusals of a KeyImport.
@@ -228,13 +228,14 @@ func (k *KeyImport) PutVersion(pending PendingVersion, contents *SourceContents)
 		source := put.Version.Attributes.Source
 		put.Version.Attributes = contents.Attributes
 		put.Version.Attributes.Source = source
-		k.inheritAgeOffset(&put.Version, contents)
-		put.Version.Attributes.Lock, err = k.convertLock(&put.Version, contents)
+		// The offset that the source applies to the version adds to that of the source's own clock.
+		put.Version.AgeOffset += min(contents.AgeOffset, math.MaxUint32-put.Version.AgeOffset)
+		put.Version.Attributes.Lock = k.convertLock(&put.Version, contents)
 		if pending.editedCopy != nil {
 			put.Version.Attributes.Tags = pending.editedCopy.Attributes.Tags
 			source.IsEdited, source.EditedFields = true, machine.EditedTags
 		}
-		err = cmp.Or(err, k.checkEncryption(contents.RequiredEncryption), put.Version.Attributes.Validate())
+		err = cmp.Or(k.checkEncryption(contents.RequiredEncryption), put.Version.Attributes.Validate())
 	}
 	switch {
 	case err != nil:
@@ -256,45 +257,6 @@ func (k *KeyImport) PutVersion(pending PendingVersion, contents *SourceContents)
 		k.hasAddedNoncurrent = k.hasAddedNoncurrent || k.versions[len(k.versions)-1] != &put.Version
 	}
 	return err
-}
-
-// anticipatePromotion prepares m for its only attempt, if it imports a version whose position may lie in a page.
-func (h *objectRequest) anticipatePromotion(m *mutation) error {
-	put := m.command.Put
-	if put == nil || put.Import == nil || h.maps.Current().ClusterVersion.Permits(rpc.GateSiteHistories) {
-		return nil
-	}
-	value, err := h.readValue()
-	if err != nil || !value.IsPositionPaged(&put.Version) {
-		return err
-	}
-	return h.attachNewerVersions(m, &value)
-}
-
-// attachNewerVersions offers the paged versions that are newer than the imported one of m, and the next older one.
-func (h *objectRequest) attachNewerVersions(m *mutation, value *machine.Value) error {
-	offer, timestamp, size := &machine.Promotion{}, m.command.Put.Version.Timestamp, 0
-	m.command.Promotion = offer
-	for _, ref := range value.Pages {
-		raw, err := h.readRawPage(ref)
-		if err != nil {
-			return err
-		}
-		for index := range raw {
-			if ref.IsRemoved(index) {
-				continue
-			}
-			offer.Candidates = append(offer.Candidates, machine.PagedVersion{PageID: ref.Blob.ID, Version: &raw[index], Index: index})
-			size += raw[index].Msgsize()
-			if size >= machine.MaxRecordVersionsSize {
-				return machine.NewDeepPositionError()
-			}
-			if raw[index].Timestamp < timestamp {
-				return nil
-			}
-		}
-	}
-	return nil
 }
 
 func (k *KeyImport) putBlob(put *machine.PutCommand, listed SourceVersion, contents *SourceContents) error {

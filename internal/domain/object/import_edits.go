@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"ringstore/internal/domain/object/machine"
-	"ringstore/internal/transport/rpc"
 )
 
 // clockOffsetTolerance is the growth of a machine.Lock.ClockOffset, in seconds, that needs no update by itself.
@@ -17,25 +16,15 @@ func HasEqualTags(a, b []Tag) bool {
 }
 
 // convertLock returns the lock of contents for version, so that the clock of neither cluster can end it early.
-func (k *KeyImport) convertLock(version *machine.Descriptor, contents *SourceContents) (Lock, error) {
-	lock, maps := contents.Attributes.Lock, k.request.maps
-	projectedTime := maps.ProjectedClusterTime()
-	clock := k.request.readClock()
-	if clock.Map.ClusterVersion.Permits(rpc.GateLockMerge) {
-		lock.ClockOffset = clock.MeasureClockOffset(version, lock, contents.LockTime, projectedTime)
-	} else if lock.GovernanceUntil != 0 {
-		return lock, newSecondRetentionError()
-	}
-	return lock, nil
-}
-
-func newSecondRetentionError() error {
-	return machine.NewError(CodeImportConflict, "the version needs two retentions, and so cluster_version=%d", rpc.GateLockMerge)
+func (k *KeyImport) convertLock(version *machine.Descriptor, contents *SourceContents) Lock {
+	lock, projectedTime := contents.Attributes.Lock, k.request.maps.ProjectedClusterTime()
+	lock.ClockOffset = k.request.readClock().MeasureClockOffset(version, lock, contents.LockTime, projectedTime)
+	return lock
 }
 
 // makeMerge returns the edit that merges source into stored, its result, and the conflict of tags that it leaves.
-func (k *KeyImport) makeMerge(stored *machine.Descriptor, source *SourceContents) (edit *machine.EditCommand, merged Attributes, conflict, _ error) {
-	lock, err := k.convertLock(stored, source)
+func (k *KeyImport) makeMerge(stored *machine.Descriptor, source *SourceContents) (edit *machine.EditCommand, merged Attributes, conflict error) {
+	lock := k.convertLock(stored, source)
 	edit = &machine.EditCommand{
 		Selector: stored.MakeSelector(), Attributes: Attributes{Tags: source.Attributes.Tags, Lock: lock}, Import: new(k.condition),
 		Merge: machine.MergeAtImport,
@@ -51,7 +40,7 @@ func (k *KeyImport) makeMerge(stored *machine.Descriptor, source *SourceContents
 	}
 	merged = stored.Attributes
 	edit.ApplyTo(&merged)
-	return edit, merged, conflict, err
+	return edit, merged, conflict
 }
 
 // AttributeComparison relates the tags and the lock of a version to those at its source.
@@ -65,9 +54,9 @@ type AttributeComparison struct {
 }
 
 // CompareAttributes takes a version that the key holds.
-func (k *KeyImport) CompareAttributes(version SourceVersion, source *SourceContents) (c AttributeComparison, _ error) {
+func (k *KeyImport) CompareAttributes(version SourceVersion, source *SourceContents) (c AttributeComparison) {
 	stored := k.findDescriptor(version)
-	edit, merged, conflict, err := k.makeMerge(stored, source)
+	edit, merged, conflict := k.makeMerge(stored, source)
 	before, now := stored.Attributes.Lock, k.request.readClock().GetLockTime(stored)
 	if source.LockTime.After(now) {
 		now = source.LockTime
@@ -77,26 +66,14 @@ func (k *KeyImport) CompareAttributes(version SourceVersion, source *SourceConte
 	c.TagConflict = conflict
 	followsLock := edit.Merge == machine.MergeAtReplica || edit.Merge == machine.MergeAtImport && !merged.Source.HasEdited(machine.EditedLock)
 	c.KeepsLock = followsLock && !merged.Lock.HasSameProtection(source.Attributes.Lock, now)
-	return c, err
+	return c
 }
 
 // UpdateVersion merges the tags and the lock of source into version, which the key holds. machine.MergeMode has the rules.
 // It returns a conflict of the tags after it has merged the lock.
 func (k *KeyImport) UpdateVersion(version SourceVersion, source *SourceContents) error {
-	stored := k.findDescriptor(version)
-	edit, merged, conflict, err := k.makeMerge(stored, source)
-	if err == nil {
-		err = edit.Attributes.Validate()
-	}
-	if err == nil && !k.request.maps.Current().ClusterVersion.Permits(rpc.GateLockMerge) {
-		// An older coordinator cannot merge. It checks the result like the edit of a client.
-		before := stored.Attributes.Lock.Retention
-		edit.Merge, edit.ReplacesTags, edit.Attributes = 0, true, Attributes{Tags: merged.Tags, Lock: merged.Lock}
-		edit.SetsRetention, edit.BypassGovernance = merged.Lock.Retention != before, merged.Lock.Retention.Mode > before.Mode
-		if merged.Lock.GovernanceUntil != 0 {
-			err = newSecondRetentionError()
-		}
-	}
+	edit, _, conflict := k.makeMerge(k.findDescriptor(version), source)
+	err := edit.Attributes.Validate()
 	if err == nil {
 		_, err = k.request.commitWithPaging(&mutation{key: k.request.key, command: machine.Command{Edit: edit}})
 	}

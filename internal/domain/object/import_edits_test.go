@@ -15,7 +15,7 @@ func (f *fixture) mergeAttributes(version SourceVersion, attributes Attributes) 
 	f.t.Helper()
 	source := &SourceContents{Attributes: attributes}
 	checkCode(f.t, f.openImport().UpdateVersion(version, source), "")
-	return testutil.MustSucceed(f.openImport().CompareAttributes(version, source))
+	return f.openImport().CompareAttributes(version, source)
 }
 
 func (f *fixture) checkAttributes(id VersionID, expected Attributes) {

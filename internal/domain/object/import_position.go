@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"ringstore/internal/domain/object/machine"
-	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -200,15 +199,13 @@ func (k *KeyImport) assignPosition(version *machine.Descriptor, gap positionGap,
 	if gap.upper-gap.lower <= int64(remainingCount) {
 		gap.lower, gap.upper = gap.presentLower, gap.presentUpper
 	}
-	maps := k.request.maps
-	source, now := version.Attributes.Source, maps.ReferenceTime()
-	canRelocate := version.IsNull || source.ID != "" || maps.Current().ClusterVersion.Permits(rpc.GateSiteHistories)
+	source, now := version.Attributes.Source, k.request.maps.ReferenceTime()
 	position := version.Timestamp
-	if canRelocate && position > now.Add(machine.MaxSourceClockOffset).UnixMicro() {
+	if position > now.Add(machine.MaxSourceClockOffset).UnixMicro() {
 		// The later writes of clients would otherwise get dates after that one.
 		position = now.UnixMicro()
 	}
-	isTooHigh := position >= gap.upper || canRelocate && gap.hasUnreplicatedWrite && position >= gap.upper-minWriteDistance-int64(remainingCount)
+	isTooHigh := position >= gap.upper || gap.hasUnreplicatedWrite && position >= gap.upper-minWriteDistance-int64(remainingCount)
 	if position <= gap.lower || isTooHigh {
 		if isTooHigh {
 			gap.lower = max(gap.lower, gap.upper-relocationRange)
@@ -221,9 +218,6 @@ func (k *KeyImport) assignPosition(version *machine.Descriptor, gap positionGap,
 		return machine.NewError(CodeImportConflict, "no timestamp lies between those of the neighboring versions")
 	case position == version.Timestamp:
 		return nil
-	case !canRelocate:
-		return machine.NewError(CodeImportConflict, "the version needs a position other than that of its date, and so cluster_version=%d",
-			rpc.GateSiteHistories)
 	case !version.IsNull:
 		source.ID = version.FormatID()
 	}

@@ -110,22 +110,6 @@ func TestInsertionStaysBelowWritesThatHaveMovedToAPage(t *testing.T) {
 	})
 }
 
-// A process of the fourth release expects every version of the record above the pages.
-func TestClusterVersion4PromotesInsteadOfInserting(t *testing.T) {
-	runWithImport(t, VersioningEnabled, func(f *fixture) {
-		f.publishClusterVersion(rpc.ClusterVersion4)
-		history := makeDatedHistory(300)
-		f.importHistory("", slices.Concat(history[1:275], history[276:])...)
-		f.node.streamingThreshold = 0
-		checkCode(t, putSourceVersion(f.openImport(), history, 275), "")
-		checkEqual(t, "has_inserted_version", new(f.readValue()).HasInsertedVersion(), false)
-		f.importHistory(CodeImportConflict, history...)
-		f.publishClusterVersion(rpc.ClusterVersion5)
-		f.importHistory("", history...)
-		f.checkHistory(history...)
-	})
-}
-
 func TestInsertionsInterleaveWithEditsAndDeletes(t *testing.T) {
 	runWithImport(t, VersioningEnabled, func(f *fixture) {
 		random, history := rand.New(rand.NewPCG(*seed, 2)), makeDatedHistory(120)

@@ -80,8 +80,6 @@ func (h *objectRequest) resolveRefusal(m *mutation, code Code, attempt int) erro
 		return err
 	case code == machine.CodeNeedsPage:
 		return h.attachPagedVersion(m, &value)
-	case code == machine.CodeNeedsPromotion && m.command.Put != nil && m.command.Put.Import != nil && !m.command.Put.Version.IsNull:
-		return h.attachNewerVersions(m, &value)
 	case code == machine.CodeNeedsPromotion:
 		// Concurrent deletes may remove the candidates, so each attempt offers more.
 		return h.attachPromotion(m, &value, machine.PromotedVersionsSize<<(2*attempt))

@@ -111,9 +111,6 @@ func (h *objectRequest) commitStreamed(m *mutation, payload *Payload, prefix []b
 	if err == nil {
 		err = payload.verifyDigests(&computed)
 	}
-	if err == nil {
-		err = h.anticipatePromotion(m)
-	}
 	if err != nil {
 		h.abandonUpload(write, uploadErr)
 		return machine.Result{}, err

@@ -5,7 +5,6 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object/machine"
-	"ringstore/internal/transport/rpc"
 )
 
 // History is the state of a key as the other site of a catalog.Link receives it.
@@ -212,12 +211,8 @@ var errDeclinedMarker = machine.NewError(CodeImportDeleted, "the other site has 
 
 // checkDeclinedMarker returns nil if a primary still has to decline marker, which an expiry has added at the other site.
 func (k *KeyImport) checkDeclinedMarker(marker *machine.Descriptor) error {
-	switch h := &k.request; {
-	case !h.bucket.Import.IsAdopting() || k.value.HasRemovedDigest(marker.ComputeSourceDigest()):
+	if !k.request.bucket.Import.IsAdopting() || k.value.HasRemovedDigest(marker.ComputeSourceDigest()) {
 		return errDeclinedMarker
-	case !h.maps.Current().ClusterVersion.Permits(rpc.GateSiteHistories):
-		return machine.NewError(CodeImportConflict, "the other site has expired the key: finish the upgrade to cluster_version=%d",
-			rpc.GateSiteHistories)
 	}
 	return nil
 }

@@ -92,18 +92,15 @@ func TestMirroredDeletionOfNullVersionIgnoresDates(t *testing.T) {
 	})
 }
 
-func TestMirroredDeletionProvesClientDeleteOnlyFromClusterVersion5(t *testing.T) {
-	for _, version := range []rpc.ClusterVersion{rpc.ClusterVersion4, rpc.ClusterVersion5} {
-		link := &catalog.Link{}
-		f := newMachineFixture(t, setVersioning(VersioningEnabled), func(bucket *catalog.Bucket) {
-			bucket.Import = &catalog.Import{Run: importRun, Link: link}
-		})
-		f.input.Map.ClusterVersion = version
-		mirror := machine.MakeMirroredDeletion(machine.ImportCondition{Run: importRun}, "removed", 1000, nil)
-		f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{Selector: absentSelector, Mirror: mirror}}, "")
-		failure, _ := errors.AsType[*Error](new(f.decodeValue()).ExplainAbsence(link, "removed", absentSelector))
-		checkEqual(t, "has_deleted_at", failure.DeletedAt != 0, version == rpc.ClusterVersion5)
-	}
+func TestMirroredDeletionProvesClientDelete(t *testing.T) {
+	link := &catalog.Link{}
+	f := newMachineFixture(t, setVersioning(VersioningEnabled), func(bucket *catalog.Bucket) {
+		bucket.Import = &catalog.Import{Run: importRun, Link: link}
+	})
+	mirror := machine.MakeMirroredDeletion(machine.ImportCondition{Run: importRun}, "removed", 1000, nil)
+	f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{Selector: absentSelector, Mirror: mirror}}, "")
+	failure, _ := errors.AsType[*Error](new(f.decodeValue()).ExplainAbsence(link, "removed", absentSelector))
+	checkEqual(t, "has_deleted_at", failure.DeletedAt != 0, true)
 }
 
 func TestReplicaFetchesNullVersionThatThePrimaryHasRestored(t *testing.T) {
@@ -162,8 +159,7 @@ func TestReplicaReleasesHoldOnlyForUnconfirmedEdit(t *testing.T) {
 		} {
 			checkCode(t, f.openImport().UpdateVersion(version, &step.source), "")
 			checkEqual(t, "has_hold", f.readValue().Versions[0].Attributes.Lock.LegalHold == LegalHoldOn, step.expectsHold)
-			comparison, err := f.openImport().CompareAttributes(version, &step.source)
-			checkCode(t, err, "")
+			comparison := f.openImport().CompareAttributes(version, &step.source)
 			checkEqual(t, "is_different", comparison.KeepsLock, step.expectsHold && step.source.Attributes.Lock.LegalHold == LegalHoldOff)
 		}
 	})

@@ -248,7 +248,7 @@ func (h *objectRequest) commitBuffered(m *mutation) (machine.Result, error) {
 		var upload *blob.Upload
 		if len(m.data) > 0 {
 			// An expiry or a purge frees space only after its trash has moved to a page.
-			if m.command.RepageTrash != nil && h.maps.Current().ClusterVersion.Permits(rpc.GateTrashPageReserve) {
+			if m.command.RepageTrash != nil {
 				upload, err = h.blobs.StoreInReserve(h.key, write.ID, write.Origin, m.data)
 			} else {
 				if err := h.records.CheckUploadSpace(m.key); err != nil {

@@ -6,7 +6,6 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object/machine"
-	"ringstore/internal/transport/rpc"
 )
 
 // ageOffsetTolerance is the largest error of an age that needs no machine.Descriptor.AgeOffset.
@@ -41,7 +40,7 @@ func (r ClockReading) measureApparentAge(version SourceVersion) time.Duration {
 
 // NeedsAgeOffset reports whether the age of version could be wrong without SetAgeOffset.
 func (s *Service) NeedsAgeOffset(version SourceVersion) bool {
-	return s.maps.Current().ClusterVersion.Permits(rpc.GateAgeOffset) && s.ReadClock().measureApparentAge(version) > ageOffsetTolerance
+	return s.ReadClock().measureApparentAge(version) > ageOffsetTolerance
 }
 
 // SetAgeOffset gives p the age that it has at its source. local is a reading of this cluster that has preceded source.
@@ -50,13 +49,6 @@ func (p *PendingVersion) SetAgeOffset(local, source ClockReading) {
 	offset := local.measureApparentAge(p.listed) - max(source.measureApparentAge(p.listed), 0)
 	if offset > ageOffsetTolerance {
 		p.descriptor.AgeOffset = uint32(min(offset/time.Second, math.MaxUint32))
-	}
-}
-
-// inheritAgeOffset adds the offset that the source applies to version to that of the source's own clock.
-func (k *KeyImport) inheritAgeOffset(version *machine.Descriptor, contents *SourceContents) {
-	if k.request.maps.Current().ClusterVersion.Permits(rpc.GateAgeOffset) {
-		version.AgeOffset += min(contents.AgeOffset, math.MaxUint32-version.AgeOffset)
 	}
 }
 

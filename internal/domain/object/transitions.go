@@ -15,7 +15,6 @@ import (
 	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
-	"ringstore/internal/transport/rpc"
 )
 
 // transitionPartConcurrency is the number of parts of one version that a transition copies at a time.
@@ -76,14 +75,6 @@ func (s *Service) AbandonTransition(t *Transition) bool {
 		s.records.Abandon(register.Write{Key: t.Key, ID: ref.ID, Origin: t.origin})
 	}
 	return true
-}
-
-// CheckTransitionGate refuses rules with a transition while a process of the cluster may ignore it.
-func (s *Service) CheckTransitionGate(rules *lifecycle.Configuration) error {
-	if active := s.maps.Current().ClusterVersion; rules.HasTransitions() && !active.Permits(rpc.GateStorageClasses) {
-		return machine.NewError(CodeNotImplemented, "transitions need cluster_version=%d, and %d is active", rpc.GateStorageClasses, active)
-	}
-	return nil
 }
 
 // PlanTransitions returns the transitions that are due for record, the chosen record of key. It changes nothing.

@@ -69,13 +69,7 @@ func TestReservedVersionKeepsOrderOfCommits(t *testing.T) {
 }
 
 func TestLongCopyOntoKeyThatReceivesVersions(t *testing.T) {
-	checkLongCopyOntoBusyKey(t, rpc.ClusterVersion4)
-	checkLongCopyOntoBusyKey(t, rpc.ClusterVersion5)
-}
-
-func checkLongCopyOntoBusyKey(t *testing.T, clusterVersion rpc.ClusterVersion) {
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
-		f.publishClusterVersion(clusterVersion)
 		f.updateBucket(setVersioning(VersioningEnabled))
 		input := CopyInput{Target: f.target, Source: CopySource{Target: f.target}, Reservation: &VersionReservation{}}
 		input.Source.Name = "source"
@@ -97,10 +91,8 @@ func checkLongCopyOntoBusyKey(t *testing.T, clusterVersion rpc.ClusterVersion) {
 		f.putObject(f.makeData(100))
 		client.Process.Resume()
 		finished.Wait(f.runtime, time.Time{})
-		versions, expectedID := f.listVersions(), VersionID("")
-		if clusterVersion.Permits(rpc.GateRelocatedCopy) {
-			expectedID = versions[0].VersionID
-		}
+		versions := f.listVersions()
+		expectedID := versions[0].VersionID
 		if id != expectedID || !isReserved || len(versions) != 3 {
 			t.Errorf("reserved_id=%q is_reserved=%t version_count=%d, expected id=%q and 3 versions", id, isReserved, len(versions), expectedID)
 		}
@@ -123,13 +115,6 @@ func (f *fixture) copyAfterOtherWrite(expected Code) []modelVersion {
 		checkEqual(f.t, "version_id", output.VersionID, id)
 	}
 	return []modelVersion{{id: id, data: data}, other, {id: first, data: data}}
-}
-
-func TestLongCopyIsRefusedAfterOtherWriteBeforeItsGate(t *testing.T) {
-	runWithBothPolicies(t, func(_ *testing.T, f *fixture) {
-		f.publishClusterVersion(rpc.ClusterVersion4)
-		f.copyAfterOtherWrite(CodeSlowDown)
-	})
 }
 
 func TestLongCopyOntoKeyThatChangesAfterReservation(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"ringstore/internal/domain/object/machine"
-	"ringstore/internal/transport/rpc"
 )
 
 // Delete removes a version or adds a delete marker. A missing key or version is a success.
@@ -62,11 +61,9 @@ func (s *Service) editVersion(target Target, id VersionID, edit *machine.EditCom
 	if err := edit.Attributes.Validate(); err != nil {
 		return "", err
 	}
-	if s.maps.Current().ClusterVersion.Permits(rpc.GateLockMerge) {
-		edit.EditedFields = machine.EditedLock
-		if edit.ReplacesTags {
-			edit.EditedFields = machine.EditedTags
-		}
+	edit.EditedFields = machine.EditedLock
+	if edit.ReplacesTags {
+		edit.EditedFields = machine.EditedTags
 	}
 	if findVersionAuthorizer(target.Authorizer) != nil {
 		_, version, err := s.openVersion(target, id)

@@ -22,8 +22,7 @@ var (
 	logMethod     = rpc.NewMethod[LogQuery, LogPage](rpc.RemovalMethods+3, "removal.query_log", rpc.OperatorRoles)
 	restoreMethod = rpc.NewMethod[restoreRequest, RestoreResult](rpc.RemovalMethods+4, "removal.restore", rpc.RoleAdmin)
 	digestMethod  = rpc.NewMethod[restoreRequest, digestReply](rpc.RemovalMethods+6, "removal.read_restore_digest", rpc.RoleAdmin)
-	// adoptMethod needs rpc.GateLogTransfer.
-	adoptMethod = rpc.NewMethod[adoptRequest, rpc.Empty](rpc.RemovalMethods+8, "removal.adopt_log", rpc.RoleNode)
+	adoptMethod   = rpc.NewMethod[adoptRequest, rpc.Empty](rpc.RemovalMethods+8, "removal.adopt_log", rpc.RoleNode)
 )
 
 // The jobs that remove blobs, records and versions.

@@ -65,9 +65,9 @@ type Progress struct {
 	SurveyDigest uint64
 	// Writer identifies the daemon process that has stored the entry.
 	Writer uint64
-	// IsComparisonDue means that no comparison of the records has succeeded since their slot, from rpc.ClusterVersion3.
+	// IsComparisonDue means that no comparison of the records has succeeded since their slot.
 	IsComparisonDue bool
-	// UnconfirmedCount is the part of Incomplete.Degraded for which Object.IsUnconfirmed holds. It needs rpc.GateUnconfirmedObjects.
+	// UnconfirmedCount is the part of Incomplete.Degraded for which Object.IsUnconfirmed holds.
 	UnconfirmedCount int64
 }
 

@@ -25,7 +25,7 @@ const MaxRetryDelay = 5 * time.Second
 var deferralBackoff = sched.Backoff{Initial: 200 * time.Millisecond, Max: MaxRetryDelay}
 
 // DeferredError is the result of a Consumer that has accepted a batch except for Events. Those move to a second queue of the target,
-// which has its own delivery task, so that they delay no later event. It needs rpc.GateSiteProtocol1.
+// which has its own delivery task, so that they delay no later event.
 type DeferredError struct {
 	Events []event.Event
 	// Causes describes some of Events, each with its key.

@@ -46,9 +46,9 @@ type header struct {
 	RebuildCount int
 	// Revision is that of a catalog with the buckets and the tenants of all events.
 	Revision catalog.Revision
-	// HasDeferredQueue means that the target has a second header. It needs rpc.GateSiteProtocol1.
+	// HasDeferredQueue means that the target has a second header.
 	HasDeferredQueue bool
-	// LatestRebuild, unless it is 0, is the other result that belongs to RebuildCount. It needs rpc.GateLatestRebuild.
+	// LatestRebuild, unless it is 0, is the other result that belongs to RebuildCount.
 	LatestRebuild catalog.Revision
 }
 

@@ -10,7 +10,7 @@ import (
 const backgroundExtentTimeout = time.Minute
 
 // NewBackgroundClient returns a Client whose streams and verifications use only the spare time of busy devices. It caches
-// nothing, and does not hedge, because a late reply is the expected one. It requires rpc.GateStorageClasses.
+// nothing, and does not hedge, because a late reply is the expected one.
 func (c *Client) NewBackgroundClient() *Client {
 	return &Client{LocalNode: c.LocalNode, environment: c.environment, priority: storage.PriorityMaintenance}
 }

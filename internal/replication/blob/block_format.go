@@ -9,7 +9,7 @@ type Format uint8
 const (
 	// FormatPlain has blocks of blockSize bytes.
 	FormatPlain Format = iota
-	// FormatEncrypted has blocks with room for the authentication tag of blockSize bytes. It needs rpc.GateEncryption.
+	// FormatEncrypted has blocks with room for the authentication tag of blockSize bytes.
 	FormatEncrypted
 	formatCount
 

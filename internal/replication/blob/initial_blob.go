@@ -36,11 +36,11 @@ func (b *InitialBlob) Encode(placement ring.Placement, ref Ref, origin Origin, r
 }
 
 // AddCopy adds the copy of the primary at position to batch, which aliases b until the next Encode.
-func (b *InitialBlob) AddCopy(batch *storage.Batch, owner catalog.Key, position int, hasFormat5 bool) {
+func (b *InitialBlob) AddCopy(batch *storage.Batch, owner catalog.Key, position int) {
 	header := b.header
 	header.Fragment = GetPositionFragment(b.partition.Policy(), position)
 	policy, data := b.partition.Policy(), b.copies[header.Fragment].Data
-	if hasFormat5 && mayHavePlainCopy(policy, header.CopyID()) && header.fitsOnFlash() {
+	if mayHavePlainCopy(policy, header.CopyID()) && header.fitsOnFlash() {
 		data = b.copies.appendPlainCopy(append(batch.Allocate(len(data)+getPlainCopySize(policy, &header)), data...))
 	}
 	addLiveCopy(batch, Address{b.partition, owner, header.CopyID()}, header, storage.PreparedBlob{Data: data})

@@ -41,7 +41,7 @@ type putRequest struct {
 	FollowingBytes uint64
 	// IsBackground selects storage.PriorityMaintenance on a node with clients.
 	IsBackground bool
-	// UsesReserve asks a full device for a part of its reserve. It needs rpc.GateTrashPageReserve, and counts only from a node.
+	// UsesReserve asks a full device for a part of its reserve. It counts only from a node.
 	UsesReserve bool
 	rpc.Payload `msg:"-"`
 }
@@ -112,7 +112,7 @@ type Query struct {
 	Verify bool
 	// UnverifiedFragments is the bit set of the fragments that Verify omits.
 	UnverifiedFragments uint16
-	// WithSpace asks for InventoryPage.UsedBytes and FreeBytes. It needs rpc.GateSpaceQuery.
+	// WithSpace asks for InventoryPage.UsedBytes and FreeBytes.
 	WithSpace bool
 }
 
@@ -162,7 +162,7 @@ func (c *CopyInfo) IsLive() bool { return !c.IsCorrupt && c.Header.TrashedAt == 
 type CorruptOwner struct {
 	Partition ring.PartitionID
 	Owner     catalog.Key
-	// Sequence changes whenever the device quarantines a copy of Owner, and rarely otherwise. It is 0 before rpc.ClusterVersion3.
+	// Sequence changes whenever the device quarantines a copy of Owner, and rarely otherwise.
 	Sequence int64
 }
 

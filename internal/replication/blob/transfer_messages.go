@@ -56,7 +56,7 @@ type readCopiesReply struct {
 type ownedHeader struct {
 	Owner  catalog.Key
 	Header Header
-	// HasPlainCopy means that the plain copy follows the stored form. It needs rpc.GateDeviceFormat5.
+	// HasPlainCopy means that the plain copy follows the stored form.
 	HasPlainCopy bool
 }
 

@@ -33,7 +33,7 @@ type Ref struct {
 	// Devices holds the devices that the upload wrote to. It is empty for an inline blob.
 	Devices []ring.DeviceID
 	Format  Format
-	// IsAnchored means that the copies are stored under an anchor key. It needs rpc.GateStorageClasses.
+	// IsAnchored means that the copies are stored under an anchor key.
 	IsAnchored bool
 }
 

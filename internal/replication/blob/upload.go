@@ -49,7 +49,7 @@ func (c *Client) StoreBytes(owner catalog.Key, id ID, origin Origin, data []byte
 }
 
 // StoreInReserve is StoreBytes for a small blob on which the removal of others depends. Full devices give a node a part of their reserve
-// for it. It needs rpc.GateTrashPageReserve.
+// for it.
 func (c *Client) StoreInReserve(owner catalog.Key, id ID, origin Origin, data []byte) (*Upload, error) {
 	return c.uploadBlob(owner, id, origin, bytes.NewReader(data), uint64(len(data)), uploadOptions{usesReserve: true})
 }

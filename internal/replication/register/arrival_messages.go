@@ -20,9 +20,9 @@ type requestTiming struct {
 	SinceFirstByte, SinceLastByte int64
 	// These fields are those of the Change.
 	MayUndoWrites, IsOverwrite bool
-	// MaxClockError is the most by which SentAt is too late. It is zero before rpc.GateClockErrorBound.
+	// MaxClockError is the most by which SentAt is too late.
 	MaxClockError int64
-	// These fields are those of the RequestAge and the Change. They are false before rpc.GateUnawaitedWrites.
+	// These fields are those of the RequestAge and the Change.
 	IsUnawaited, ReplacesValue bool
 	// These fields are in microseconds, and zero unless IsUnawaited is set. EarliestSentAt is a lower bound on the coordinator's clock.
 	EarliestSentAt, SinceFirstReceipt, SinceLastReceipt int64

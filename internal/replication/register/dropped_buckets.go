@@ -27,7 +27,7 @@ type DroppedBucket struct {
 
 type droppedBucketsReply struct{ Buckets []DroppedBucket }
 
-// FetchDroppedBuckets returns the dropped buckets on the devices of node. It needs rpc.GateBucketRecovery.
+// FetchDroppedBuckets returns the dropped buckets on the devices of node.
 func FetchDroppedBuckets(environment catalog.Environment, node ring.NodeID) ([]DroppedBucket, error) {
 	deadline := environment.Runtime.Now().Add(droppedBucketsTimeout)
 	reply, err := droppedBucketsMethod.Call(environment.Runtime, environment.Transport, rpc.NodePeer(node), &rpc.Empty{}, deadline)

@@ -17,7 +17,6 @@ const (
 	flushFeedTimeout = 3 * callTimeout
 )
 
-// flushFeedMethod needs rpc.GateReplication, and from a node rpc.GateOutageBarrier.
 var flushFeedMethod = rpc.NewMethod[flushFeedRequest, rpc.Empty](rpc.RegisterMethods+42, "register.flush_feed", rpc.RoleAdmin|rpc.RoleNode)
 
 // allTargets is the zero catalog.TargetID, which no target has.

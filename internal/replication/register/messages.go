@@ -129,13 +129,13 @@ type statusReply struct {
 	ActiveIncarnation catalog.Incarnation
 	// LostKeys holds each skippedKey with HasLostData of which the replica has no record at or above its version.
 	LostKeys []change
-	// IsCurrent means that the node has evidence that the disk holds all votes of the replica. It needs rpc.GateTrustedQuorum.
+	// IsCurrent means that the node has evidence that the disk holds all votes of the replica.
 	IsCurrent bool
 	// Accepted is replica.accepted.
 	Accepted []versionSpan
 	// Revision is set in a promise. The node has read it after storing that.
 	Revision catalog.Revision
-	// IsSlow means that the device should coordinate only if no other primary can. It needs rpc.GateSlowCoordinator.
+	// IsSlow means that the device should coordinate only if no other primary can.
 	IsSlow bool
 	// OutageAge is the encodeOutageAge of replica.outageEndedAt.
 	OutageAge int64
@@ -177,7 +177,7 @@ type proposal struct {
 	// Predecessor is the version of the chosen record that Record changes, which is zero for an absent key. It is nil
 	// for a re-proposal and for the listing index.
 	Predecessor *version.Version
-	// Checkpoint, from rpc.GateSettlementBarrier, is that of the replica from which Predecessor was read. Unless it is nil,
+	// Checkpoint is that of the replica from which Predecessor was read. Unless it is nil,
 	// the voter applies rules.IsOutdated.
 	Checkpoint *version.Version
 	// PredecessorRecord, from rpc.GateVersion6, is empty or the stored encoding of Predecessor. It saves the voter a lookup.
@@ -204,7 +204,7 @@ type acceptRequest struct {
 	ChosenSequence, FedSequence uint64
 	// SettledRevision is unused. It keeps the positions of the later fields.
 	SettledRevision catalog.Revision
-	// Spans, from rpc.GateStoredProgress, contains Proposals and no other proposal of the partition that a device has received.
+	// Spans contains Proposals and no other proposal of the partition that a device has received.
 	// The spans of all accepts of a ballot leave no gap.
 	Spans []versionSpan
 	// Payload, unless it is empty, is the Data of the only blob of the only proposal.
@@ -228,7 +228,7 @@ func (r *scanRequest) IsBulk() bool { return r.Limit >= bulkEntryCount }
 type changesRequest struct {
 	Header         header
 	After, Through version.Version
-	// OmitsObjects, from rpc.GateStoredProgress, asks for the keys of the listing index. A page may end with one other key.
+	// OmitsObjects asks for the keys of the listing index. A page may end with one other key.
 	OmitsObjects bool
 }
 
@@ -359,7 +359,7 @@ type updateRequest struct {
 	// BucketRevision is the latest change of the bucket that the caller knows. Voters check only the
 	// caller's revision, so the coordinator must not apply Command under an older configuration.
 	BucketRevision catalog.Revision
-	// Timing is nil without a Change.Request, and before rpc.GateDelayedWriteCheck.
+	// Timing is nil without a Change.Request.
 	Timing      *requestTiming
 	rpc.Payload `msg:"-"`
 }

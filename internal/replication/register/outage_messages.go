@@ -9,7 +9,7 @@ import (
 //msgp:limit arrays:4096 maps:64
 //msgp:vartuple nodeFeedRequest nodeFeedReply
 
-// nodeFeedMethod needs rpc.GateOutageBarrier. Its handler does not wait.
+// Its handler does not wait.
 var nodeFeedMethod = rpc.NewMethod[nodeFeedRequest, nodeFeedReply](rpc.RegisterMethods+85, "register.poll_node_feeds", rpc.RoleNode)
 
 // nodeFeedRequest makes a node feed the changes that its devices held MaxAge milliseconds ago.

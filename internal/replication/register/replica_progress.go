@@ -76,7 +76,7 @@ func (r *replica) learnProgress(statuses quorum.Votes[*statusReply]) progress {
 }
 
 // An absent primary prevents checkpoints for any time. So that a merge or a recovery need not compare all changes since then, each
-// replica stores which of them are chosen, which are fed, and which it has accepted itself. That needs rpc.GateStoredProgress.
+// replica stores which of them are chosen, which are fed, and which it has accepted itself.
 //
 // Invariant: a storedProgress follows, in the order of commits, every accept that it names. So it is also true on an image of the disk.
 

@@ -10,7 +10,6 @@ import (
 //msgp:limit arrays:16777216 maps:64
 //msgp:vartuple changedReply changedReplica
 
-// changedMethod needs rpc.GateUnconfirmedPartitions.
 var changedMethod = rpc.NewMethod[rpc.Empty, changedReply](rpc.RegisterMethods+80, "register.list_changed", rpc.OperatorRoles)
 
 type changedReply struct{ Replicas []changedReplica }

@@ -96,9 +96,6 @@ func (c *Client) Connect(ctx context.Context) (*member.Connection, error) {
 
 // waitForWitnesses keeps a command from using the catalog of controllers that may have been rolled back.
 func waitForWitnesses(ctx context.Context, follower *controlapi.Follower) error {
-	if !follower.Current().ClusterVersion.Permits(rpc.GateCatalogWitnesses) {
-		return nil
-	}
 	_, err := follower.WaitUntilConfirmed(ctx)
 	return err
 }

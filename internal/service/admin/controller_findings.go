@@ -51,8 +51,12 @@ func (r *Report) assessRaftGroup() {
 	}
 	health, nextStep := HealthOK, "upgrade or start them; remove a node that will not return"
 	if rpc.ClusterVersion(r.ClusterVersion) < rpc.MinClusterVersion {
-		health, nextStep = HealthCritical, "upgraded nodes count as down until you upgrade or start these; revoke a node that will not return"
+		health, nextStep = HealthCritical, "nothing is served until these run this release; revoke a node that will not return"
 	}
 	r.addNames(health, "upgrade_incomplete", fmt.Sprintf("processes that keep cluster version %d active", r.ClusterVersion),
 		r.OutdatedProcesses, nextStep)
+	if r.AwaitsFirstBarrier {
+		r.addFinding(HealthCritical, "migration_incomplete", "clients get 503 until every partition of the earlier release is settled",
+			"wait; every partition needs a quorum, so start the nodes that are down, or declare their devices lost")
+	}
 }

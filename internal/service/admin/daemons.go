@@ -140,7 +140,7 @@ func (c *Client) QueryRemovalLog(ctx context.Context, query RemovalQuery) (*Remo
 		return slices.ContainsFunc(m.ListNodeDevices(node.ID), func(device *catalog.Device) bool { return device.IsRemoved })
 	}
 	origin := m.FindNode(resolved.Origin)
-	asksAllNodes := origin == nil || hasRemovedDevice(origin) && m.ClusterVersion.Permits(rpc.GateLogTransfer)
+	asksAllNodes := origin == nil || hasRemovedDevice(origin)
 	var entries []removal.Entry
 	// Entries move away from removed devices, so those answer first.
 	for _, isSender := range []bool{true, false} {

@@ -34,9 +34,6 @@ func (c *Client) ListDroppedBuckets(ctx context.Context) (buckets []DroppedBucke
 	if err != nil || m.GetRestoreEpoch() == 0 {
 		return nil, err
 	}
-	if !m.ClusterVersion.Permits(rpc.GateBucketRecovery) {
-		return nil, rpc.Errorf(rpc.CodeConflict, "this needs cluster_version=%d, but %d is active", rpc.GateBucketRecovery, m.ClusterVersion)
-	}
 	nodes := slices.DeleteFunc(slices.Collect(m.AllNodes()), func(node *catalog.Node) bool { return node.IsDown || node.IsRevoked })
 	replies := make([][]register.DroppedBucket, len(nodes))
 	err = sched.TryEach(connection.Environment.Runtime, len(nodes), quorumInspectionConcurrency, func(index int) (err error) {

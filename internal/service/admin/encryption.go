@@ -60,10 +60,7 @@ func (c *Client) fetchEncryptionState(ctx context.Context) (*catalog.Map, *contr
 		return catalog.NewMap(), status, err
 	}
 	m, err := c.FetchMap(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	return m, status, m.CheckEncryptionGate()
+	return m, status, err
 }
 
 // EnableEncryption creates the recovery key at path and installs the first master key. In a cluster that has one, it

@@ -43,10 +43,6 @@ func (c *Client) ChangeImport(ctx context.Context, bucketName string, change con
 	if err != nil {
 		return err
 	}
-	if !m.ClusterVersion.Permits(rpc.GateImport) {
-		// Earlier controllers would not recognize the change.
-		return rpc.Errorf(rpc.CodeConflict, "an import needs cluster_version=%d, and %d is active", rpc.GateImport, m.ClusterVersion)
-	}
 	change.Bucket = bucket.ID
 	_, err = c.Administer(controlapi.AdminChange{ChangeImport: &change})
 	return err

@@ -5,7 +5,6 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
-	"ringstore/internal/transport/rpc"
 )
 
 // Quota describes the limits of a tenant, or of one of its buckets. 0 is no limit.
@@ -58,10 +57,7 @@ func (c *Client) tryEditQuota(ctx context.Context, bucketName, tenantName string
 	} else {
 		change.Quota = m.FindTenant(selector.Tenant).Quota
 	}
-	request := controlapi.AdminChange{SetQuota: &change}
-	if m.ClusterVersion.Permits(rpc.GateConditionalChange) {
-		request.ReplacedQuota = new(change.Quota)
-	}
+	request := controlapi.AdminChange{SetQuota: &change, ReplacedQuota: new(change.Quota)}
 	edit(&change.Quota)
 	_, err = c.Administer(request)
 	return err

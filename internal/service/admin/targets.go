@@ -122,9 +122,7 @@ func (c *Client) tryPutTarget(
 		if len(target.Tenants) == 0 {
 			target.Tenants = existing.Tenants
 		}
-		if m.ClusterVersion.Permits(rpc.GateConditionalChange) {
-			request.ReplacedTarget = existing.WithCredential(nil)
-		}
+		request.ReplacedTarget = existing.WithCredential(nil)
 	}
 	_, err = c.Administer(request)
 	return describeTarget(m, &target), err

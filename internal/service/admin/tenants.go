@@ -27,7 +27,7 @@ type Key struct {
 	AccessKey  string `json:"access_key"`
 	SecretKey  string `json:"secret_key,omitempty"`
 	Label      string `json:"label,omitempty"`
-	// CreatedAt is zero for a key that is older than rpc.GateCredentials, and in the result of the creation.
+	// CreatedAt is zero for a key that is older than cluster version 4, and in the result of the creation.
 	CreatedAt time.Time `json:"created_at,omitzero"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	// LastUsedAt is rounded down to a minute. It is zero if no gateway has reported a use.
@@ -120,7 +120,7 @@ func (c *Client) PlanSuspension(ctx context.Context, name string, isSuspended bo
 	} else {
 		change.ResumeTenant = tenant.ID
 	}
-	return change, catalog.CheckCredentialsGate(m.ClusterVersion)
+	return change, nil
 }
 
 // convertOptionalTime returns the zero time for 0.
@@ -187,9 +187,6 @@ func (c *Client) CreateKey(ctx context.Context, tenantName string, requested Key
 	key, scope := controlapi.GenerateAccessKey(tenant), requested.KeyScope
 	generatedSecret := key.Secret
 	if requested.AccessKey != "" {
-		if !m.ClusterVersion.Permits(rpc.GateImport) {
-			return Key{}, rpc.Errorf(rpc.CodeConflict, "existing credentials need cluster_version=%d, and %d is active", rpc.GateImport, m.ClusterVersion)
-		}
 		key.ID, key.Secret, generatedSecret = requested.AccessKey, requested.SecretKey, ""
 	}
 	key.IsRoot, key.IsReadOnly, key.IsAppendOnly = scope.IsRoot, scope.IsReadOnly, scope.IsAppendOnly
@@ -232,7 +229,7 @@ func (c *Client) FetchKey(ctx context.Context, id string) (Key, error) {
 	if key == nil {
 		return Key{}, rpc.Errorf(rpc.CodeNotFound, "access_key=%.140q does not exist", id)
 	}
-	uses, err := c.fetchKeyUses(m, key.Tenant)
+	uses, err := c.fetchKeyUses(key.Tenant)
 	return describeKey(m, key, uses), err
 }
 
@@ -242,7 +239,7 @@ func (c *Client) ListKeys(ctx context.Context, tenantName string) ([]Key, error)
 	if err != nil {
 		return nil, err
 	}
-	uses, err := c.fetchKeyUses(m, tenant)
+	uses, err := c.fetchKeyUses(tenant)
 	if err != nil {
 		return nil, err
 	}

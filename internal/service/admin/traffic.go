@@ -5,7 +5,6 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
-	"ringstore/internal/transport/rpc"
 )
 
 // TenantTraffic is the traffic for which one tenant pays.
@@ -31,9 +30,6 @@ func (c *Client) GetTrafficReport(ctx context.Context, tenantName string, query 
 	if err != nil {
 		return nil, err
 	}
-	if !m.ClusterVersion.Permits(rpc.GateTrafficAccounting) {
-		return nil, rpc.Errorf(rpc.CodeConflict, "traffic needs cluster_version=%d, and %d is active", rpc.GateTrafficAccounting, m.ClusterVersion)
-	}
 	totals, err := c.GetTraffic(query)
 	if err != nil {
 		return nil, err
@@ -56,11 +52,8 @@ func (c *Client) GetTrafficReport(ctx context.Context, tenantName string, query 
 }
 
 // fetchKeyUses returns the controlapi.KeyUse.UsedAt of the used keys of tenant, or of all tenants if it is 0.
-func (c *Client) fetchKeyUses(m *catalog.Map, tenant catalog.TenantID) (map[string]int64, error) {
+func (c *Client) fetchKeyUses(tenant catalog.TenantID) (map[string]int64, error) {
 	uses := map[string]int64{}
-	if !m.ClusterVersion.Permits(rpc.GateTrafficAccounting) {
-		return uses, nil
-	}
 	list, err := c.ListKeyUses(tenant)
 	if err != nil {
 		return nil, err

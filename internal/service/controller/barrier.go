@@ -13,8 +13,11 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// backgroundBarrierInterval is the time between the checks of runBackgroundBarriers.
-const backgroundBarrierInterval = 10 * time.Second
+// These are the times between the checks of runBackgroundBarriers, and of runFirstBarrier.
+const (
+	backgroundBarrierInterval = 10 * time.Second
+	firstBarrierInterval      = 250 * time.Millisecond
+)
 
 func (c *controller) resolveAddress(peer rpc.Peer) (string, bool) {
 	if peer.Role == rpc.RoleNode {
@@ -36,7 +39,7 @@ func (c *controller) newBarrier() *register.Barrier {
 // waitForChange is waitForNodes that, after a restricting change, also waits until no earlier proposal for bucket can
 // become chosen. The bucket 0 selects all, because a tenant may have written to the shared buckets of others.
 func (l *leader) waitForChange(result state.Result, bucket catalog.BucketID) (*controlapi.ChangeReply, error) {
-	if !result.IsRestricting || !l.machine.getMap().ClusterVersion.Permits(rpc.GateSettlementBarrier) {
+	if !result.IsRestricting || l.machine.getMap().ClusterVersion < rpc.MinClusterVersion {
 		return l.waitForNodes(result)
 	}
 	isSettled := make(chan bool, 1)
@@ -55,15 +58,13 @@ func (l *leader) waitForChange(result state.Result, bucket catalog.BucketID) (*c
 }
 
 // runBackgroundBarriers settles the partitions of restarted devices and finished moves once the catalog and the recoveries
-// have stopped changing, so that the next restricting change need not. It also completes the activation of rpc.GateSettlementBarrier.
+// have stopped changing, so that the next restricting change need not.
 func (l *leader) runBackgroundBarriers() {
 	var earlierRecoveringCount int64
 	for earlier := l.machine.getMap(); sched.SleepContext(l.lifetime, backgroundBarrierInterval); {
 		m, recoveringCount := l.machine.getMap(), accessState(l, func(s *state.State) int64 { return l.monitor.CountRecoveringReplicas(s.Map()) })
 		switch {
-		case !m.ClusterVersion.Permits(rpc.GateSettlementBarrier):
-		case m.BarrierRevision == 0:
-			l.endReadSettlements(m.Revision)
+		case !m.IsMigrated():
 		case recoveringCount > 0 && recoveringCount != earlierRecoveringCount:
 			// The elections of the settlements would fail, and would preempt those of the recoveries.
 		case m.Revision == earlier.Revision:
@@ -73,10 +74,16 @@ func (l *leader) runBackgroundBarriers() {
 	}
 }
 
-// endReadSettlements sets catalog.Map.BarrierRevision once every partition is settled through revision.
-func (l *leader) endReadSettlements(revision catalog.Revision) {
-	if l.waitUntil(time.Minute, func() bool { return l.barrier.PollSettled(revision, 0) }) {
-		_, err := l.propose(state.Command{BarrierRevision: uint64(revision)})
-		l.logger.Info("settled all partitions after the activation", "revision", revision, "error", err)
+// runFirstBarrier sets catalog.Map.BarrierRevision once every partition of an earlier release is settled.
+func (l *leader) runFirstBarrier() {
+	for m := l.machine.getMap(); m.BarrierRevision == 0 && sched.SleepContext(l.lifetime, firstBarrierInterval); {
+		m = l.machine.getMap()
+		if m.BarrierRevision != 0 || m.ClusterVersion < rpc.MinClusterVersion {
+			continue
+		}
+		if l.waitUntil(time.Minute, func() bool { return l.barrier.PollSettled(m.Revision, 0) }) {
+			_, err := l.propose(state.Command{BarrierRevision: uint64(m.Revision)})
+			l.logger.Info("settled all partitions after the activation", "revision", m.Revision, "error", err)
+		}
 	}
 }

@@ -59,7 +59,7 @@ func TestRestrictingChangeWaitsForUndecidedKey(t *testing.T) {
 	c.administer(revocation)
 }
 
-func TestActivationEndsReadSettlementsAfterBarrier(t *testing.T) {
+func TestActivationIsFollowedByTheFirstBarrier(t *testing.T) {
 	t.Parallel()
 	supported := rpc.ClusterVersion3
 	c := startCluster(t, 1, func(options *Options) {

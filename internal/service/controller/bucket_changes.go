@@ -59,7 +59,6 @@ func (l *leader) proposeBucketChange(change *controlapi.BucketChange) (state.Res
 	checkChange := func(s *state.State) error { return s.CheckBucketChange(change) }
 	if accessState(l, checkChange) != nil {
 		// A refusal is final only if the state is current, and includes any earlier attempt of the request.
-		l.waitForFollowers()
 		if err := cmp.Or(l.waitUntilConfirmed(changeConfirmationTimeout), l.confirmations.Run(), accessState(l, checkChange)); err != nil {
 			return state.Result{}, err
 		}

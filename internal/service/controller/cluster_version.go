@@ -137,3 +137,18 @@ func (l *leader) selectRestoredVersion(selected *catalog.Map, isConfirmed bool) 
 	}
 	return required, nil
 }
+
+// checkPeerReleases ends this controller, and not the others, if it has joined a cluster that cannot be upgraded while it runs.
+func (c *controller) checkPeerReleases() error {
+	for peer, supported := range c.endpoint.ListPeerVersions() {
+		m := c.machine.getMap()
+		if peer.Role != rpc.RoleController || supported >= c.options.supportedVersion || supported < m.ClusterVersion {
+			continue
+		}
+		// Until its admission, the controller may have applied only a part of the log.
+		if supported < rpc.MinClusterVersion || c.isAdmitted.Load() && m.Revision > 0 && !m.IsMigrated() {
+			return rpc.NewRunningClusterError(peer, supported)
+		}
+	}
+	return nil
+}

@@ -16,6 +16,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/member"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/service/controller/state"
 	"ringstore/internal/testing/testutil"
@@ -117,7 +118,7 @@ func startWithRestoredOrder(t *testing.T) *testCluster {
 func (c *testCluster) activateMinClusterVersion(follower *controlapi.Follower) *catalog.Map {
 	console := c.newEndpoint(pki.NewIdentity(rpc.RoleAdmin))
 	console.SetClusterVersions(rpc.BaseClusterVersion, nil)
-	c.sendPoll(console, catalog.NewMap(), 0)
+	c.requireUpgradeStep(console)
 	for id := range ring.NodeID(5) {
 		c.startFollower(rpc.NodePeer(id + 1))
 	}
@@ -156,7 +157,6 @@ func TestMovesAfterARestoreByAnEarlierReleaseWaitForTheActivationAndHeartbeats(t
 			t.Fatalf("epoch=%d at cluster_version=%d, expected %d", m.Epoch, m.ClusterVersion, restoredEpoch)
 		}
 	}
-	requireNoMove(10_000)
 	c.activateMinClusterVersion(follower)
 	requireNoMove(20_000)
 	c.startNodes(5)
@@ -172,11 +172,11 @@ func TestNewClusterServesWithoutOneController(t *testing.T) {
 	testutil.RequireNoError(t, c.startFollower(rpc.Peer{Role: rpc.RoleAdmin}).Current().ClusterVersion.CheckMinimum())
 }
 
-// startUpgradedEmptyController returns a backup of cluster version 2, and its catalog. All nodes have started and stopped.
-func startUpgradedEmptyController(t *testing.T) (c *testCluster, backup []byte, held *catalog.Map) {
-	c = startCluster(t, 1, func(options *Options) {
+// startStoppedCluster returns the stopped controller of an earlier release. All nodes have started and stopped.
+func startStoppedCluster(t *testing.T, supported rpc.ClusterVersion) *testCluster {
+	c := startCluster(t, 1, func(options *Options) {
 		useShortTimeouts(options)
-		options.supportedVersion = rpc.BaseClusterVersion
+		options.supportedVersion = supported
 	})
 	c.initialize(5, 16, "node-down-after=1h")
 	for _, node := range c.startNodes(5)[1:] {
@@ -184,6 +184,14 @@ func startUpgradedEmptyController(t *testing.T) (c *testCluster, backup []byte, 
 		// An open endpoint redials, so the leader would count the node as upgraded and activate its version.
 		node.endpoint.Close()
 	}
+	c.stopControllers(1)
+	return c
+}
+
+// startUpgradedEmptyController returns a backup of cluster version 2, and its catalog.
+func startUpgradedEmptyController(t *testing.T) (c *testCluster, backup []byte, held *catalog.Map) {
+	c = startStoppedCluster(t, rpc.BaseClusterVersion)
+	c.startControllers(1)
 	backup = testutil.MustSucceed(c.admin.Backup())
 	c.eraseControllers(1)
 	c.configure = useShortTimeouts
@@ -193,10 +201,73 @@ func startUpgradedEmptyController(t *testing.T) (c *testCluster, backup []byte, 
 
 // connectOutdatedGateway returns a connected process of cluster version 2.
 func (c *testCluster) connectOutdatedGateway() *rpc.Endpoint {
+	c.getStatus()
 	endpoint := c.newEndpoint(rpc.Peer{Role: rpc.RoleGateway, ID: 7})
 	endpoint.SetClusterVersions(rpc.BaseClusterVersion, nil)
-	c.sendPoll(endpoint, catalog.NewMap(), 0)
+	c.requireUpgradeStep(endpoint)
 	return endpoint
+}
+
+// requireUpgradeStep requires that the running controller refuses the process with endpoint, and names the step.
+func (c *testCluster) requireUpgradeStep(endpoint *rpc.Endpoint) {
+	c.t.Helper()
+	_, err := controlapi.PollMethod.Call(sched.System{}, endpoint, controlapi.ControllerPeer(1), &controlapi.PollRequest{}, time.Now().Add(testTimeout))
+	if rpc.GetCode(err) != rpc.CodeConflict || !strings.Contains(err.Error(), "b96b50ed") {
+		c.t.Fatalf("error=%v, expected a conflict that names the upgrade step", err)
+	}
+}
+
+func TestControllerDoesNotJoinRunningClusterBelowVersion5(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, func(options *Options) {
+		useShortTimeouts(options)
+		options.supportedVersion = rpc.ClusterVersion4
+	})
+	c.initialize(5, 16)
+	c.stopControllers(3)
+	options := c.makeOptions(3)
+	options.supportedVersion = rpc.SupportedClusterVersion
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	if err := Run(ctx, options); err == nil || !strings.Contains(err.Error(), "b96b50ed") {
+		t.Errorf("error=%v, expected one that names the upgrade step", err)
+	}
+	// The earlier release continues.
+	c.createBucket("footage")
+}
+
+func TestProcessDoesNotJoinRunningClusterBeforeItsFirstBarrier(t *testing.T) {
+	t.Parallel()
+	c := startStoppedCluster(t, rpc.ClusterVersion3)
+	c.nodes.undecidedBucket.Store(1)
+	c.configure = func(options *Options) {
+		useShortTimeouts(options)
+		options.supportedVersion = rpc.ClusterVersion5
+	}
+	c.startControllers(1)
+	connect := func() error {
+		credentials := c.issueCredentials(rpc.Peer{Role: rpc.RoleGateway, ID: 7})
+		connection, err := member.ConnectWithCredentials(t.Context(), controlapi.NewDirectory(c.addresses), credentials, "")
+		if err == nil {
+			connection.Close()
+		}
+		return err
+	}
+	requireRefusal := func() {
+		if err := connect(); err == nil || !strings.Contains(err.Error(), "b96b50ed") {
+			t.Fatalf("error=%v, expected one that names the upgrade step", err)
+		}
+	}
+	requireRefusal()
+	node := c.startFollower(rpc.NodePeer(1))
+	for id := range ring.NodeID(4) {
+		c.startFollower(rpc.NodePeer(id + 2))
+	}
+	testutil.WaitUntil(t, testTimeout, "the version was active", func() bool { return c.getStatus().AwaitsFirstBarrier })
+	requireRefusal()
+	c.nodes.undecidedBucket.Store(0)
+	testutil.WaitUntil(t, testTimeout, "the barrier had passed", func() bool { return node.Current().IsMigrated() })
+	testutil.RequireNoError(t, connect())
 }
 
 // sendPoll returns once a leader without a catalog has received a poll for held. clusterTime is 0 for a process that waits to start.
@@ -232,7 +303,7 @@ func TestRestoreWithoutNodeCatalogsNamesOutdatedProcesses(t *testing.T) {
 	}
 }
 
-func TestRestoreWithNodeCatalogsNeedsClusterVersion3(t *testing.T) {
+func TestRestoreWithNodeCatalogsNeedsTheMinClusterVersion(t *testing.T) {
 	t.Parallel()
 	c, backup, held := startUpgradedEmptyController(t)
 	gateway := c.connectOutdatedGateway()
@@ -245,8 +316,8 @@ func TestRestoreWithNodeCatalogsNeedsClusterVersion3(t *testing.T) {
 	}
 	gateway.Close()
 	testutil.MustSucceed(c.admin.Restore(backup, false))
-	if m := c.startFollower(rpc.Peer{Role: rpc.RoleAdmin}).Current(); m.ClusterVersion < rpc.ClusterVersion3 || len(m.SkippedEpochs) != 1 {
-		t.Errorf("cluster_version=%d skipped_epochs=%v, expected version 3 and one range", m.ClusterVersion, m.SkippedEpochs)
+	if m := c.startFollower(rpc.Peer{Role: rpc.RoleAdmin}).Current(); m.ClusterVersion < rpc.MinClusterVersion || len(m.SkippedEpochs) != 1 {
+		t.Errorf("cluster_version=%d skipped_epochs=%v, expected version 5 and one range", m.ClusterVersion, m.SkippedEpochs)
 	}
 }
 

@@ -50,11 +50,6 @@ func (c *controller) serveCredentials(mux *rpc.Mux) {
 		if err := cmp.Or(checkMayIssue(caller), bootstrapErr); err != nil {
 			return nil, err
 		}
-		if spec.Role == rpc.RoleObserver.String() {
-			if err := catalog.CheckCredentialsGate(c.machine.getMap().ClusterVersion); err != nil {
-				return nil, err
-			}
-		}
 		spec.AuthorityProof = nil
 		created, err := server.Tokens.CreateToken(*spec, caller, time.Now())
 		if err == nil {

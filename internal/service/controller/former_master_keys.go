@@ -27,10 +27,6 @@ func (l *leader) declareKeysLost(names []string) error {
 	l.sealingMutex.Lock()
 	defer l.sealingMutex.Unlock()
 	m, missing := l.machine.getMap(), l.listMissingFormerKeys()
-	if !m.ClusterVersion.Permits(rpc.GateLostMasterKey) {
-		return rpc.Errorf(rpc.CodeConflict, "a key can be declared lost from cluster_version=%d, and %d is active: finish the upgrade",
-			rpc.GateLostMasterKey, m.ClusterVersion)
-	}
 	rotation := &state.Rotation{MasterKey: m.MasterKey}
 	for _, name := range names {
 		index := slices.IndexFunc(missing, func(id catalog.MasterKeyID) bool { return id.String() == name })

@@ -2,11 +2,9 @@ package controller
 
 import (
 	"testing"
-	"time"
 
 	"github.com/hashicorp/raft"
 
-	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/service/controller/state"
@@ -14,17 +12,19 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-func TestGatedChangeDoesNotEnterTheLog(t *testing.T) {
+func TestChangeBeforeTheActivationDoesNotEnterTheLog(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, func(options *Options) {
-		useShortTimeouts(options)
-		options.supportedVersion = rpc.ClusterVersion3
-	})
-	c.initialize(5, 16)
-	// controlapi.Client would refuse the change itself.
-	change := controlapi.AdminChange{SetQuota: &controlapi.QuotaChange{Tenant: 1, Quota: catalog.Quota{MaxRequestsPerSecond: 1}}}
-	endpoint := c.newEndpoint(rpc.Peer{Role: rpc.RoleAdmin, ID: 1})
-	_, err := controlapi.AdministerMethod.Call(sched.System{}, endpoint, controlapi.ControllerPeer(1), &change, time.Now().Add(testTimeout))
+	c := startStoppedCluster(t, rpc.ClusterVersion3)
+	c.configure = useShortTimeouts
+	c.startControllers(1)
+	_, err := c.admin.ChangeBucket(makeBucketCreation("footage"))
+	requireCode(t, err, rpc.CodeConflict)
+	_, err = c.admin.Administer(makeNodeRemoval("node-5"))
+	requireCode(t, err, rpc.CodeConflict)
+	readdress := []controlapi.NodeAddress{{Node: "node-5", Address: "127.0.0.1:1"}}
+	c.administer(controlapi.AdminChange{ChangeMembership: &controlapi.MembershipChange{Readdress: readdress}})
+	change := controlapi.AdminChange{SetQuota: &controlapi.QuotaChange{Tenant: 1, Quota: catalog.Quota{MaxObjectCount: 1}}}
+	_, err = c.admin.Administer(change)
 	requireCode(t, err, rpc.CodeConflict)
 	c.stopControllers(1)
 

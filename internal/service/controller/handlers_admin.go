@@ -62,7 +62,7 @@ func (l *leader) administer(caller rpc.Peer, change *controlapi.AdminChange) (*c
 			return nil, err
 		}
 		if change.Initialize.NeedsNonce {
-			command.MemberNonce = l.drawMemberNonce()
+			command.MemberNonce = drawMemberNonce()
 		}
 		propose = l.proposeCatalog
 	} else if change.CreateTenant != nil || change.CreateAccessKey != nil || change.PutTarget != nil && change.PutTarget.Credential != nil ||
@@ -161,7 +161,9 @@ func (l *leader) describeCluster() *controlapi.Status {
 		status.ForkEvidence = "they are empty, and nodes hold a catalog"
 	}
 	status.ControllerSet = l.getChangedSet()
-	l.describeEncryption(status, l.machine.getMap())
+	m := l.machine.getMap()
+	status.AwaitsFirstBarrier = m.ClusterVersion >= rpc.MinClusterVersion && !m.IsMigrated()
+	l.describeEncryption(status, m)
 	counts := l.progress.Load().counts
 	status.MovingPartitionCount, status.HeldPartitionCount = max(status.JointPartitionCount, counts.MovingCount), counts.HeldCount
 	return status

@@ -15,7 +15,6 @@ import (
 	"ringstore/internal/replication/register"
 	"ringstore/internal/service/controller/monitor"
 	"ringstore/internal/service/controller/state"
-	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -49,8 +48,6 @@ type leader struct {
 	// leaseLimit is the sched.Runtime.BootNow beyond which no catalog lease may last. The monitor's clock stops while
 	// the host is suspended, and another leader may be elected meanwhile. It is guarded by stateMachine.mutex.
 	leaseLimit time.Time
-	// followersDueAt is zero unless the leader's state may be an old copy that no running controller could recognize.
-	followersDueAt time.Time
 
 	// membershipMutex orders the changes that add nodes, so that each is judged with those before it.
 	membershipMutex sync.Mutex
@@ -118,7 +115,6 @@ func (c *controller) runLeader(ctx context.Context) {
 		return err
 	})
 	l.reads = controlapi.NewCoalescer(minConfirmInterval, l.confirmRead)
-	l.scheduleFollowerWait()
 	// An initialization or a restore checks the nodes' catalogs itself.
 	if c.machine.getMap().Revision == 0 {
 		c.transport.terms.confirm(l.term)
@@ -134,6 +130,7 @@ func (c *controller) runLeader(ctx context.Context) {
 	go l.runKeyExchanges()
 	go l.runPromotions()
 	go l.watchOwnAddress()
+	go l.runFirstBarrier()
 	go l.runBackgroundBarriers()
 	go l.runCreationConfirmations()
 	l.servePolls()
@@ -167,7 +164,7 @@ func (l *leader) appendCommand(command state.Command) (*outcome, error) {
 		return nil, err
 	}
 	command.Term, command.ReferenceTime = l.term, l.getReferenceTime()
-	if (command.ChangeBucket != nil || command.Administer != nil) && l.machine.getMap().ClusterVersion >= rpc.ClusterVersion3 {
+	if command.ChangeBucket != nil || command.Administer != nil {
 		command.SkippedIDCount = uint32(sched.System{}.Uint64()) % state.MaxIDStep
 	}
 	data, err := command.Encode()
@@ -183,9 +180,6 @@ func (l *leader) appendCommand(command state.Command) (*outcome, error) {
 
 // propose commits command, unless the leader's state may be an old one.
 func (l *leader) propose(command state.Command) (state.Result, error) {
-	if err := l.checkVersion3History(&command); err != nil {
-		return state.Result{}, err
-	}
 	if err := l.waitUntilConfirmed(changeConfirmationTimeout); err != nil {
 		return state.Result{}, err
 	}

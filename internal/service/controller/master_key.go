@@ -98,7 +98,7 @@ func (l *leader) exchangeMasterKeys() (sent keyring.MasterKey, holderIDs []uint3
 
 // collectMasterKey returns the key for a new or restored catalog. Only all controllers together can show that there is none.
 func (l *leader) collectMasterKey() (keyring.MasterKey, error) {
-	if l.options.MasterKeyPath == "" || l.masterKey.Key().ID() == 0 && l.hasOutdatedController() {
+	if l.options.MasterKeyPath == "" {
 		return keyring.MasterKey{}, nil
 	}
 	_, _, failures := l.exchangeMasterKeys()
@@ -109,22 +109,11 @@ func (l *leader) collectMasterKey() (keyring.MasterKey, error) {
 	return key, nil
 }
 
-func (l *leader) hasOutdatedController() bool {
-	for peer, version := range l.endpoint.ListPeerVersions() {
-		if peer.Role == rpc.RoleController && !version.Permits(rpc.GateEncryption) {
-			return true
-		}
-	}
-	return false
-}
-
 // runKeyExchanges supplies the key to controllers that are new or were down, and completes an interrupted rotation.
 func (l *leader) runKeyExchanges() {
 	for isLeading := true; isLeading; isLeading = sched.SleepContext(l.lifetime, keyExchangeInterval) {
-		if l.masterKey.Key().ID() != 0 || l.machine.getMap().ClusterVersion.Permits(rpc.GateEncryption) {
-			// The status reports a failed exchange, and the next pass repeats a failed proposal.
-			_ = l.publishMasterKey()
-		}
+		// The status reports a failed exchange, and the next pass repeats a failed proposal.
+		_ = l.publishMasterKey()
 	}
 }
 
@@ -135,7 +124,7 @@ func (l *leader) publishMasterKey() error {
 		return rpc.Errorf(rpc.CodeConflict, "most controllers have not stored master_key_id=%v, which takes effect when they have: %v",
 			key.ID(), errors.Join(failures...))
 	}
-	if m := l.machine.getMap(); !m.ClusterVersion.Permits(rpc.GateEncryption) || state.PlanRotation(m, key, 1) == nil {
+	if m := l.machine.getMap(); m.ClusterVersion < rpc.MinClusterVersion || state.PlanRotation(m, key, 1) == nil {
 		return nil
 	}
 	l.sealingMutex.Lock()
@@ -157,18 +146,12 @@ func (l *leader) adoptMasterKeyID(id catalog.MasterKeyID) error {
 	if id <= l.machine.getMap().MasterKey {
 		return nil
 	}
-	if l.hasOutdatedController() {
-		return rpc.Errorf(rpc.CodeUnavailable, "a disk holds master_key_id=%v: upgrade every controller to cluster_version=%d", id, rpc.GateEncryption)
-	}
 	l.sealingMutex.Lock()
 	defer l.sealingMutex.Unlock()
 	if id <= l.machine.getMap().MasterKey {
 		return nil
 	}
-	_, err := l.propose(state.Command{ActivateVersion: uint8(rpc.GateEncryption)})
-	if err == nil {
-		_, err = l.propose(state.Command{Rotate: &state.Rotation{MasterKey: id}})
-	}
+	_, err := l.propose(state.Command{Rotate: &state.Rotation{MasterKey: id}})
 	l.logger.Warn("a disk names a later master key than the catalog", "master_key_id", id.String(), "error", err)
 	return err
 }
@@ -179,7 +162,7 @@ func (l *leader) checkMayInstallKey(caller rpc.Peer, authorityProof []byte) erro
 		return l.checkMayBootstrap(caller, authorityProof)
 	}
 	_, err := l.answerIdentityQuery(caller, &controlapi.IdentityQuery{Identity: caller.String()})
-	return cmp.Or(err, l.checkTrusted(), l.machine.getMap().CheckEncryptionGate())
+	return cmp.Or(err, l.checkTrusted(), l.checkMinClusterVersion(l.machine.getMap()))
 }
 
 func (l *leader) installMasterKey(caller rpc.Peer, request *controlapi.EncodedMasterKey) (*controlapi.ChangeReply, error) {
@@ -220,8 +203,7 @@ func (l *leader) proposeAccessKey(command state.Command) (state.Result, error) {
 		}
 	}
 	accessKey.SealedSecret, accessKey.CreatedAt = nil, 0
-	isS3Key := command.Administer.CreateAccessKey != nil || command.Administer.CreateTenant != nil
-	if isS3Key && l.machine.getMap().ClusterVersion.Permits(rpc.GateCredentials) {
+	if command.Administer.CreateAccessKey != nil || command.Administer.CreateTenant != nil {
 		accessKey.CreatedAt = l.getReferenceTime()
 	}
 	if id := l.machine.getMap().MasterKey; id != 0 {
@@ -252,7 +234,6 @@ func (l *leader) proposeCatalog(command state.Command) (state.Result, error) {
 			"copy master.key from `cluster create` to one, or run `ringstore encryption rotate recovery.key`")
 	}
 	if key.ID() != 0 {
-		command.ActivateVersion = max(command.ActivateVersion, uint8(rpc.GateEncryption))
 		if command.Initialize != nil {
 			command.Initialize.MasterKey = uint64(key.ID())
 		} else {

@@ -9,7 +9,6 @@ import (
 	"ringstore/internal/service/controller/monitor"
 	"ringstore/internal/service/controller/scheduler"
 	"ringstore/internal/service/controller/state"
-	"ringstore/internal/transport/rpc"
 )
 
 // markForApproval returns the nodes that change adds, with AwaitsApproval decided. The leader decides, so that
@@ -37,7 +36,7 @@ func (l *leader) proposeMembership(command state.Command) (state.Result, error) 
 	change, membership := *command.Administer, *command.Administer.ChangeMembership
 	membership.AddNodes = l.markForApproval(&membership)
 	change.ChangeMembership, command.Administer = &membership, &change
-	command.MemberNonce = l.drawMemberNonce()
+	command.MemberNonce = drawMemberNonce()
 	return l.propose(command)
 }
 
@@ -56,22 +55,9 @@ func (l *leader) commitAdmission(admission controlapi.NodeAdmission) (state.Resu
 	admission.Node.ID, admission.Node.Nonce, admission.Node.AwaitsApproval = 0, 0, false
 	change := &controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{admission.Node}}
 	admission.Node = l.markForApproval(change)[0]
-	return l.propose(state.Command{AdmitNode: &admission, MemberNonce: l.drawMemberNonce()})
+	return l.propose(state.Command{AdmitNode: &admission, MemberNonce: drawMemberNonce()})
 }
 
-// getMembershipVersion returns the cluster version that a change of the membership may use.
-func (l *leader) getMembershipVersion() rpc.ClusterVersion {
-	m := l.machine.getMap()
-	// Empty controllers may be restored later, and the ID of a pending node is then that of another node. So it needs a nonce.
-	if m.Revision == 0 && !l.hasOutdatedController() {
-		return l.options.supportedVersion
-	}
-	return m.ClusterVersion
-}
-
-func (l *leader) drawMemberNonce() uint64 {
-	if !l.getMembershipVersion().Permits(rpc.GateMemberIdentity) {
-		return 0
-	}
+func drawMemberNonce() uint64 {
 	return max(1, sched.System{}.Uint64())
 }

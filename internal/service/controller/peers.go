@@ -193,7 +193,7 @@ func (c *controller) watchPeers(ctx context.Context) error {
 		c.requestDigests()
 		peers, probeErr := c.probePeers()
 		own, err := c.answerProbe(c.endpoint.Peer(), nil)
-		if err := cmp.Or(probeErr, err, c.store.CheckIntact(), c.machine.checkVersion(), c.checkNotOutvoted()); err != nil {
+		if err := cmp.Or(probeErr, err, c.store.CheckIntact(), c.machine.checkVersion(), c.checkPeerReleases(), c.checkNotOutvoted()); err != nil {
 			return err
 		}
 		if err := c.updateDirectory(peers); err != nil {
@@ -205,7 +205,6 @@ func (c *controller) watchPeers(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		c.recordFollowedLeader(own, members)
 		interval = c.options.ElectionTimeout
 		if !c.isAdmitted.Load() {
 			interval /= 5

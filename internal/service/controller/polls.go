@@ -178,7 +178,6 @@ func (l *leader) answerPolls(polls ...heldPoll) {
 	if l.lifetime.Err() != nil {
 		refusal = l.makeRedirect()
 	}
-	isUnconfirmed := sync.OnceValue(func() bool { return awaitsWitnesses || l.lacksVersion3Followers() })
 	for _, poll := range polls {
 		if refusal != nil {
 			poll.respond(nil, refusal)
@@ -190,7 +189,7 @@ func (l *leader) answerPolls(polls ...heldPoll) {
 			continue
 		}
 		reply := common
-		reply.IsUnconfirmed = poll.role.IsOperator() && isUnconfirmed()
+		reply.IsUnconfirmed = poll.role.IsOperator() && awaitsWitnesses
 		l.machine.history.FillReply(&reply, poll.revision, poll.role)
 		reply.WaitDuration = time.Since(poll.receivedAt)
 		poll.respond(&reply, nil)

@@ -11,7 +11,6 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/service/controller/scheduler"
 	"ringstore/internal/service/controller/state"
-	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -133,7 +132,7 @@ func (l *leader) announceCommits(m *catalog.Map, change *state.EpochChange) erro
 func (l *leader) skipPromisedEpoch() {
 	promised := accessState(l, func(*state.State) ring.Epoch { return l.monitor.FindPromisedEpoch() })
 	m := l.machine.getMap()
-	if promised <= m.Epoch || m.GetRestoreEpoch() == 0 || !m.ClusterVersion.Permits(rpc.GatePromisedEpoch) || l.checkTrusted() != nil {
+	if promised <= m.Epoch || m.GetRestoreEpoch() == 0 || l.checkMinClusterVersion(m) != nil || l.checkTrusted() != nil {
 		return
 	}
 	_, err := l.proposeWithoutPermits(state.Command{PromisedEpoch: uint32(promised)})

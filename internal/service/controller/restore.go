@@ -350,9 +350,7 @@ func (l *leader) commitRestore(caller rpc.Peer, request *controlapi.RestoreReque
 		return nil, err
 	}
 	command := state.Command{ID: request.ID, Restore: encoded, ActivateVersion: uint8(version), Participants: l.restoration.listParticipants()}
-	if version.Permits(rpc.GateControllerMembership) {
-		command.Controllers = new(l.directory.Current())
-	}
+	command.Controllers = new(l.directory.Current())
 	result, err := l.proposeCatalog(command)
 	if err != nil {
 		return nil, err

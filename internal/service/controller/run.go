@@ -44,8 +44,6 @@ type controller struct {
 	isBlank atomic.Bool
 	// isAdmitted means that the controller has caught up with a leader since it started.
 	isAdmitted atomic.Bool
-	// isHistoryConfirmed means that, since the controller started, most nodes have held the catalog of its group.
-	isHistoryConfirmed atomic.Bool
 	// leader is nil unless the controller leads and has applied the entries of all earlier terms.
 	leader atomic.Pointer[leader]
 	// initialAddress is the entry of directory for this controller at its start.
@@ -213,7 +211,7 @@ type Options struct {
 	// Raft takes a snapshot at most every snapshotInterval, after snapshotThreshold entries.
 	snapshotInterval  time.Duration
 	snapshotThreshold uint64
-	// followerTimeout defaults to followerTimeoutFactor times ElectionTimeout.
+	// followerTimeout defaults to witnessDelayFactor times ElectionTimeout.
 	followerTimeout time.Duration
 	// transferTimeout defaults to transferTimeoutFactor times ElectionTimeout.
 	transferTimeout time.Duration

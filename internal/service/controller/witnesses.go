@@ -28,6 +28,7 @@ const (
 	permitWitnessTimeout = 750 * time.Millisecond
 )
 
+// hasWitnesses is false for the state of an earlier release until the activation.
 func (l *leader) hasWitnesses() bool {
 	return l.machine.getMap().ClusterVersion.Permits(rpc.GateCatalogWitnesses)
 }
@@ -64,7 +65,10 @@ func (l *leader) runHistoryConfirmation() {
 		case silentCount >= witnesses.MajoritySize() || l.checkTrusted() != nil:
 			quorumSince = time.Now()
 		case !l.hasWitnesses():
-			l.confirmTermByFollowers()
+			// This spares the leader a wait for the witnesses at the activation.
+			if l.followers.isMajority(l.machine.getMap()) {
+				terms.confirm(l.term)
+			}
 		case silentCount == 0 && pollerCount > 0 || time.Since(quorumSince) >= delay:
 			if _, err := l.commitCommand(state.Command{ResumeHistory: true}); err == nil {
 				terms.confirm(l.term)

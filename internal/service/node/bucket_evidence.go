@@ -17,7 +17,6 @@ import (
 	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
-	"ringstore/internal/transport/rpc"
 )
 
 // evidenceRetryInterval is the time after which a failed pass is repeated, and a disk that was added gets its first.
@@ -132,7 +131,7 @@ func (r *EvidenceRecorder) RecordEvidence() error {
 	hasSameDevices := slices.EqualFunc(devices, r.devices, func(a, b controlapi.DevicePosition) bool {
 		return a.Device == b.Device && a.Position.Incarnation == b.Position.Incarnation
 	})
-	if !m.ClusterVersion.Permits(rpc.GateBucketEvidence) || hasSameDevices && m.Revision == r.revision {
+	if hasSameDevices && m.Revision == r.revision {
 		return nil
 	}
 	current, recoveredCount := listEvidence(m), 0

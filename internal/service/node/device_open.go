@@ -15,7 +15,6 @@ import (
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/register/versiontable"
 	"ringstore/internal/storage"
-	"ringstore/internal/transport/rpc"
 )
 
 // diskStallTimeout is the time without a completed disk operation after which a node continues without a device.
@@ -44,8 +43,6 @@ type deviceOpener struct {
 	mustWait func() bool
 	// mustStayOpen is the storage.Options.MustWait of each device.
 	mustStayOpen func() bool
-	// permitsFormat5 is the storage.Options.PermitsFormat5 of each device.
-	permitsFormat5 func() bool
 	// offerLateDevice, unless it is nil, reports whether it has taken ownership of the result of an abandoned opening.
 	offerLateDevice func(*device) bool
 }
@@ -178,8 +175,7 @@ func (o deviceOpener) openEntry(m *catalog.Map, entry *catalog.Device, setting c
 		DeviceNonce: entry.Nonce, AllowEmpty: formatErr == nil || o.allowEmpty,
 		CapacityBytes: uint64(setting.CapacityBytes), CacheBytes: setting.CacheBytes, ObserveSequence: evidence.ObserveSequence,
 		ObserveCommit: newCommitObserver(setting.Name), ObserveProgress: observeProgress, StallTimeout: o.stallTimeout, MustWait: o.mustStayOpen,
-		PermitsFormat5: o.permitsFormat5, MemoryBytes: o.memoryBytes, WALBytes: setting.WALBytes, IndexPool: o.indexPool,
-		DefersHeadroom: func() bool { return !o.getMap().ClusterVersion.Permits(rpc.GateHeadroomFile) },
+		PermitsFormat5: func() bool { return true }, MemoryBytes: o.memoryBytes, WALBytes: setting.WALBytes, IndexPool: o.indexPool,
 	})
 	if errors.Is(err, storage.ErrEmptyDirectory) {
 		return nil, fmt.Errorf("%w; %w", err, formatErr)

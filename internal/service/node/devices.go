@@ -19,7 +19,6 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
-	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -76,8 +75,7 @@ func openDevices(
 	m.opener = deviceOpener{
 		getMap: connection.Follower.Current, node: ring.NodeID(connection.Credentials.Peer().ID),
 		openTimeout: diskStallTimeout, stallTimeout: diskStallTimeout,
-		permitsFormat5: func() bool { return connection.Follower.Current().ClusterVersion.Permits(rpc.GateDeviceFormat5) },
-		mountPoints:    new(sync.Map), evidence: evidence, indexPool: new(storage.IndexPool),
+		mountPoints: new(sync.Map), evidence: evidence, indexPool: new(storage.IndexPool),
 		memoryBytes: cmp.Or(settings.IndexMemoryBytes, storage.DefaultMemoryBytes) / int64(len(settings.Devices)),
 		// A failed device needs a new incarnation, which only a started node with controllers can obtain.
 		mustStayOpen: func() bool { return ctx.Err() == nil && (!m.hasStarted.Load() || !connection.Follower.IsConnected()) },

@@ -36,7 +36,7 @@ var (
 	currentKey = []byte{storage.PrefixNode, 'c'}
 )
 
-// restoreEpochKey holds the encodeRestoreEpoch of the latest stop. It needs rpc.GateTrustedQuorum.
+// restoreEpochKey holds the encodeRestoreEpoch of the latest stop.
 var restoreEpochKey = []byte{storage.PrefixNode, 'b'}
 
 // encodeRestoreEpoch returns the big-endian epoch of the latest restore in m, or nil if there is none.
@@ -326,13 +326,12 @@ func makeIncarnationBatch(disk register.Disk, keys ...[]byte) *storage.Batch {
 // MakeStopBatch returns what MarkStopped commits to disk, and whether that shows the whole disk as current.
 func (s *DiskSet) MakeStopBatch(disk register.Disk) (_ *storage.Batch, isCurrent bool) {
 	m, keys := s.environment.Maps.Current(), [][]byte{stoppedKey}
-	isPermitted := m.ClusterVersion.Permits(rpc.GateTrustedQuorum)
-	isCurrent = disk.Continuity.IsCurrent() && isPermitted
+	isCurrent = disk.Continuity.IsCurrent()
 	if isCurrent {
 		keys = append(keys, currentKey)
 	}
 	batch := makeIncarnationBatch(disk, keys...)
-	if restoreEpoch := encodeRestoreEpoch(m); isPermitted && restoreEpoch != nil {
+	if restoreEpoch := encodeRestoreEpoch(m); restoreEpoch != nil {
 		batch.Set(restoreEpochKey, restoreEpoch)
 	}
 	return batch, isCurrent

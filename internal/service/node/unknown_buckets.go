@@ -11,7 +11,6 @@ import (
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/register"
-	"ringstore/internal/transport/rpc"
 )
 
 // diskSearch identifies the search of one start of a disk after one restore.
@@ -26,7 +25,7 @@ func (s *DiskSet) reportUnknownBuckets(ctx context.Context, controller *controla
 	isFinished := map[diskSearch]bool{}
 	for hasFailed := false; sched.SleepContext(ctx, evidenceRetryInterval); {
 		m := s.environment.Maps.Current()
-		if m.GetRestoreEpoch() == 0 || !m.ClusterVersion.Permits(rpc.GateUnknownBuckets) {
+		if m.GetRestoreEpoch() == 0 {
 			continue
 		}
 		var errs error

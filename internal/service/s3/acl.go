@@ -82,9 +82,6 @@ func (r *requester) checkGrants(acl access.ACL) error {
 	if len(acl) > access.MaxGrants {
 		return newError("MalformedACLError", "The ACL has %d grants, and the limit is %d.", len(acl), access.MaxGrants)
 	}
-	if slices.ContainsFunc(acl, func(grant access.Grant) bool { return grant.Grantee == access.LogDelivery }) {
-		return r.checkLoggingGate("A grant to LogDelivery")
-	}
 	return nil
 }
 

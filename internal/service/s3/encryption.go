@@ -13,7 +13,6 @@ import (
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/access"
 	"ringstore/internal/service/s3/s3xml"
-	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -149,11 +148,6 @@ func (r *response) setEncryptionHeaders(description encryption.Description) {
 		r.setHeader(encryptionHeader, kmsAlgorithm)
 		r.setHeader(kmsKeyHeader, description.KeyName)
 	}
-}
-
-// isActiveConditionKey is isConditionKey for a new policy, which every gateway must be able to parse.
-func (r *requester) isActiveConditionKey(name string) bool {
-	return isConditionKey(name) && (r.catalog.ClusterVersion.Permits(rpc.GateEncryption) || !strings.HasPrefix(name, "s3:"+encryptionHeader))
 }
 
 func (h configurationHandler) putBucketEncryption() error {

@@ -48,7 +48,7 @@ func TestGateway(t *testing.T) {
 		"conditions": testConditions, "multipart": testMultipart, "versions": testVersions, "object-lock": testObjectLock,
 		"virtual-hosts": testVirtualHosts, "customer-keys": testCustomerKeys, "cluster-keys": testClusterKeys,
 		"notification-rules": testNotificationRules, "event-types": testEventTypes, "encryption-change": testEncryptionChangeDuringWrite,
-		"logging-configuration": testLoggingConfiguration, "logging-gate": testLoggingGate, "logged-lines": testLoggedLines,
+		"logging-configuration": testLoggingConfiguration, "logged-lines": testLoggedLines,
 		"self-logging": testLoggingToSourceBucket, "log-permissions": testLogPermissions,
 		"encryption-policy": testEncryptionPolicy, "access-log": testAccessLog, "trusted-proxies": testTrustedProxies,
 		"unimplemented": testUnimplemented, "corrupt-bodies": testCorruptBodies, "truncated": testTruncatedBodies,

@@ -15,7 +15,7 @@ func (c *call) answerHealthCheck() bool {
 		return false
 	}
 	status := 200
-	if path != "/-/live" && !c.handler.isReady() {
+	if path != "/-/live" && (!c.handler.isReady() || !c.handler.catalog.Current().IsMigrated()) {
 		status = 503
 	}
 	_ = c.response.sendEmpty(status)

@@ -106,9 +106,6 @@ func (h configurationHandler) putBucketLifecycle() error {
 		return newArgumentError(transitionSizeHeader, transitionSize, defaultTransitionSize+" or "+variedTransitionSize)
 	}
 	configuration.HasVariedTransitionSize = transitionSize == variedTransitionSize
-	if err := h.objects.CheckTransitionGate(configuration); err != nil {
-		return err
-	}
 	return h.configureBucket(200, object.LifecycleDocument, func(current *object.Configuration) ([]byte, error) {
 		configuration.StoredAt = configuration.ComputeStoredAt(current.StoredLifecycle, h.objects.ClusterTime())
 		document, err := object.EncodeLifecycle(configuration)

@@ -8,11 +8,10 @@ import (
 	"ringstore/internal/service/s3/access"
 	"ringstore/internal/service/s3/accesslog"
 	"ringstore/internal/service/s3/s3xml"
-	"ringstore/internal/transport/rpc"
 )
 
 const (
-	// loggingDocument is in S3's own format. It needs rpc.GateBucketLogging.
+	// loggingDocument is in S3's own format.
 	loggingDocument = "logging"
 	loggingRootName = "BucketLoggingStatus"
 	// maxLogPrefixLength leaves room for the rest of a partitioned key.
@@ -56,20 +55,9 @@ func encodeLoggingDocument(target *accesslog.Target) []byte {
 	return writer.Finish()
 }
 
-// checkLoggingGate refuses feature until every gateway implements bucket logging.
-func (r *requester) checkLoggingGate(feature string) error {
-	if r.catalog.ClusterVersion.Permits(rpc.GateBucketLogging) {
-		return nil
-	}
-	return newError(codeNotImplemented, "%s needs cluster version %d.", feature, rpc.GateBucketLogging)
-}
-
 // putBucketLogging needs no grant in the target's policy, which may be set later. Each delivery does.
 func (h configurationHandler) putBucketLogging() error {
 	owner := h.target.bucket.Tenant
-	if err := h.requester.checkLoggingGate("PutBucketLogging"); err != nil {
-		return err
-	}
 	if h.requester.tenant() != owner {
 		return newError(object.CodeAccessDenied, "Only the owner of bucket=%q may configure its logging.", h.target.bucket.Name)
 	}

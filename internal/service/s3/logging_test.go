@@ -12,7 +12,6 @@ import (
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/accesslog"
 	"ringstore/internal/testing/testutil"
-	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -104,27 +103,6 @@ func testDenyingLogTarget(f *fixture) {
 		f.send("PUT", "?logging", partitioned).expect(expected)
 	}
 	f.send("PUT", "?logging", disabledLogging).expect("200")
-}
-
-// version3Catalog is the catalog of a cluster that has not finished its upgrade.
-type version3Catalog struct{ Catalog }
-
-func (c version3Catalog) Current() *catalog.Map {
-	m := *c.Catalog.Current()
-	m.ClusterVersion = rpc.ClusterVersion4 - 1
-	return &m
-}
-
-func testLoggingGate(f *fixture) {
-	const refused, allowReads = "501 NotImplemented", `"Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"BUCKET/*",`
-	f.dependencies.Catalog = version3Catalog{f.dependencies.Catalog}
-	f.startServer(ServerOptions{})
-	f.send("PUT", "?logging", formatLoggingStatus(f.bucket, "")).expect(refused)
-	f.send("PUT", "?acl", "", "x-amz-acl: log-delivery-write").expect(refused)
-	f.send("PUT", "?acl", "", "x-amz-grant-write: uri=http://acs.amazonaws.com/groups/s3/LogDelivery").expect(refused)
-	f.sendStatements(allowLogService).expect(refused)
-	f.sendStatements(allowReads + `"Condition":{"ArnLike":{"aws:Referer":"a"}}`).expect(refused)
-	f.sendStatements(allowReads + `"Condition":{"StringEquals":{"aws:SourceAccount":"1"}}`).expect(refused)
 }
 
 func testLoggedLines(f *fixture) {

@@ -37,6 +37,6 @@ func checkUnmigratedClusterAnswers503(f fixture) {
 	f.dependencies.Catalog = barrierCatalog{f.dependencies.Catalog, 0}
 	f.startServer(ServerOptions{})
 	for _, method := range []string{"GET", "PUT", "DELETE"} {
-		f.send(method, "/key", "").expect("503", "migrated")
+		f.send(method, "/key", "").expect("503 ServiceUnavailable", "migrated")
 	}
 }

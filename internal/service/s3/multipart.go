@@ -12,7 +12,6 @@ import (
 	"ringstore/internal/service/s3/access"
 	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/service/s3/sigv4"
-	"ringstore/internal/transport/rpc"
 )
 
 const completeUploadName = "CompleteMultipartUpload"
@@ -50,7 +49,7 @@ func (h multipartHandler) createUpload() error {
 	}
 	input.Target = h.target.makeObjectTarget()
 	h.requester.addUploadHeaders(&input.Attributes)
-	if tenant := h.requester.tenant(); tenant != h.target.bucket.Tenant && h.requester.catalog.ClusterVersion.Permits(rpc.GateUploadInitiator) {
+	if tenant := h.requester.tenant(); tenant != h.target.bucket.Tenant {
 		input.Attributes.Headers = append(input.Attributes.Headers, object.Header{Name: object.InitiatorHeader, Value: tenant.String()})
 	}
 	upload, err := h.objects.CreateUpload(input)

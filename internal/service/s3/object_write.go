@@ -93,7 +93,7 @@ func (h writeHandler) copyObject() (err error) {
 	h.response.setHeader(sourceVersionHeader, string(output.SourceVersionID))
 	writer := s3xml.NewResultWriter("CopyObjectResult")
 	if h.response.isKeptAlive {
-		// The headers lack the ID before rpc.GateReservedVersionID.
+		// The body states the ID too.
 		writer.AddOptionalText("VersionId", string(output.VersionID))
 	}
 	writer.AddTime("LastModified", output.LastModified)

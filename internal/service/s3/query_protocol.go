@@ -10,7 +10,6 @@ import (
 	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/service/s3/s3xml"
 	"ringstore/internal/service/s3/sigv4"
-	"ringstore/internal/transport/rpc"
 )
 
 // maxQueryCallSize bounds a body, which precedes admission because it names the service of the signature.
@@ -97,9 +96,6 @@ func (c *call) runQueryCall() error {
 	action, parameters, err := c.request.readQueryCall()
 	if err != nil {
 		return err
-	}
-	if !c.requester.catalog.ClusterVersion.Permits(rpc.GateCredentials) {
-		return newError(codeNotImplemented, "%s needs cluster_version=%d.", action.name, rpc.GateCredentials)
 	}
 	var account catalog.TenantID
 	if action.isUnsigned {

@@ -118,7 +118,7 @@ func (h configurationHandler) putBucketPolicy() error {
 	var policy *access.Policy
 	var err error
 	validatePolicy := func() {
-		if policy, err = access.ParsePolicy(h.request.document, h.request.bucketName, h.requester.isActiveConditionKey); err == nil {
+		if policy, err = access.ParsePolicy(h.request.document, h.request.bucketName, isConditionKey); err == nil {
 			err = policy.Validate(h.requester.principalExists)
 		}
 	}
@@ -132,11 +132,6 @@ func (h configurationHandler) putBucketPolicy() error {
 	}
 	if err != nil {
 		return newError("MalformedPolicy", "The policy is invalid: %v", err)
-	}
-	if policy.UsesLogDelivery() {
-		if err := h.requester.checkLoggingGate("A policy with a service principal, its condition keys or an Arn operator"); err != nil {
-			return err
-		}
 	}
 	return h.configureSharing(204, policyDocument, func(current *sharing) ([]byte, error) {
 		if current.Block.BlocksPolicy && policy.IsPublic() {

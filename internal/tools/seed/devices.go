@@ -26,7 +26,6 @@ import (
 	"ringstore/internal/replication/register"
 	"ringstore/internal/storage"
 	"ringstore/internal/tools/bench"
-	"ringstore/internal/transport/rpc"
 )
 
 // runsPerThread evens out the threads. Each run ends with partly filled tables.
@@ -147,7 +146,7 @@ func makeStorageOptions(m *catalog.Map, id ring.DeviceID, setting config.Device)
 	return storage.Options{
 		Directory: setting.Directory, IndexDirectory: setting.IndexDirectory, CapacityBytes: uint64(setting.CapacityBytes),
 		ClusterID: m.ClusterID, DeviceID: uint32(id), DeviceNonce: m.FindDevice(id).Nonce,
-		PermitsFormat5: func() bool { return m.ClusterVersion.Permits(rpc.GateDeviceFormat5) },
+		PermitsFormat5: func() bool { return true },
 	}
 }
 

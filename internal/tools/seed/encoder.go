@@ -17,7 +17,6 @@ import (
 	"ringstore/internal/replication/version"
 	"ringstore/internal/storage"
 	"ringstore/internal/tools/bench"
-	"ringstore/internal/transport/rpc"
 )
 
 // firstShardSequence is above the sequence of every object.
@@ -137,7 +136,7 @@ func (e *encoder) writeObject(contents *partitionContents, b *bucket, objectInde
 	if err := e.blob.Encode(contents.placement, ref, origin, reader); err != nil {
 		return err
 	}
-	e.blob.AddCopy(&e.batch, o.key, contents.position, e.catalog.ClusterVersion.Permits(rpc.GateDeviceFormat5))
+	e.blob.AddCopy(&e.batch, o.key, contents.position)
 	if contents.holdsRecords() {
 		value := b.template.value
 		value.Versions = append(e.versions[:0], value.Versions...)

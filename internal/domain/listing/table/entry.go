@@ -38,7 +38,7 @@ const (
 	// hiddenUsageFlag, in the byte of the views, means that the entry ends with hidden_usage.
 	hiddenUsageFlag = 1 << 7
 	hiddenUsageSize = 4 * 8
-	// coldClassFlag means that the entry has storage_class and cold_class_bytes. It needs rpc.GateStorageClasses.
+	// coldClassFlag means that the entry has storage_class and cold_class_bytes.
 	coldClassFlag = 1 << 6
 	coldClassSize = 1 + 8
 )

@@ -60,7 +60,7 @@ type Rule struct {
 	NewerNoncurrentVersions int32
 	// AbortUploadDays aborts a multipart upload at that age.
 	AbortUploadDays int32
-	// Transitions applies to the current version, and NoncurrentTransitions to the others. They need rpc.GateStorageClasses.
+	// Transitions applies to the current version, and NoncurrentTransitions to the others.
 	Transitions           []Transition `msg:",omitempty"`
 	NoncurrentTransitions []Transition `msg:",omitempty"`
 	// HasBarePrefix means that the client stated Filter.Prefix in S3's older syntax, without a filter.

@@ -136,9 +136,10 @@ func (u *update) movePagedTrash() error {
 
 // ComputeRestoreDigest covers all that a restore is planned from.
 func (v *Value) ComputeRestoreDigest() [16]byte {
-	covered := *v
-	covered.LastTimestamp, covered.Uploads, covered.UploadPages, covered.ImportMark = 0, nil, nil, nil
-	return xxh3.Hash128(covered.encodeForDigest()).Bytes()
+	return xxh3.Hash128(Encode(&Value{
+		Versions: v.Versions, Pages: v.Pages, Trash: v.Trash, TrashPages: v.TrashPages,
+		NullReplacedAt: v.NullReplacedAt, DeletedRanges: v.DeletedRanges,
+	})).Bytes()
 }
 
 // sumByteCounts returns the size of all versions, in the trash or not.

@@ -397,7 +397,7 @@ func (u *update) movePagedVersions() error {
 		return conflict
 	}
 	slices.SortFunc(value.Pages, func(a, b PageRef) int { return cmp.Compare(b.Newest, a.Newest) })
-	if !value.isPagingValid() || value.HasInsertedVersion() && !u.input.Map.ClusterVersion.Permits(rpc.GateSiteHistories) {
+	if !value.isPagingValid() {
 		return conflict
 	}
 	return nil

@@ -85,8 +85,6 @@ type Lock struct {
 	Retention Retention
 	LegalHold LegalHold
 
-	// The remaining fields need rpc.GateLockMerge.
-
 	// GovernanceUntil, unless it is 0, is the date of a governance retention that outlasts Retention, which is a compliance one.
 	GovernanceUntil int64
 	// ClockOffset is the number of seconds by which cluster time was ahead of the time that the version's source applied to these dates.

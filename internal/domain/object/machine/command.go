@@ -51,10 +51,9 @@ type Command struct {
 	// KeepsPart refuses a PutPart that would change a part.
 	KeepsPart bool
 	// Request is nil unless the issuer knows that the bucket has notification rules.
-	Request *event.Request
-	// PutAnchor needs rpc.GateStorageClasses.
+	Request   *event.Request
 	PutAnchor *Anchor
-	// Only a node may issue Acknowledge. It needs rpc.GateReplication.
+	// Only a node may issue Acknowledge.
 	Acknowledge *Acknowledgment
 	// RequestedID is the version ID for which the Selector of a client's Delete or Edit stands. It is never NullVersion.
 	RequestedID VersionID
@@ -78,7 +77,7 @@ type PagedVersion struct {
 	Index   int
 	// Replacement is the page after an edit, with the same indexes.
 	Replacement blob.Ref
-	// Duplicates holds the other paged descriptors of the version that a removal selects. It needs rpc.GateDuplicateVersions.
+	// Duplicates holds the other paged descriptors of the version that a removal selects.
 	Duplicates []PagedVersion
 }
 
@@ -106,11 +105,11 @@ type PutCommand struct {
 	Conditions WriteConditions
 	// Source is set for a copy within one key.
 	Source *SourceCondition
-	// Reserved, from rpc.GateReservedVersionID, is nil or the ID that a response has already announced.
+	// Reserved is nil or the ID that a response has already announced.
 	Reserved *Selector
 	// EventType tells a PUT, a POST and a copy apart.
 	EventType event.Type
-	// Import, unless it is nil, keeps the identity and the attributes of Version. It needs rpc.GateImport.
+	// Import, unless it is nil, keeps the identity and the attributes of Version.
 	Import *ImportCondition
 }
 
@@ -145,7 +144,7 @@ type DeleteCommand struct {
 	Selector         Selector
 	Conditions       DeleteConditions
 	BypassGovernance bool
-	// Mirror is nil for a client's DELETE. It needs rpc.GateReplication.
+	// Mirror is nil for a client's DELETE.
 	Mirror *MirroredDeletion
 }
 
@@ -161,8 +160,6 @@ type EditCommand struct {
 	Authorized *Attributes
 	// Import is nil for a client's edit.
 	Import *ImportCondition
-
-	// The remaining fields need rpc.GateLockMerge.
 
 	// Merge, unless it is 0, takes the place of the flags above. It needs Import.
 	Merge MergeMode

@@ -16,10 +16,9 @@ import (
 
 // The names of this package's documents in catalog.Bucket.Configurations.
 const (
-	VersioningDocument = catalog.VersioningDocument
-	LockDocument       = catalog.LockDocument
-	LifecycleDocument  = catalog.LifecycleDocument
-	// NotificationDocument needs rpc.GateEvents.
+	VersioningDocument   = catalog.VersioningDocument
+	LockDocument         = catalog.LockDocument
+	LifecycleDocument    = catalog.LifecycleDocument
 	NotificationDocument = "notification"
 )
 

@@ -162,7 +162,7 @@ const MaxSmallBlobSize = 256 << 10
 // No HTTP header has a colon in its name.
 const UploadHeaderPrefix = "upload:"
 
-// InitiatorHeader holds the ID of the tenant that has created an upload, unless that owns the bucket. It needs rpc.GateUploadInitiator.
+// InitiatorHeader holds the ID of the tenant that has created an upload, unless that owns the bucket.
 const InitiatorHeader = UploadHeaderPrefix + "initiator"
 
 // omitUploadHeaders returns the attributes that readers and copies of a version get.

@@ -38,8 +38,7 @@ func (u *update) removeDuplicates(target location, bypassGovernance bool) error 
 	if u.command.Page != nil {
 		return u.removePagedDuplicates(version, bypassGovernance)
 	}
-	if u.bucket.Import != nil && len(value.Pages) > 0 && value.Pages[0].MayHoldDescriptor(version.Timestamp) &&
-		u.input.Map.ClusterVersion.Permits(rpc.GateDuplicateVersions) {
+	if u.bucket.Import != nil && len(value.Pages) > 0 && value.Pages[0].MayHoldDescriptor(version.Timestamp) {
 		return u.newNeedsPageError()
 	}
 	return nil

@@ -83,7 +83,7 @@ type Error struct {
 	ObjectSize int64
 	// DeleteMarkerCreatedAt, in Unix seconds, is set if the request named DeleteMarker by its ID.
 	DeleteMarkerCreatedAt int64
-	// ClusterTime, in Unix milliseconds, is the coordinator's. It is set with the CodeNeedsPage of an edit, from rpc.GatePagedLockStart.
+	// ClusterTime, in Unix milliseconds, is the coordinator's. It is set with the CodeNeedsPage of an edit.
 	ClusterTime int64
 	// DeletedAt, in Unix milliseconds, is set with CodeNoSuchVersion if a read has found the version's removal in the mark of a link.
 	DeletedAt int64 `msg:"-"`

@@ -3,7 +3,6 @@ package machine
 import (
 	"ringstore/internal/domain/event"
 	"ringstore/internal/replication/register"
-	"ringstore/internal/transport/rpc"
 )
 
 func (c *Configuration) hasDestinations() bool {
@@ -22,7 +21,7 @@ func (u *update) describeVersion(version *Descriptor) event.Version {
 	if u.command.Put != nil || u.command.Edit != nil || u.command.isTransition() {
 		described.ETag, described.Size = version.FormatETag(), version.Size
 	}
-	if u.command.isTransition() && u.input.Map.ClusterVersion.Permits(rpc.GateEventDetails) {
+	if u.command.isTransition() {
 		described.StorageClass = version.Attributes.StorageClass.String()
 	}
 	return described

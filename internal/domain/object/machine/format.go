@@ -19,7 +19,7 @@ import (
 //   - At most one version is null. It is never in a page, nor between the ends of one.
 //   - If there are pages, Versions holds a version that is not null and is newer than every page. So the current
 //     version is Versions[0], and a PUT never needs a page.
-//   - From rpc.GateSiteHistories, an import can insert a version below or between the ends of a page. A spill moves it there.
+//   - An import can insert a version below or between the ends of a page. A spill moves it there.
 type Value struct {
 	// LastTimestamp is the highest timestamp that the key has issued.
 	LastTimestamp int64
@@ -41,7 +41,7 @@ type Value struct {
 	// ImportMark is nil unless an import has been open since the previous update, or has relocated a version.
 	ImportMark *ImportMark
 	// NoncurrentBound is nil unless a version has arrived with ImportCondition.FollowsUnlisted, or a failback has
-	// mirrored the DELETE of a noncurrent version. It needs rpc.GateSiteHistories.
+	// mirrored the DELETE of a noncurrent version.
 	NoncurrentBound *NoncurrentBound
 
 	// RecordVersion is that of the record from which the value was decoded.
@@ -99,10 +99,10 @@ type Descriptor struct {
 	// MarkerOrigin is set for a delete marker that was added at cluster version 3 or later.
 	MarkerOrigin markerOrigin
 	// AgeOffset is the number of seconds by which the source's dates of an imported version, or of its successor, overstate their
-	// ages. It needs rpc.GateAgeOffset.
+	// ages.
 	AgeOffset uint32
 	// ReservedTimestamp, unless it is 0, replaces Timestamp in the ID and the date of a long copy that has announced them before
-	// another version was added. It needs rpc.GateRelocatedCopy.
+	// another version was added.
 	ReservedTimestamp int64
 }
 

@@ -51,7 +51,7 @@ type Source struct {
 	IsEdited bool
 	// IsReplica means that the version came from the other site of a catalog.Link.
 	IsReplica bool
-	// EditedFields, unless it is 0, limits IsEdited. It needs rpc.GateLockMerge.
+	// EditedFields, unless it is 0, limits IsEdited.
 	EditedFields EditedFields
 }
 
@@ -72,8 +72,7 @@ type ImportMark struct {
 	MarkID catalog.Revision
 	// RelocationCount counts the imports that have changed the Selector of an ID. It outlasts the import.
 	RelocationCount uint64
-	// EditCount counts the changes of tags and locks at a primary, and PendingEdits holds the unacknowledged ones. They need
-	// rpc.GateSiteProtocol1.
+	// EditCount counts the changes of tags and locks at a primary, and PendingEdits holds the unacknowledged ones.
 	EditCount    uint64
 	PendingEdits []PendingEdit
 	// OwnRemovedThrough, unless it is 0, is RemovedThrough without the removals that the other site of a link has sent.
@@ -215,38 +214,15 @@ func (v *Value) CheckImport(version *Descriptor, undoesExpiry bool) error {
 	return nil
 }
 
-// NewDeepPositionError refuses a version whose newer versions do not fit in the record together, before rpc.GateSiteHistories.
-func NewDeepPositionError() error {
-	return NewError(CodeImportConflict, "the key has so many newer versions that it needs cluster_version=%d", rpc.GateSiteHistories)
-}
-
 // IsPositionPaged reports whether version is not null, and lies below the newest end of a page.
 func (v *Value) IsPositionPaged(version *Descriptor) bool {
 	return !version.IsNull && len(v.Pages) > 0 && version.Timestamp <= v.Pages[0].Newest
 }
 
-// promoteNewerVersions brings the position of version above all pages, unless the record may hold it below them.
-func (u *update) promoteNewerVersions(version *Descriptor) error {
-	if !u.value.IsPositionPaged(version) {
-		return nil
-	}
-	if u.input.Map.ClusterVersion.Permits(rpc.GateSiteHistories) {
-		// No check here sees the versions in the pages, so the issuer must have read all that lie below.
-		if version.Timestamp >= u.command.Put.Import.UnreadFrom {
-			return NewError(CodeImportStale, "the position of the version has moved to a page since it was chosen")
-		}
-		return nil
-	}
-	if u.value.CountNewerVersions(version.Timestamp) >= maxRecordVersionCount {
-		return NewDeepPositionError()
-	}
-	switch err := u.promoteVersions(func(int) bool { return u.value.IsPositionPaged(version) }); {
-	case err != nil:
-		return err
-	case u.value.isFull():
-		return NewDeepPositionError()
-	case u.value.IsPositionPaged(version):
-		return &Error{Code: CodeNeedsPromotion}
+// checkPagedPosition refuses a position among the pages that the issuer has not read, because no check here sees their versions.
+func (u *update) checkPagedPosition(version *Descriptor) error {
+	if u.value.IsPositionPaged(version) && version.Timestamp >= u.command.Put.Import.UnreadFrom {
+		return NewError(CodeImportStale, "the position of the version has moved to a page since it was chosen")
 	}
 	return nil
 }
@@ -283,7 +259,7 @@ func (u *update) checkImportedVersion(version *Descriptor) error {
 		return &Error{Code: CodeNeedsSpill}
 	}
 	condition := u.command.Put.Import
-	if err := cmp.Or(u.value.CheckImport(version, condition.UndoesExpiry), u.promoteNewerVersions(version)); err != nil {
+	if err := cmp.Or(u.value.CheckImport(version, condition.UndoesExpiry), u.checkPagedPosition(version)); err != nil {
 		return err
 	}
 	isUnreadWrite := func(other Descriptor) bool {
@@ -352,10 +328,8 @@ func (u *update) importVersion() error {
 
 // restartNoncurrentAges records that the versions below timestamp may have been current at their source until now.
 func (u *update) restartNoncurrentAges(timestamp int64) {
-	if u.input.Map.ClusterVersion.Permits(rpc.GateSiteHistories) {
-		earlier := cmp.Or(u.value.NoncurrentBound, &NoncurrentBound{})
-		u.value.NoncurrentBound = &NoncurrentBound{Below: max(earlier.Below, timestamp), Since: max(earlier.Since, u.projectedTime.UnixMicro())}
-	}
+	earlier := cmp.Or(u.value.NoncurrentBound, &NoncurrentBound{})
+	u.value.NoncurrentBound = &NoncurrentBound{Below: max(earlier.Below, timestamp), Since: max(earlier.Since, u.projectedTime.UnixMicro())}
 }
 
 // findSuccessorBound returns at least the Timestamp of the version after timestamp, which lies below v.Versions[index-1].

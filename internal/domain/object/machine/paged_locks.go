@@ -2,8 +2,6 @@ package machine
 
 import (
 	"time"
-
-	"ringstore/internal/transport/rpc"
 )
 
 // The issuer of an edit writes the replacement page, and so must store the start of a paged retention itself. Its own cluster time
@@ -14,7 +12,7 @@ func (e *EditCommand) startsLock() bool { return e.SetsRetention || e.Merge != 0
 
 // needsPagedLockStart reports whether the command must store the start of a retention, if its version is paged.
 func (u *update) needsPagedLockStart() bool {
-	return u.command.Edit != nil && u.command.Edit.startsLock() && u.input.Map.ClusterVersion.Permits(rpc.GatePagedLockStart)
+	return u.command.Edit != nil && u.command.Edit.startsLock()
 }
 
 func (u *update) newNeedsPageError() *Error {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"ringstore/internal/cluster/catalog"
-	"ringstore/internal/transport/rpc"
 )
 
 // maxPendingEditCount bounds ImportMark.PendingEdits.
@@ -13,7 +12,7 @@ const maxPendingEditCount = 16
 // notePendingEdit records that a client of a primary changes the tags or the lock of version.
 func (u *update) notePendingEdit(version *Descriptor) {
 	edit, link := u.command.Edit, u.configuration.Link
-	if link == nil || !link.IsPrimary || edit.Import != nil || edit.ReplacesACL || !u.input.Map.ClusterVersion.Permits(rpc.GateSiteProtocol1) {
+	if link == nil || !link.IsPrimary || edit.Import != nil || edit.ReplacesACL {
 		return
 	}
 	mark := u.openImportMark()
@@ -68,14 +67,14 @@ func (v *Value) MayHaveUnconfirmedTags(link *catalog.Link, version *Descriptor) 
 	return version.Attributes.Source.HasEdited(EditedTags) && v.MayHaveUnconfirmedTagEdit(link, version)
 }
 
-// MayHaveUnconfirmedTagEdit uses only the identity of version. It is true under a link from before rpc.GateSiteHistories, whose
+// MayHaveUnconfirmedTagEdit uses only the identity of version. It is true under a link from before cluster version 5, whose
 // earlier edits no mark lists. link may be nil.
 func (v *Value) MayHaveUnconfirmedTagEdit(link *catalog.Link, version *Descriptor) bool {
 	return getMarkID(link) == 0 || v.ImportMark != nil && HasPendingEdit(selectTagEdits(v.ImportMark.PendingEdits), version)
 }
 
 // MayHaveUnconfirmedRelease reports whether a client here may have released a hold of version that the other site still has. Like
-// MayHaveUnconfirmedTagEdit, it is true under a link from before rpc.GateSiteHistories.
+// MayHaveUnconfirmedTagEdit, it is true under a link from before cluster version 5.
 func (v *Value) MayHaveUnconfirmedRelease(link *catalog.Link, version *Descriptor) bool {
 	return getMarkID(link) == 0 || v.ImportMark != nil && slices.ContainsFunc(v.ImportMark.PendingEdits, func(edit PendingEdit) bool {
 		return edit.ReleasesHold && (edit.Digest == 0 || edit.Digest == version.ComputeSourceDigest())

@@ -7,7 +7,6 @@ import (
 	"ringstore/internal/base/encryption"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/event"
-	"ringstore/internal/transport/rpc"
 )
 
 func (c *Command) isMirrored() bool { return c.Delete != nil && c.Delete.Mirror != nil }
@@ -68,8 +67,7 @@ func (u *update) mirrorDeletion() error {
 	entry.IsMirrored = true
 	if mirror.IsExpiry {
 		entry.Cause, entry.WasAbsent = removedByOtherSiteExpiry, request.Selector == AbsentSelector && !mirror.IsExpiryMarker
-	} else if m.ClusterVersion.Permits(rpc.GateSiteHistories) {
-		// An issuer of an earlier release sets no IsExpiry.
+	} else {
 		entry.Cause = removedByClient
 	}
 	mark.addRemoved(entry)
@@ -98,7 +96,7 @@ func (u *update) mirrorDeletion() error {
 		if err := u.checkPermit(*mirror.Permit); err != nil {
 			return err
 		}
-	case m.ClusterVersion.Permits(rpc.GateSiteHistories):
+	default:
 		return NewError(CodePreconditionFailed, "the mirrored delete of key=%v has no permit", u.input.Key)
 	}
 	if mirror.IsExpiry && !mirror.WasLatestWrite && !target.version.IsDeleteMarker && target.version.NoncurrentSince == 0 {

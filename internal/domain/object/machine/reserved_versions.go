@@ -2,19 +2,12 @@ package machine
 
 import (
 	"time"
-
-	"ringstore/internal/transport/rpc"
 )
 
 // checkReservedID refuses a Put that can no longer have the ID reserved, which may be nil.
 func (u *update) checkReservedID(reserved *Selector) error {
-	switch {
-	case reserved == nil:
-		return nil
-	case reserved.IsNull == (u.configuration.Versioning == VersioningEnabled):
+	if reserved != nil && reserved.IsNull == (u.configuration.Versioning == VersioningEnabled) {
 		return NewError(CodeSlowDown, "the versioning of the bucket changed during the copy")
-	case !reserved.IsNull && reserved.Timestamp <= u.value.LastTimestamp && !u.input.Map.ClusterVersion.Permits(rpc.GateRelocatedCopy):
-		return NewError(CodeSlowDown, "the key received a newer version or upload during the copy")
 	}
 	return nil
 }

@@ -21,7 +21,7 @@ type Markers struct {
 	CompleteThrough version.Version
 	// ReclaimedThrough is the highest version of a tombstone that the replica no longer holds.
 	ReclaimedThrough version.Version
-	// ReclaimedWrittenAt is at or above the Record.WrittenAt of those tombstones. It is zero before rpc.GateDelayedWriteCheck.
+	// ReclaimedWrittenAt is at or above the Record.WrittenAt of those tombstones. It is zero before cluster version 4.
 	ReclaimedWrittenAt int64
 }
 

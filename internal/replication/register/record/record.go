@@ -41,9 +41,9 @@ type Record struct {
 	// ReplacesAbsentKey means that the key was absent before the proposal of Version. It is false in a record from before cluster version 3.
 	ReplacesAbsentKey bool
 	// ReplacedVersion is the version that the proposal of Version replaces, if only its coordinator has read that and its checkpoint
-	// is above it. It is nil for an absent key, and before rpc.GateSettlementBarrier.
+	// is above it. It is nil for an absent key, and before cluster version 4.
 	ReplacedVersion *version.Version
-	// Lineage belongs to ContentVersion. It is nil if it is unknown, as before rpc.GateProposalLineage.
+	// Lineage belongs to ContentVersion. It is nil if it is unknown, as before cluster version 5.
 	Lineage *Lineage
 }
 
@@ -79,7 +79,7 @@ type History struct {
 	BlobFences [blob.ClassCount]version.Version
 	// AcknowledgedThrough is the highest version of a write that left Writes because it was acknowledged.
 	AcknowledgedThrough version.Version
-	// LatestArrival is the latest among the applied writes with a Change.Request. It is nil before rpc.GateDelayedWriteCheck.
+	// LatestArrival is the latest among the applied writes with a Change.Request. It is nil before cluster version 4.
 	LatestArrival *Arrival
 }
 
@@ -96,10 +96,10 @@ type Arrival struct {
 	// ReceivedAt. UploadStartedAt is a lower bound of the first byte of the latest unawaited upload under Ballot.
 	ReceivedAt, UploadStartedAt int64
 	// ClusterTime, in Unix seconds, is the last that the coordinator had received. OffsetAge is the number of seconds beyond a minute
-	// for which it had received no later one, and so may have missed a step of ReferenceTime. Both are 0 before rpc.GateClockErrorBound.
+	// for which it had received no later one, and so may have missed a step of ReferenceTime. Both are 0 before cluster version 5.
 	ClusterTime, OffsetAge int64
 	// These fields identify the request that was applied last, even if it did not arrive last. They are 0 unless it is an unawaited
-	// one that has put or deleted a value, and so before rpc.GateUnawaitedWrites.
+	// one that has put or deleted a value, and so before cluster version 5.
 	ConnectionID, RequestNumber uint64
 }
 

@@ -69,7 +69,18 @@ func (t *transaction) checkMembershipGates(change *controlapi.MembershipChange) 
 	if !t.IsInitialized() && t.command.AdmitNode != nil && t.command.MemberNonce != 0 {
 		version = rpc.ClusterVersion(rpc.GateMemberIdentity)
 	}
-	return change.CheckGates(version)
+	hasClasses := len(change.Reclassify)+len(change.LimitPolicies) > 0 ||
+		slices.ContainsFunc(change.AddDevices, func(device controlapi.DeviceWeight) bool { return device.Class != "" })
+	hasSites := slices.ContainsFunc(change.Rezone, func(node controlapi.NodeZone) bool { return ring.GetSite(node.Zone) != node.Zone })
+	for _, node := range change.AddNodes {
+		hasSites = hasSites || ring.GetSite(node.Zone) != node.Zone
+		hasClasses = hasClasses || slices.ContainsFunc(node.Devices, func(device controlapi.DeviceSpec) bool { return device.Class != "" })
+	}
+	if hasClasses && !version.Permits(rpc.GateDeviceClasses) || hasSites && !version.Permits(rpc.GateSites) ||
+		len(change.ReplaceNonces) > 0 && !version.Permits(rpc.GateNonceReplacement) {
+		return rpc.Errorf(rpc.CodeConflict, "cluster_version=%d permits no device class, site or replacement of certificates", version)
+	}
+	return nil
 }
 
 func (t *transaction) changeMembership(change *controlapi.MembershipChange) error {

@@ -7,7 +7,6 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
-	"ringstore/internal/transport/rpc"
 )
 
 // MaxIDStep is the largest difference between the IDs of two consecutive tenants or buckets.
@@ -47,7 +46,6 @@ func (s *State) SkipIssuedIDs(now time.Time) {
 		// All restores of s clamp age to the same value. A subtraction lets a later one with a correct clock pass this one.
 		s.clockRevision -= min(s.revisionJitter, s.clockRevision)
 	}
-	s.backupAge = now.Sub(time.UnixMilli(s.persistent.ClusterTime)).Abs()
 }
 
 // raiseEntityIDs sets the tenant and bucket counters of the backup s above the IDs that it or snapshot may lack.
@@ -102,7 +100,4 @@ func (s *State) selectRestoreRevision(catalogRevision catalog.Revision) catalog.
 func (s *State) SkipDeviceIDs(selected *catalog.Map) {
 	s.persistent.DeviceIDFloor = max(s.persistent.DeviceIDFloor, ring.DeviceID(len(selected.Devices))) + deviceIDGap
 	s.nodeIDFloor = max(s.current.GetNextNodeID(), selected.GetNextNodeID()) + nodeIDGap
-	if !selected.ClusterVersion.Permits(rpc.GateMemberIdentity) {
-		s.skipMemberIDsByAge()
-	}
 }

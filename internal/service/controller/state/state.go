@@ -30,10 +30,9 @@ type State struct {
 	// deviceRevision is at or above the revision of the last change of a node or device, or 0 before the first commit
 	// of this process. It may differ between controllers, and no command depends on it.
 	deviceRevision catalog.Revision
-	// skippedEpoch, clockEpoch and backupAge are set only in a backup, by SkipIssuedIDs.
+	// skippedEpoch and clockEpoch are set only in a backup, by SkipIssuedIDs.
 	skippedEpoch ring.Epoch
 	clockEpoch   ring.Epoch
-	backupAge    time.Duration
 	// clockRevision and heldRevision are set only in a backup, by SkipIssuedIDs and SkipHeldRevision.
 	clockRevision, heldRevision catalog.Revision
 	// revisionJitter, which SkipIssuedIDs derives from the clock's nanoseconds, separates two restores that the clock does not order.

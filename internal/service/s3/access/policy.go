@@ -37,14 +37,6 @@ type Policy struct {
 // Size returns the length of the policy's text in bytes.
 func (p *Policy) Size() int { return p.size }
 
-// UsesLogDelivery reports whether a release without LogService would be unable to parse p.
-func (p *Policy) UsesLogDelivery() bool {
-	return slices.ContainsFunc(p.statements, func(s statement) bool {
-		return slices.Contains(s.principals, principal{isLogService: true}) ||
-			slices.ContainsFunc(s.conditions, func(c condition) bool { return c.usesLogDelivery })
-	})
-}
-
 type statement struct {
 	isDenial bool
 	// principals holds the zero principal for "*".
