@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Slows the disk or the network of node-3 under an open loop. The disk cases and packet-loss need root.
+# Slows the processors, the disk or the network of nodes under an open loop. The CPU cases, the disk cases and packet-loss need root.
 # shellcheck disable=SC2154,SC2317,SC2329
 
 # Go listens with Multipath TCP by default, which lacks the socket options of netfault.
@@ -126,3 +126,94 @@ case_hung-disk() { measure_disk_fault 0 2; }
 case_packet-loss() { measure_network_fault loss; }
 case_inbound-cut() { measure_cut inbound; }
 case_outbound-cut() { measure_cut outbound; }
+
+# limit_cpu INDEX PERCENT_OF_A_CORE uses a period of 10 ms, or of 100 ms if a fifth of the quota would be below the kernel's minimum of 1 ms.
+limit_cpu() {
+	local cgroup=$cpu_cgroup-$1 period=10000 quota
+	((cpu_percent >= 50)) || period=100000
+	quota=$((period * $2 / 100))
+	if [[ -f $cgroup/cpu.max ]]; then
+		echo "$quota $period" >"$cgroup/cpu.max"
+	else
+		echo "$period" >"$cgroup/cpu.cfs_period_us"
+		echo "$quota" >"$cgroup/cpu.cfs_quota_us"
+	fi
+}
+
+# prepare_quotas starts 20 nodes with equal quotas, which add up to 60% of the cores, and measures them at 70% of their peak.
+# The gateways of slow_indexes get their share from a second generator, which ignores their readiness.
+prepare_quotas() {
+	[[ -z ${cpu_cgroup:-} ]] || return 0
+	local index rate
+	slow_indexes=(3 11) cpu_percent=$((3 * $(nproc))) cpu_cgroup=/sys/fs/cgroup/ringstore-bench-$$
+	[[ ! -d /sys/fs/cgroup/cpu ]] || cpu_cgroup=/sys/fs/cgroup/cpu/ringstore-bench-$$
+	start_cluster 20 --max-threads 2
+	other_gateways=(--keys "${KEYS:-20000}" --cold-share 0.3 --size 2KiB --state "$case_directory/state"
+		--endpoint "$(query_cluster '.endpoints | del(.[3, 11]) | join(",")')")
+	slow_gateways=(--keys 500 --cold-share 0.3 --size 2KiB --state "$case_directory/slow-state" --connections 256
+		--endpoint "$(query_cluster '[.endpoints[3, 11]] | join(",")')")
+	run_load preload "${other_gateways[@]}" --warmup 0 --operations 1
+	run_load preload "${slow_gateways[@]}" --warmup 0 --operations 1
+	trap 'clean_up; rmdir "$cpu_cgroup"-*' EXIT
+	for index in $(seq 0 19); do
+		mkdir "$cpu_cgroup-$index" || fail "cannot create cgroup=$cpu_cgroup-$index; the CPU cases need root"
+		limit_cpu "$index" "$cpu_percent"
+		get_process_field "node-$index" pid >"$cpu_cgroup-$index/cgroup.procs"
+	done
+	run_load peak "${other_gateways[@]}" --connections 256 --warmup "${PEAK_WARMUP:-10}s"
+	rate=$(query_report peak '.total.ops_per_s * 0.7')
+	other_gateways+=(--connections 2048 --rate "$(jq --null-input "$rate * 0.9")")
+	slow_gateways+=(--rate "$(jq --null-input "$rate * 0.1")")
+	start_load slow "${slow_gateways[@]}"
+	slow_load_pid=$load_pid
+	run_load healthy "${other_gateways[@]}"
+	wait_for_load "$slow_load_pid"
+}
+
+is_named_slow() { has_status '[.nodes[] | select(.slowness)] | map(.name) | contains(["node-3", "node-11"])'; }
+
+# measure_slow_nodes COMMAND... runs COMMAND INDEX in the background for each slow node, when the fault is due.
+measure_slow_nodes() {
+	local index start naming_time=never fault_pids=() duration=${FAULT_DURATION:-20}
+	prepare_quotas
+	start_load slow "${slow_gateways[@]}" --duration "${duration}s"
+	slow_load_pid=$load_pid
+	start_load impaired "${other_gateways[@]}" --duration "${duration}s"
+	sleep 4
+	start=$(get_time)
+	for index in "${slow_indexes[@]}"; do
+		"$@" "$index" "$((duration - 2))" &
+		fault_pids+=($!)
+	done
+	while [[ $naming_time == never ]] && ! has_exited "$load_pid"; do
+		! is_named_slow || naming_time="after $(get_elapsed_seconds "$start") s"
+		sleep 0.5
+	done
+	wait_for_load "$load_pid"
+	wait_for_load "$slow_load_pid"
+	wait "${fault_pids[@]}"
+	echo "named $naming_time; p99 of all $(compute_ratio impaired healthy .total.p99_ms)x, worst $(query_report impaired '.total.max_ms | round') ms;" \
+		"$(format_impairment); slow gateways $(format_report slow)"
+}
+
+# throttle_node INDEX SECONDS
+throttle_node() {
+	limit_cpu "$1" "$((cpu_percent / 5))"
+	sleep "$2"
+	limit_cpu "$1" "$cpu_percent"
+}
+
+# pause_node INDEX SECONDS lets the node run for 20 ms of each 100.
+pause_node() {
+	local deadline=$((SECONDS + $2)) pid
+	pid=$(get_process_field "node-$1" pid)
+	while ((SECONDS < deadline)); do
+		kill -STOP "$pid"
+		sleep 0.08
+		kill -CONT "$pid"
+		sleep 0.02
+	done
+}
+
+case_slow-cpu() { measure_slow_nodes throttle_node; }
+case_paused-cpu() { measure_slow_nodes pause_node; }

@@ -108,6 +108,13 @@ groups:
         annotations:
           summary: "One in ten syncs of {{ $labels.device }} on {{ $labels.instance }} takes over 500 ms."
           action: Check the disk and the kernel log.
+      - alert: RingstoreSlowerThanPeers
+        # The node has already waited out a short disturbance.
+        expr: ringstore_load_slow == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} sheds work, because its {{ $labels.cause }} is much slower than that of its peers."
+          action: Run `ringstore status`, which names the device and the delays.
       - alert: RingstoreCorruptCopiesFound
         # The series appears with its first entry, which increase() alone would miss.
         expr: >-

@@ -9,6 +9,15 @@ tests:
       - { expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 4m }
       - { expr: *firing, eval_time: 5m, exp_samples: [{ labels: '{alertname="RingstoreNodeDown"}', value: 1 }] }
 
+  - name: a node is slower than its peers
+    interval: 1m
+    input_series:
+      - { series: 'ringstore_load_slow{job="ringstore", instance="a", cause="cpu"}', values: 0 1 0 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 0m }
+      - { expr: *firing, eval_time: 1m, exp_samples: [{ labels: '{alertname="RingstoreSlowerThanPeers"}', value: 1 }] }
+      - { expr: *firing, eval_time: 2m }
+
   - name: partitions wait for a voter until it is declared lost
     interval: 1m
     input_series:

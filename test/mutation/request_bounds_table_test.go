@@ -12,6 +12,15 @@ var requestBoundGroups = []mutationGroup{
 	{[]string{"internal/replication/register"}, []mutation{
 		{"slow-device-offers-partitions", "replication/register", "offerPartitionsOfSlowDevices", "c.offerToFasterPrimary()", ""},
 		{"slow-device-gets-no-offer", "replication/register", "offerToFasterPrimary", "!status.IsSlow", "status != nil"},
+		{"second-primary-is-not-shed", "replication/quorum", "selectVoter", "MinUsualCount: minPrimaryCount", "MinUsualCount: 0"},
+	}},
+	{[]string{"internal/cluster/catalog"}, []mutation{
+		{"shed-copies-keep-zone-limit", "cluster/catalog", "SelectPositions", "s.AvoidedRank-1, s.StoresCopies", "s.AvoidedRank-1, false"},
+	}},
+	{[]string{"internal/base/loadsignal"}, []mutation{
+		{"slowness-is-relative", "base/loadsignal", "computeThreshold", "slowFactor*c.reference", "0"},
+		{"relapse-doubles-hold-time", "base/loadsignal", "raiseLevel", "2*c.holdTime", "c.holdTime"},
+		{"shedding-gateway-needs-alternatives", "base/loadsignal", "updateShedding", "promptCount >= alternativeCount*slowCount", "promptCount+slowCount > 0"},
 	}},
 	{[]string{"internal/service/s3/admission"}, []mutation{
 		{"late-results-start-refusals", "service/s3/admission", "finishClaim", "s.recordLatency(entry, now)", ""},

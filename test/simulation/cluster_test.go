@@ -44,6 +44,8 @@ type clusterOptions struct {
 	hasColdClasses bool
 	// recordsEvidence runs the node.EvidenceRecorder, which only a restore without the nodes' catalogs needs.
 	recordsEvidence bool
+	// monitorsLoad runs the loadsignal.Monitor of each process, without which no node sheds work.
+	monitorsLoad bool
 	// hasOperator means that a drained disk stays until an operator discards it.
 	hasOperator bool
 	// clusterVersion defaults to rpc.SupportedClusterVersion.
@@ -81,6 +83,8 @@ type cluster struct {
 	admin   *follower
 	disks   *diskOracle
 	history *history
+	// monitoredProcesses holds those that run a loadsignal.Monitor, also after their end.
+	monitoredProcesses []*follower
 	// receivers holds one for each target.
 	receivers []*receiver
 	// violation is the first failed check.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"time"
 
+	"ringstore/internal/base/loadsignal"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/testing/sim"
@@ -26,6 +27,8 @@ type follower struct {
 	isConnected     bool
 	isCatalogFrozen bool
 	lease           controlapi.CatalogLease
+	// load is that of endpoint, or nil.
+	load *loadsignal.Monitor
 }
 
 // startFollower starts a process, which calls run once it has the current catalog.
@@ -34,6 +37,13 @@ func (c *cluster) startFollower(peer rpc.Peer, run func(*follower)) *follower {
 	f.ShiftClock(c.world.DrawDuration(2*c.options.maxClockError) - c.options.maxClockError)
 	f.endpoint = c.network.NewEndpoint(f.Process, peer, nil)
 	f.controller = controlapi.NewClient(f.Process, f.endpoint, controllerCount)
+	if c.options.monitorsLoad && !peer.Role.IsOperator() {
+		f.load, c.monitoredProcesses = f.endpoint.Load, append(c.monitoredProcesses, f)
+		f.Go(f.getEnvironment().RunLoadMonitor)
+		if peer.Role == rpc.RoleNode {
+			f.Go(func() { f.load.RunProbe(f) })
+		}
+	}
 	f.Go(func() {
 		for isStarted := false; ; {
 			f.isConnected = f.pollLeader(!f.isConnected)
@@ -49,7 +59,7 @@ func (c *cluster) startFollower(peer rpc.Peer, run func(*follower)) *follower {
 }
 
 func (f *follower) getEnvironment() catalog.Environment {
-	return catalog.Environment{Runtime: f.Process, Transport: f.endpoint, Maps: f}
+	return catalog.Environment{Runtime: f.Process, Transport: f.endpoint, Maps: f, Load: f.load}
 }
 
 // pollLeader reports whether a leader answered promptly enough to set the reference time.

@@ -63,12 +63,15 @@ type latencyRun struct {
 }
 
 func startLatencyRun(t *testing.T, policy ring.Policy) *latencyRun {
+	return startLatencyRunWithOptions(t, clusterOptions{policy: policy, partitionCount: 16})
+}
+
+func startLatencyRunWithOptions(t *testing.T, options clusterOptions) *latencyRun {
 	simtest.RedirectLog()
 	world := sim.NewWorld(1)
 	t.Cleanup(world.Close)
-	r := &latencyRun{cluster: newCluster(world, clusterOptions{
-		policy: policy, spareNodeCount: 14 - policy.MinListLength(), partitionCount: 16, timeScale: time.Second, splitThreshold: 10_000,
-	})}
+	options.spareNodeCount, options.timeScale, options.splitThreshold = 14-options.policy.MinListLength(), time.Second, 10_000
+	r := &latencyRun{cluster: newCluster(world, options)}
 	r.bucket, r.profile = r.createBucket(plainBucket, nil), newLatencyProfile()
 	r.shardPrimaries = map[rpc.Peer]bool{}
 	r.network.Intercept = func(from, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {

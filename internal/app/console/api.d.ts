@@ -54,6 +54,13 @@ interface TransitionBacklog {
   remaining_seconds: number;
 }
 
+interface Slowness {
+  device?: number;
+  cause: string;
+  delay_ns: number;
+  peer_delay_ns: number;
+}
+
 interface NodeStatus {
   id: number;
   name: string;
@@ -62,6 +69,7 @@ interface NodeStatus {
   down: boolean;
   unreachable: boolean;
   unreachable_peers?: string[];
+  slowness?: Slowness[];
   awaits_approval: boolean;
   has_heartbeat: boolean;
   repair: { silent_daemon_roles?: string[]; unserved_daemon_roles?: string[] };

@@ -60,7 +60,8 @@ const (
 	minHoldTime = 2 * time.Second
 	maxHoldTime = 32 * time.Second
 	stepTime    = time.Second
-	// An episode ends after episodeGap at LevelNone. It is confirmed by a rise, or by excessive delays, from confirmationTime after its start.
+	// An episode ends after episodeGap at LevelNone. It is confirmed by excessive delays from confirmationTime after its start, and by
+	// a level from twice that time, by which the level of a short disturbance has fallen.
 	episodeGap       = 20 * time.Second
 	confirmationTime = 5 * time.Second
 )
@@ -105,6 +106,7 @@ func (c *controller) update(elapsed time.Duration, current comparison) {
 	if c.holdTime > 0 {
 		requiredTime = relapseTime
 		c.episodeTime += elapsed
+		c.isConfirmed = c.isConfirmed || c.level > LevelNone && c.episodeTime >= 2*confirmationTime
 	}
 	if current.isExcessive() {
 		c.excessTime = min(c.excessTime+elapsed, requiredTime)

@@ -85,7 +85,7 @@ func (m *Monitor) evaluateNode(elapsed time.Duration, cluster Cluster) {
 		m.controller.update(elapsed, cpu)
 	}
 	m.nodeLevel.Store(uint32(m.controller.level))
-	m.gateway.update(elapsed, m.clientRequestCount.Swap(0), m.controller.level, peers, cpu.computeThreshold())
+	m.gateway.updateShedding(elapsed, m.clientRequestCount.Swap(0), m.controller.level, peers, cpu.computeThreshold())
 	m.clientRate.Store(int64(m.gateway.clientRate))
 	m.shedsGateway.Store(m.gateway.isShedding)
 
@@ -138,6 +138,18 @@ func (m *Monitor) requestNeighborStatements(cluster Cluster) {
 			cluster.RequestStatement(neighbor)
 		}
 	}
+}
+
+// WasRecentlySlow reports whether this node or its device sheds work, or has done so within the last episodeGap. It should not
+// take over work that is expensive to move again.
+func (m *Monitor) WasRecentlySlow(device uint32) bool {
+	if m == nil {
+		return false
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	disk := m.disks.find(device)
+	return m.controller.holdTime > 0 || disk != nil && disk.controller.holdTime > 0
 }
 
 // Slowness describes a node or device that has stayed slow.

@@ -21,7 +21,7 @@ type gatewayState struct {
 	remainingHoldTime time.Duration
 }
 
-func (g *gatewayState) update(elapsed time.Duration, requestCount int64, level Level, peers []peerSample, maxCPUDelay time.Duration) {
+func (g *gatewayState) updateShedding(elapsed time.Duration, requestCount int64, level Level, peers []peerSample, maxCPUDelay time.Duration) {
 	// The rate from before the shedding is the traffic that this gateway would have.
 	if rate := float64(requestCount) / elapsed.Seconds(); level == LevelNone || rate > g.clientRate {
 		g.clientRate += (rate - g.clientRate) * float64(elapsed) / float64(elapsed+rateSmoothingTime)

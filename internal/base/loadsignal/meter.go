@@ -15,6 +15,8 @@ const (
 	probeInterval     = 20 * time.Millisecond
 	idleProbeInterval = 60 * time.Millisecond
 	maxIdleDelay      = 250 * time.Microsecond
+	// maxDelaySample bounds the time for which a long pause raises the delay.
+	maxDelaySample = 2 * time.Second
 )
 
 // meter measures how long a request that arrives at a random time waits for this process.
@@ -61,6 +63,7 @@ func (m *Monitor) Delay() time.Duration {
 
 // RecordDelay notes that a probe, which was due after a positive interval, ran late by delay. One task calls it.
 func (m *Monitor) RecordDelay(delay, interval time.Duration) {
+	delay = min(delay, maxDelaySample)
 	// No probe starts during the delay. Those that are omitted would have waited for half of it on average.
 	elapsed := interval + delay
 	mean := time.Duration(float64(delay) * float64(interval+delay/2) / float64(elapsed))

@@ -24,9 +24,15 @@ const (
 
 // RankDevice returns the Rank of device for a request about partition.
 func (e Environment) RankDevice(m *Map, partition ring.PartitionID, device ring.DeviceID) Rank {
-	switch {
-	case !e.IsReachable(m, device):
+	if !e.IsReachable(m, device) {
 		return RankUnreachable
+	}
+	return e.RankReachableDevice(m, partition, device)
+}
+
+// RankReachableDevice is RankDevice without RankUnreachable.
+func (e Environment) RankReachableDevice(m *Map, partition ring.PartitionID, device ring.DeviceID) Rank {
+	switch {
 	case e.FindLoadLevel(m, device).ShedsPartition(partition.Index()):
 		return RankShedding
 	case e.Load.IsDelayed(m.DevicePeer(device).ID):

@@ -167,6 +167,21 @@ type Heartbeat struct {
 	PromisedEpoch uint32 `msg:",omitempty"`
 	// FormerMasterKeys has the latest catalog.MasterKeyID of each earlier recovery key that the disks have recorded.
 	FormerMasterKeys []uint64 `msg:",omitempty"`
+	// Slowness needs rpc.GateVersion6.
+	Slowness []Slowness
+}
+
+// Slowness describes a node or device that has stayed much slower than its peers.
+type Slowness struct {
+	// Device is 0 for the node.
+	Device ring.DeviceID `json:"device,omitempty"`
+	// Cause is "cpu", "disk" or "network".
+	Cause string `json:"cause"`
+	// Level is a loadsignal.Level.
+	Level uint8 `json:"level"`
+	// Delay was the last excessive one, when three quarters of the peers had at most PeerDelay.
+	Delay     time.Duration `json:"delay_ns"`
+	PeerDelay time.Duration `json:"peer_delay_ns"`
 }
 
 // MaxDiscardedPartitionCount bounds DeviceHeartbeat.DiscardedPartitions and DeviceHeartbeat.EmptiedMoves.

@@ -655,8 +655,8 @@ func (z *DrainReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Revision.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
@@ -712,6 +712,14 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerMasterKeys)))
 	for za0004 := range z.FormerMasterKeys {
 		o = msgp.AppendUint64(o, z.FormerMasterKeys[za0004])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Slowness)))
+	for za0005 := range z.Slowness {
+		o, err = z.Slowness[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Slowness", za0005)
+			return
+		}
 	}
 	return
 }
@@ -925,6 +933,31 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slowness")
+			return
+		}
+		if zb0008 > zc76a82f1limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Slowness) >= int(zb0008) {
+			z.Slowness = (z.Slowness)[:zb0008]
+		} else {
+			z.Slowness = make([]Slowness, zb0008)
+		}
+		for za0005 := range z.Slowness {
+			bts, err = z.Slowness[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slowness", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -951,7 +984,10 @@ func (z *Heartbeat) Msgsize() (s int) {
 	for za0003 := range z.Witnessed {
 		s += z.Witnessed[za0003].Msgsize()
 	}
-	s += z.RestoreEpoch.Msgsize() + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.FormerMasterKeys) * (msgp.Uint64Size))
+	s += z.RestoreEpoch.Msgsize() + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.FormerMasterKeys) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0005 := range z.Slowness {
+		s += z.Slowness[za0005].Msgsize()
+	}
 	return
 }
 
@@ -2133,6 +2169,102 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += z.Evidence.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Slowness) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Device"
+	o = append(o, 0x85, 0xa6, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65)
+	o, err = z.Device.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Device")
+		return
+	}
+	// string "Cause"
+	o = append(o, 0xa5, 0x43, 0x61, 0x75, 0x73, 0x65)
+	o = msgp.AppendString(o, z.Cause)
+	// string "Level"
+	o = append(o, 0xa5, 0x4c, 0x65, 0x76, 0x65, 0x6c)
+	o = msgp.AppendUint8(o, z.Level)
+	// string "Delay"
+	o = append(o, 0xa5, 0x44, 0x65, 0x6c, 0x61, 0x79)
+	o = msgp.AppendDuration(o, z.Delay)
+	// string "PeerDelay"
+	o = append(o, 0xa9, 0x50, 0x65, 0x65, 0x72, 0x44, 0x65, 0x6c, 0x61, 0x79)
+	o = msgp.AppendDuration(o, z.PeerDelay)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Slowness) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zc76a82f1limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Device":
+			bts, err = z.Device.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Device")
+				return
+			}
+		case "Cause":
+			z.Cause, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cause")
+				return
+			}
+		case "Level":
+			z.Level, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Level")
+				return
+			}
+		case "Delay":
+			z.Delay, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Delay")
+				return
+			}
+		case "PeerDelay":
+			z.PeerDelay, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PeerDelay")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Slowness) Msgsize() (s int) {
+	s = 1 + 7 + z.Device.Msgsize() + 6 + msgp.StringPrefixSize + len(z.Cause) + 6 + msgp.Uint8Size + 6 + msgp.DurationSize + 10 + msgp.DurationSize
 	return
 }
 

@@ -95,6 +95,8 @@ type NodeStatus struct {
 	// UnreachablePeers names the nodes that are up, but do not answer the probes of this one.
 	UnreachablePeers []string `json:"unreachable_peers,omitempty"`
 	AwaitsApproval   bool     `json:"awaits_approval"`
+	// Slowness is that of the latest heartbeat, unless the node is down.
+	Slowness []Slowness `json:"slowness,omitempty" msg:",omitempty"`
 	// HasHeartbeat means that this leader has had a heartbeat since the node last started. Without
 	// one, Statistics and the usage of the devices are unknown and zero.
 	HasHeartbeat bool `json:"has_heartbeat"`

@@ -338,79 +338,104 @@ func (z *DeviceStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 16
-	// string "ID"
-	o = append(o, 0xde, 0x0, 0x10, 0xa2, 0x49, 0x44)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
+	_ = zb0001Mask
+	if z.Slowness == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
-	// string "Name"
-	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Zone"
-	o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
-	o = msgp.AppendString(o, z.Zone)
-	// string "Address"
-	o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-	o = msgp.AppendString(o, z.Address)
-	// string "IsDown"
-	o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
-	o = msgp.AppendBool(o, z.IsDown)
-	// string "IsRevoked"
-	o = append(o, 0xa9, 0x49, 0x73, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.IsRevoked)
-	// string "IsUnreachable"
-	o = append(o, 0xad, 0x49, 0x73, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65)
-	o = msgp.AppendBool(o, z.IsUnreachable)
-	// string "UnreachablePeers"
-	o = append(o, 0xb0, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65, 0x50, 0x65, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.UnreachablePeers)))
-	for za0001 := range z.UnreachablePeers {
-		o = msgp.AppendString(o, z.UnreachablePeers[za0001])
-	}
-	// string "AwaitsApproval"
-	o = append(o, 0xae, 0x41, 0x77, 0x61, 0x69, 0x74, 0x73, 0x41, 0x70, 0x70, 0x72, 0x6f, 0x76, 0x61, 0x6c)
-	o = msgp.AppendBool(o, z.AwaitsApproval)
-	// string "HasHeartbeat"
-	o = append(o, 0xac, 0x48, 0x61, 0x73, 0x48, 0x65, 0x61, 0x72, 0x74, 0x62, 0x65, 0x61, 0x74)
-	o = msgp.AppendBool(o, z.HasHeartbeat)
-	// string "HeartbeatAge"
-	o = append(o, 0xac, 0x48, 0x65, 0x61, 0x72, 0x74, 0x62, 0x65, 0x61, 0x74, 0x41, 0x67, 0x65)
-	o = msgp.AppendDuration(o, z.HeartbeatAge)
-	// string "Repair"
-	o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x61, 0x69, 0x72)
-	o, err = z.Repair.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Repair")
-		return
-	}
-	// string "Revision"
-	o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
-	o, err = z.Revision.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Revision")
-		return
-	}
-	// string "IsSafeToSwitchOff"
-	o = append(o, 0xb1, 0x49, 0x73, 0x53, 0x61, 0x66, 0x65, 0x54, 0x6f, 0x53, 0x77, 0x69, 0x74, 0x63, 0x68, 0x4f, 0x66, 0x66)
-	o = msgp.AppendBool(o, z.IsSafeToSwitchOff)
-	// string "Statistics"
-	o = append(o, 0xaa, 0x53, 0x74, 0x61, 0x74, 0x69, 0x73, 0x74, 0x69, 0x63, 0x73)
-	o, err = z.Statistics.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Statistics")
-		return
-	}
-	// string "Devices"
-	o = append(o, 0xa7, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
-	for za0002 := range z.Devices {
-		o, err = z.Devices[za0002].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Devices", za0002)
+			err = msgp.WrapError(err, "ID")
 			return
+		}
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Zone"
+		o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
+		o = msgp.AppendString(o, z.Zone)
+		// string "Address"
+		o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+		o = msgp.AppendString(o, z.Address)
+		// string "IsDown"
+		o = append(o, 0xa6, 0x49, 0x73, 0x44, 0x6f, 0x77, 0x6e)
+		o = msgp.AppendBool(o, z.IsDown)
+		// string "IsRevoked"
+		o = append(o, 0xa9, 0x49, 0x73, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.IsRevoked)
+		// string "IsUnreachable"
+		o = append(o, 0xad, 0x49, 0x73, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65)
+		o = msgp.AppendBool(o, z.IsUnreachable)
+		// string "UnreachablePeers"
+		o = append(o, 0xb0, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65, 0x50, 0x65, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.UnreachablePeers)))
+		for za0001 := range z.UnreachablePeers {
+			o = msgp.AppendString(o, z.UnreachablePeers[za0001])
+		}
+		// string "AwaitsApproval"
+		o = append(o, 0xae, 0x41, 0x77, 0x61, 0x69, 0x74, 0x73, 0x41, 0x70, 0x70, 0x72, 0x6f, 0x76, 0x61, 0x6c)
+		o = msgp.AppendBool(o, z.AwaitsApproval)
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Slowness"
+			o = append(o, 0xa8, 0x53, 0x6c, 0x6f, 0x77, 0x6e, 0x65, 0x73, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Slowness)))
+			for za0002 := range z.Slowness {
+				o, err = z.Slowness[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Slowness", za0002)
+					return
+				}
+			}
+		}
+		// string "HasHeartbeat"
+		o = append(o, 0xac, 0x48, 0x61, 0x73, 0x48, 0x65, 0x61, 0x72, 0x74, 0x62, 0x65, 0x61, 0x74)
+		o = msgp.AppendBool(o, z.HasHeartbeat)
+		// string "HeartbeatAge"
+		o = append(o, 0xac, 0x48, 0x65, 0x61, 0x72, 0x74, 0x62, 0x65, 0x61, 0x74, 0x41, 0x67, 0x65)
+		o = msgp.AppendDuration(o, z.HeartbeatAge)
+		// string "Repair"
+		o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x61, 0x69, 0x72)
+		o, err = z.Repair.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Repair")
+			return
+		}
+		// string "Revision"
+		o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+		o, err = z.Revision.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		// string "IsSafeToSwitchOff"
+		o = append(o, 0xb1, 0x49, 0x73, 0x53, 0x61, 0x66, 0x65, 0x54, 0x6f, 0x53, 0x77, 0x69, 0x74, 0x63, 0x68, 0x4f, 0x66, 0x66)
+		o = msgp.AppendBool(o, z.IsSafeToSwitchOff)
+		// string "Statistics"
+		o = append(o, 0xaa, 0x53, 0x74, 0x61, 0x74, 0x69, 0x73, 0x74, 0x69, 0x63, 0x73)
+		o, err = z.Statistics.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Statistics")
+			return
+		}
+		// string "Devices"
+		o = append(o, 0xa7, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
+		for za0003 := range z.Devices {
+			o, err = z.Devices[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Devices", za0003)
+				return
+			}
 		}
 	}
 	return
@@ -509,6 +534,29 @@ func (z *NodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AwaitsApproval")
 				return
 			}
+		case "Slowness":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slowness")
+				return
+			}
+			if zb0003 > z3c42946climitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Slowness) >= int(zb0003) {
+				z.Slowness = (z.Slowness)[:zb0003]
+			} else {
+				z.Slowness = make([]Slowness, zb0003)
+			}
+			for za0002 := range z.Slowness {
+				bts, err = z.Slowness[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Slowness", za0002)
+					return
+				}
+			}
 		case "HasHeartbeat":
 			z.HasHeartbeat, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -546,25 +594,25 @@ func (z *NodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Devices":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Devices")
 				return
 			}
-			if zb0003 > z3c42946climitArrays {
+			if zb0004 > z3c42946climitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Devices) >= int(zb0003) {
-				z.Devices = (z.Devices)[:zb0003]
+			if cap(z.Devices) >= int(zb0004) {
+				z.Devices = (z.Devices)[:zb0004]
 			} else {
-				z.Devices = make([]DeviceStatus, zb0003)
+				z.Devices = make([]DeviceStatus, zb0004)
 			}
-			for za0002 := range z.Devices {
-				bts, err = z.Devices[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.Devices {
+				bts, err = z.Devices[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Devices", za0002)
+					err = msgp.WrapError(err, "Devices", za0003)
 					return
 				}
 			}
@@ -586,9 +634,13 @@ func (z *NodeStatus) Msgsize() (s int) {
 	for za0001 := range z.UnreachablePeers {
 		s += msgp.StringPrefixSize + len(z.UnreachablePeers[za0001])
 	}
-	s += 15 + msgp.BoolSize + 13 + msgp.BoolSize + 13 + msgp.DurationSize + 7 + z.Repair.Msgsize() + 9 + z.Revision.Msgsize() + 18 + msgp.BoolSize + 11 + z.Statistics.Msgsize() + 8 + msgp.ArrayHeaderSize
-	for za0002 := range z.Devices {
-		s += z.Devices[za0002].Msgsize()
+	s += 15 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Slowness {
+		s += z.Slowness[za0002].Msgsize()
+	}
+	s += 13 + msgp.BoolSize + 13 + msgp.DurationSize + 7 + z.Repair.Msgsize() + 9 + z.Revision.Msgsize() + 18 + msgp.BoolSize + 11 + z.Statistics.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.Devices {
+		s += z.Devices[za0003].Msgsize()
 	}
 	return
 }

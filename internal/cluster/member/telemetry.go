@@ -14,6 +14,7 @@ func (c *Connection) CollectMetrics(samples telemetry.Samples) {
 	samples.AddFlag("catalog_connected", "Whether the latest poll reached the controllers' leader.", c.Follower.IsConnected())
 	c.Credentials.CollectMetrics(samples)
 	c.Endpoint.CollectMetrics(samples)
+	c.Endpoint.Load().CollectMetrics(samples)
 }
 
 // CheckLeader returns an error unless the latest poll reached the controllers' leader.

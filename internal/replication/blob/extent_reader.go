@@ -211,13 +211,16 @@ func (r *extentReader) selectDirectSources(selected []int, missing fragmentSet) 
 		}
 	}
 	for index, candidate := range r.sources {
-		if missing.contains(int(candidate.expectedFragment)) && !candidate.wasAsked &&
-			r.client.environment.IsReachable(r.clusterMap, candidate.device) {
+		if missing.contains(int(candidate.expectedFragment)) && !candidate.wasAsked && r.rankSource(candidate) < catalog.RankShedding {
 			missing &^= 1 << candidate.expectedFragment
 			selected = append(selected, index)
 		}
 	}
 	return selected, missing == 0
+}
+
+func (r *extentReader) rankSource(candidate source) catalog.Rank {
+	return r.client.environment.RankDevice(r.clusterMap, r.partition, candidate.device)
 }
 
 // selectAnySources appends enough sources for a reconstruction. A device may hold two fragments, so
@@ -229,17 +232,17 @@ func (r *extentReader) selectAnySources(selected []int, absent fragmentSet) []in
 			requiredCount--
 		}
 	}
-	for _, pass := range [...]struct{ allowsAsked, allowsSuspected bool }{
-		{}, {allowsAsked: true}, {allowsAsked: true, allowsSuspected: true},
-	} {
+	for _, pass := range [...]struct {
+		allowsAsked bool
+		maxRank     catalog.Rank
+	}{{false, catalog.RankDelayed}, {false, catalog.RankShedding}, {true, catalog.RankShedding}, {true, catalog.RankUnreachable}} {
 		for index, candidate := range r.sources {
 			if len(selected) >= requiredCount {
 				return selected
 			}
 			wasAsked := candidate.wasAsked || candidate.expectedFragment != unknownFragment && !absent.contains(int(candidate.expectedFragment))
 			if !r.reads.IsUnanswered(index) && absent&^candidate.excluded != 0 && !slices.Contains(selected, index) &&
-				(pass.allowsAsked || !wasAsked) &&
-				(pass.allowsSuspected || r.client.environment.IsReachable(r.clusterMap, candidate.device)) {
+				(pass.allowsAsked || !wasAsked) && r.rankSource(candidate) <= pass.maxRank {
 				selected = append(selected, index)
 			}
 		}

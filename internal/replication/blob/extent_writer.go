@@ -124,6 +124,34 @@ func (w *extentWriter) collectPositions(state quorum.State) (positions positionS
 	return positions
 }
 
+// planAroundSlowDevices avoids the devices that shed load, if all copies then have a place. Large transfers make the devices slow
+// that they use, and so avoid only those that are late.
+func (w *extentWriter) planAroundSlowDevices(reachable positionSet) (_ assignment, found bool) {
+	environment, list, policy := w.client.environment, w.placement.Target(), w.partition.Policy()
+	if environment.Load == nil || w.puts.Hedge == nil || w.puts.TransferSize >= quorum.MinLargeSize {
+		return assignment{}, false
+	}
+	var shedding positionSet
+	for position, device := range list[:policy.CopyCount()] {
+		if reachable.contains(position) && environment.RankReachableDevice(w.clusterMap, w.partition, device) == catalog.RankShedding {
+			shedding |= 1 << position
+		}
+	}
+	if shedding == 0 {
+		return assignment{}, false
+	}
+	selected := positionSet(environment.SelectPositions(w.clusterMap, catalog.Substitution{
+		Partition: w.partition, List: list, Count: policy.CopyCount(), AvoidedRank: catalog.RankShedding, StoresCopies: true,
+	}))
+	if len(w.attempts) == 0 && shedding&^selected != 0 {
+		quorum.CountLoadHandoffs(putMethod.Name, (shedding &^ selected).count())
+	}
+	planned, usable := w.assignAttempts(quorum.Pending), reachable&^w.collectPositions(quorum.Late)
+	planned.fillSlots(usable & selected)
+	planned.fillSlots(usable &^ shedding)
+	return planned, planned.collectSlots().count() == policy.CopyCount()
+}
+
 // planAssignment avoids late and suspected devices, or else only late ones. If that cannot meet the
 // write rule because most devices are slow, as under overload, it relies on the late puts.
 func (w *extentWriter) planAssignment() (assignment, bool) {
@@ -133,6 +161,9 @@ func (w *extentWriter) planAssignment() (assignment, bool) {
 		if !w.client.environment.IsReachable(w.clusterMap, device) {
 			reachable &^= 1 << position
 		}
+	}
+	if planned, found := w.planAroundSlowDevices(reachable); found {
+		return planned, true
 	}
 	for _, option := range [...]struct {
 		minState quorum.State

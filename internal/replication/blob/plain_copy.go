@@ -169,10 +169,10 @@ func (s *stripe) joinPlainCopy(fragment uint8) rpc.Payload {
 	return rpc.Payload{Data: s.appendPlainCopy(append(joined.Data[:0], s[fragment].Data...)), Owner: joined}
 }
 
-// findPlainCopyHolder returns the first reachable record primary, which is usually the coordinator, or 0.
+// findPlainCopyHolder returns the first reachable record primary that sheds no copies, which is usually the coordinator, or 0.
 func (c *Client) findPlainCopyHolder(m *catalog.Map, placement ring.Placement) ring.DeviceID {
 	for _, device := range placement.Current[:ring.Cold.QuorumSize()] {
-		if c.environment.IsReachable(m, device) {
+		if c.environment.RankDevice(m, placement.Partition, device) < catalog.RankShedding {
 			return device
 		}
 	}

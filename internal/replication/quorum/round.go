@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringstore/internal/base/loadsignal"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
@@ -24,13 +25,15 @@ const (
 var RetryBackoff = sched.Backoff{Initial: 2 * time.Millisecond, Max: 200 * time.Millisecond}
 
 // Round drives a Fanout of idempotent requests until enough devices of a partition have voted. By default it calls
-// a quorum, primaries first, and further voters replace those that fail or are late. It repeats transient failures.
+// a quorum, primaries first, and further voters replace those that are slow, fail or are late. It repeats transient failures.
 type Round[Request, Reply rpc.Message] struct {
 	Fanout[Request, Reply]
 	// Targets, unless nil, replaces the quorum: all of them are called at once, and all must vote.
 	Targets ring.List
 	// First, if not zero, is called before any other device.
 	First ring.DeviceID
+	// IsRead means that the requests store nothing, so that other voters also replace those that are only catalog.RankDelayed.
+	IsRead bool
 	// BlocksRecovery means that a recovery may wait for this Round, so a recovering device counts as unreachable.
 	BlocksRecovery bool
 	// AwaitsSuspected makes the Round wait for a pending request to a suspected device, until that is marked down.
@@ -42,7 +45,9 @@ type Round[Request, Reply rpc.Message] struct {
 
 	placement ring.Placement
 	// devices holds the device of each index of the Fanout.
-	devices     ring.List
+	devices ring.List
+	// firstDevice is that of the first request, if the caller has chosen it.
+	firstDevice ring.DeviceID
 	votes       Votes[Reply]
 	inlineVotes [inlineRequestCount]Vote[Reply]
 	lastErr     error
@@ -70,7 +75,7 @@ func (r *Round[Request, Reply]) Clear() bool {
 	}
 	clear(r.votes)
 	r.placement, r.devices, r.votes, r.recovering = ring.Placement{}, nil, r.votes[:0], nil
-	r.lastErr, r.retryAt, r.retryCount = nil, time.Time{}, 0
+	r.lastErr, r.retryAt, r.retryCount, r.firstDevice = nil, time.Time{}, 0, 0
 	return true
 }
 
@@ -97,10 +102,16 @@ func (r *Round[Request, Reply]) initializeOnce() {
 // device itself. The Vote of that device has the zero Reply.
 func (r *Round[Request, Reply]) BeginLocalRequest(device ring.DeviceID) func(error) {
 	r.initializeOnce()
-	r.First = 0
+	r.First, r.firstDevice = 0, device
 	index := slices.Index(r.devices, device)
-	r.beginRequest(index, device, r.Environment.Runtime.Now())
-	return func(err error) { r.finishRequest(index, nil, err) }
+	startedAt := r.Environment.Runtime.Now()
+	r.beginRequest(index, device, startedAt)
+	return func(err error) {
+		if err == nil && r.Environment.Load != nil && r.Method.DiskAccess != loadsignal.DiskNone {
+			r.Environment.Load.RecordDiskAccess(uint32(device), r.Method.DiskAccess, r.Environment.Runtime.Now().Sub(startedAt))
+		}
+		r.finishRequest(index, nil, err)
+	}
 }
 
 // Votes returns the votes so far, for Check.
@@ -179,7 +190,7 @@ func (r *Round[Request, Reply]) hasRequestIn(state State) bool {
 // selectDevice returns the next device to call, or 0 if the requests so far can complete the Round.
 func (r *Round[Request, Reply]) selectDevice(m *catalog.Map) ring.DeviceID {
 	if first := r.First; first != 0 {
-		r.First = 0
+		r.First, r.firstDevice = 0, first
 		return first
 	}
 	if r.Targets != nil {
@@ -192,27 +203,11 @@ func (r *Round[Request, Reply]) selectDevice(m *catalog.Map) ring.DeviceID {
 		if list == nil || list.HasQuorum(policy, isCountedOn) && r.hasRequestIn(Pending) {
 			continue
 		}
-		if device := r.selectIdleDevice(m, list[:policy.VoterCount()]); device != 0 {
+		if device := r.selectVoter(m, list[:policy.VoterCount()]); device != 0 {
 			return device
 		}
 	}
 	return 0
-}
-
-// selectIdleDevice prefers a reachable device.
-func (r *Round[Request, Reply]) selectIdleDevice(m *catalog.Map, devices ring.List) (fallback ring.DeviceID) {
-	for _, device := range devices {
-		if r.getDeviceState(device) != Idle {
-			continue
-		}
-		if r.Environment.IsReachable(m, device) {
-			return device
-		}
-		if fallback == 0 {
-			fallback = device
-		}
-	}
-	return fallback
 }
 
 func (r *Round[Request, Reply]) collectResults() {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ringstore/internal/base/loadsignal"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
@@ -165,15 +166,20 @@ func (c *Client) recordObservation(partition ring.PartitionID, reply *observeRep
 	}
 }
 
+// splitPrimaries puts the reachable primaries last that shed their coordination.
 func (c *Client) splitPrimaries(m *catalog.Map, placement ring.Placement) (reachable, suspected ring.List) {
+	var shedding ring.List
 	for _, primary := range placement.Primaries() {
-		if c.environment.IsReachable(m, primary) {
-			reachable = append(reachable, primary)
-		} else {
+		switch {
+		case !c.environment.IsReachable(m, primary):
 			suspected = append(suspected, primary)
+		case c.environment.FindLoadLevel(m, primary) >= loadsignal.LevelCoordination:
+			shedding = append(shedding, primary)
+		default:
+			reachable = append(reachable, primary)
 		}
 	}
-	return reachable, suspected
+	return append(reachable, shedding...), suspected
 }
 
 // observePrimaries asks the primaries in order, the reachable ones first, until one names a coordinator.

@@ -84,7 +84,7 @@ func newReadRound[Request rpc.Message](
 	a *readAttempt, method *rpc.Method[Request, *readReply], hedge *quorum.Hedge,
 ) *quorum.Round[Request, *readReply] {
 	r := quorum.NewRound(a.client.environment, method, a.placement, a.deadline)
-	r.Hedge, r.Check = hedge, a.refresh
+	r.Hedge, r.Check, r.IsRead = hedge, a.refresh, true
 	return r
 }
 
@@ -383,7 +383,7 @@ func (a *readAttempt) planProbes() (first, source ring.DeviceID) {
 		first, primaries = voters[localIndex], primaries[:len(primaries)-1]
 	}
 	if policy == ring.Hot || !a.options.WithBlob {
-		source = c.selectReplica(m, primaries, localIndex)
+		source = c.selectReplica(m, a.placement.Partition, primaries, localIndex)
 	} else {
 		source = c.blobs.SelectPlainCopySource(a.placement)
 	}
@@ -394,16 +394,19 @@ func (a *readAttempt) planProbes() (first, source ring.DeviceID) {
 	return first, source
 }
 
-// selectReplica returns a reachable one of primaries, or 0. It prefers that at localIndex, and otherwise draws one.
-func (c *Client) selectReplica(m *catalog.Map, primaries ring.List, localIndex int) ring.DeviceID {
+// selectReplica returns a reachable one of primaries with the best rank, or 0. It prefers that at localIndex, and otherwise draws one.
+func (c *Client) selectReplica(m *catalog.Map, partition ring.PartitionID, primaries ring.List, localIndex int) (source ring.DeviceID) {
 	start := localIndex
 	if start < 0 || start >= len(primaries) {
 		start = int(c.environment.Runtime.Uint64() % uint64(len(primaries)))
 	}
-	if source := findFirstReachable(c.environment, m, primaries[start:]); source != 0 {
-		return source
+	for step, bestRank := 0, catalog.RankUnreachable; step < len(primaries) && bestRank > catalog.RankPrompt; step++ {
+		device := primaries[(start+step)%len(primaries)]
+		if rank := c.environment.RankDevice(m, partition, device); rank < bestRank {
+			source, bestRank = device, rank
+		}
 	}
-	return findFirstReachable(c.environment, m, primaries[:start])
+	return source
 }
 
 // EstimateScan is Scan with one attempt at the first reachable primary, from lower to the end of the partition. Its result is no

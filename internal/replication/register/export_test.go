@@ -65,12 +65,6 @@ func (s delayedStore) Status() storage.Status {
 	return status
 }
 
-// ReportReadBacklog makes the device report a backlog of reads.
-func (s *Server) ReportReadBacklog(device ring.DeviceID) {
-	d := s.devices.FindValue(device)
-	d.Store = backlogStore{d.Store}
-}
-
 // DelayReads makes the device report delayed reads, for which acceptCount accepts wait.
 func (s *Server) DelayReads(device ring.DeviceID, acceptCount int32) {
 	d, _ := s.findDevice(device)

@@ -538,7 +538,7 @@ func (r *replica) getStatus(m *catalog.Map) (*statusReply, error) {
 	return &statusReply{
 		Markers: r.visible.Load().markers, Promise: r.state.Promise, Highest: r.highest,
 		Incarnation: r.device.Incarnation, Incarnations: r.state.Incarnations,
-		IsRecovering: isRecovering, IsFull: status.IsFull, IsSlow: r.device.slowness.isSlow(),
+		IsRecovering: isRecovering, IsFull: status.IsFull, IsSlow: r.device.wasRecentlySlow.Load(),
 		IsIntact: r.isIntactLocked(m), ObsoleteRanges: r.state.ObsoleteRanges, ActiveIncarnation: activeIncarnation,
 		Progress: r.progress.clone(), RepairedThrough: r.state.RepairedThrough, IsCoordinating: c != nil && c.IsCurrent(),
 		LostKeys: r.listLostKeysLocked(), Accepted: slices.Clone(r.accepted), OutageAge: encodeOutageAge(r.outageEndedAt, r.device.runtime.BootNow()),

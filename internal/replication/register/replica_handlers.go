@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"ringstore/internal/base/loadsignal"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
@@ -134,7 +135,7 @@ func (s *Server) queueAccept(caller rpc.Peer, request *acceptRequest, done func(
 	if err := d.device.checkAcceptCount(acceptCount); err != nil {
 		return err
 	}
-	return d.acceptAndSample(request, d.isPrimary(), func() error { return checkAccesses(s.environment.Maps.Current(), route, request) }, done)
+	return d.accept(request, d.isPrimary(), func() error { return checkAccesses(s.environment.Maps.Current(), route, request) }, done)
 }
 
 // checkAccesses refuses proposals that predate a restricting change of the catalog.
@@ -320,7 +321,7 @@ func newAcceptRequest() rpc.Message {
 func newAcceptMethod(id rpc.MethodID, name string) *rpc.Method[*acceptRequest, *rpc.Empty] {
 	method := rpc.NewMethod[acceptRequest, rpc.Empty](id, name, rpc.RoleNode)
 	method.NewRequest = newAcceptRequest
-	return method
+	return method.WithDiskAccess(loadsignal.DiskWrite)
 }
 
 // acceptBatchPool holds empty batches.

@@ -58,7 +58,8 @@ type device struct {
 
 	// isWatched means that Server.watchCommits runs, and isStalled that it sees no commit finish.
 	isWatched, isStalled atomic.Bool
-	slowness             slownessDetector
+	// wasRecentlySlow is loadsignal.Monitor.WasRecentlySlow. isOffering means that a task offers the partitions of the device.
+	wasRecentlySlow, isOffering atomic.Bool
 	// acceptCount counts the calls of replica.accept in progress.
 	acceptCount atomic.Int32
 	// fetchCount counts the calls of Server.handleFetch in progress.

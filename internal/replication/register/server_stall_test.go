@@ -117,56 +117,6 @@ func TestCoordinatorYieldsIfOnlyReadsHang(t *testing.T) {
 	c.requireCoordinator(2)
 }
 
-func TestCoordinatorYieldsIfReadsHaveBacklog(t *testing.T) {
-	c := newScriptedCluster(t, swapMachine{})
-	c.requireCoordinator(1)
-	c.Node(1).Server.ReportReadBacklog(1)
-	c.World.RunFor(time.Minute)
-	c.writeValue(firstKey, 1)
-	c.requireCoordinator(2)
-	c.requireNoError(c.takeCheckpoint())
-	c.requireCoordinator(2)
-}
-
-// Each commit finishes within stallTimeout of the previous one, so the device never counts as stalled.
-func TestCoordinatorYieldsIfCommitsAreSlow(t *testing.T) {
-	c := newScriptedCluster(t, swapMachine{})
-	c.requireCoordinator(1)
-	c.Node(1).Store.SetCommitDelay(450 * time.Millisecond)
-	writeUntil := func(deadline time.Time) {
-		for c.World.Now().Before(deadline) {
-			c.writeValue(firstKey, 1)
-			c.World.RunFor(50 * time.Millisecond)
-		}
-	}
-	writeUntil(c.World.Now().Add(time.Minute))
-	c.requireCoordinator(2)
-	ballotCount := c.Node(1).Server.Statistics().BallotCount
-	writeUntil(c.World.Now().Add(2 * time.Minute))
-	if addedCount := c.Node(1).Server.Statistics().BallotCount - ballotCount; addedCount > 0 {
-		t.Errorf("the slow device has won ballot_count=%d more, expected 0", addedCount)
-	}
-	c.Node(1).Store.SetCommitDelay(0)
-	writeUntil(c.World.Now().Add(2 * time.Minute))
-	c.requireNoError(c.takeCheckpoint())
-	c.World.RunFor(time.Minute)
-	c.requireCoordinator(1)
-}
-
-func TestCoordinatorStaysIfAllPrimariesAreSlow(t *testing.T) {
-	c := newScriptedCluster(t, swapMachine{})
-	for node := ring.NodeID(1); node <= 3; node++ {
-		c.Node(node).Server.ReportReadBacklog(ring.DeviceID(node))
-	}
-	c.World.RunFor(time.Minute)
-	c.requireCoordinator(1)
-	c.World.RunFor(time.Minute)
-	c.writeValue(firstKey, 1)
-	if ballotCount := c.Node(2).Server.Statistics().BallotCount + c.Node(3).Server.Statistics().BallotCount; ballotCount > 0 {
-		t.Errorf("the other primaries have ballot_count=%d, expected 0", ballotCount)
-	}
-}
-
 func TestAcceptsBehindHungReadAreBounded(t *testing.T) {
 	c := newScriptedCluster(t, swapMachine{})
 	c.requireCoordinator(1)

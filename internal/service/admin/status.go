@@ -133,6 +133,7 @@ func Assess(status *controlapi.Status, m *catalog.Map) *Report {
 		return r
 	}
 	r.assessNodes()
+	r.assessSlowNodes()
 	r.assessTopology()
 	r.assessClasses(m)
 	r.assessFaultTolerance(m)

@@ -55,6 +55,8 @@ func TestAssess(t *testing.T) {
 			s.Nodes[0].Repair = controlapi.RepairState{SilentRoles: []string{"replicator"}, UnservedRoles: []string{"replicator"}}
 		}, "attention daemon_work_unserved"},
 		{"substituted daemon", 0, func(s *controlapi.Status) { s.Nodes[0].Repair.SilentRoles = []string{"replicator"} }, "ok daemons_silent"},
+		{"slow node", 0, func(s *controlapi.Status) { s.Nodes[0].Slowness = []controlapi.Slowness{{Cause: "cpu"}} }, "ok slow_cpu"},
+		{"slow device", 0, func(s *controlapi.Status) { s.Nodes[0].Slowness = []controlapi.Slowness{{Cause: "disk", Device: 1}} }, "ok slow_disk"},
 		{"overdue audit", 0, func(s *controlapi.Status) { s.Nodes[0].Devices[0].IsAuditOverdue = true }, "attention audit_overdue"},
 		{"corrupt device", 0, func(s *controlapi.Status) { s.Nodes[0].Devices[0].CorruptCopyCount = 272 }, "attention devices_corrupt"},
 		{"one corrupt copy", 0, func(s *controlapi.Status) { s.Nodes[0].Devices[0].CorruptCopyCount = 1 }, "ok"},

@@ -101,10 +101,12 @@ func (c *clients) serveS3(ctx context.Context, settings config.S3, isReady func(
 	}
 	meter := metering.NewMeter(c.connection.Follower, c.connection.Client.WithTimeout(metering.CallTimeout).ReportTraffic)
 	defer meter.Start()()
+	load := c.connection.Environment.Load
 	handler := s3.NewHandler(s3.Dependencies{
 		Catalog: c.connection.Follower, Controller: c.connection.Client, Objects: c.Objects, Listings: c.Listings,
-		IsReady: func() bool { return ctx.Err() == nil && isReady() }, Keys: c.keys, TrustedProxies: trustedProxies,
-		Domains: settings.Domains, AccessLog: accessLog, Limits: admission.Limits{MaxBufferedBytes: int64(settings.MaxBufferedBytes)},
+		IsReady: func() bool { return ctx.Err() == nil && isReady() && !load.ShedsGateway() }, Load: load, Keys: c.keys, TrustedProxies: trustedProxies,
+		Domains: settings.Domains, AccessLog: accessLog,
+		Limits:      admission.Limits{MaxBufferedBytes: int64(settings.MaxBufferedBytes), IsShedding: load.ShedsGateway},
 		RateLimiter: ratelimit.NewLimiter(c.connection.Environment), Meter: meter,
 		ApplyChanges: func(bucket *catalog.Bucket, accessKeyID string, message []byte) ([]byte, error) {
 			return importer.ApplyChanges(c.connection.Environment, bucket, accessKeyID, message)

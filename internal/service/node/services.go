@@ -197,6 +197,7 @@ func (s *Services) MakeHeartbeat(disks *DiskSet) controlapi.Heartbeat {
 		partitions = emptied[entry.Device]
 		heartbeat.Devices[index].EmptiedMoves = partitions[:min(len(partitions), controlapi.MaxDiscardedPartitionCount)]
 	}
+	heartbeat.Slowness = describeSlowness(disks.environment)
 	heartbeat.Devices = disks.appendStoppedDevices(heartbeat.Devices, confirmed)
 	return heartbeat
 }

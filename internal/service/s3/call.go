@@ -102,6 +102,7 @@ func (c *call) run() (err error) {
 		return errSlowDown
 	}
 	defer c.permit.Release()
+	c.handler.load.RecordClientRequest()
 	c.request.exchange.SetProtected(true)
 	defer c.request.exchange.SetProtected(false)
 	c.requester.throttle = c.permit.Tenant()

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"ringstore/internal/base/loadsignal"
 	"ringstore/internal/base/lru"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
@@ -56,6 +57,8 @@ type Dependencies struct {
 	ApplyChanges func(bucket *catalog.Bucket, accessKeyID string, message []byte) (reply []byte, _ error)
 	// IsReady answers GET /-/ready.
 	IsReady func() bool
+	// Load, which may be nil, counts the admitted requests.
+	Load *loadsignal.Monitor
 	// Domains holds the domains under which the host BUCKET.DOMAIN names a bucket.
 	Domains   []string
 	Logger    *slog.Logger
@@ -76,6 +79,7 @@ type Handler struct {
 	listings   Listings
 	keys       *keyring.Cache
 	isReady    func() bool
+	load       *loadsignal.Monitor
 	accessLog  *accesslog.Log
 	meter      *metering.Meter
 	bucketLogs *accesslog.Deliverer
@@ -107,7 +111,7 @@ func NewHandler(dependencies Dependencies) *Handler {
 	}
 	slices.SortFunc(domains, func(a, b string) int { return len(b) - len(a) })
 	h := &Handler{
-		keys: dependencies.Keys, rateLimiter: dependencies.RateLimiter, applyChanges: dependencies.ApplyChanges,
+		load: dependencies.Load, keys: dependencies.Keys, rateLimiter: dependencies.RateLimiter, applyChanges: dependencies.ApplyChanges,
 		catalog: dependencies.Catalog, controller: dependencies.Controller, objects: dependencies.Objects,
 		listings: dependencies.Listings, isReady: dependencies.IsReady, trustedProxies: dependencies.TrustedProxies,
 		admission:  admission.NewController(dependencies.Limits),

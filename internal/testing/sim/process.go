@@ -15,6 +15,8 @@ type Process struct {
 	// clockOffset makes the clocks of processes incomparable.
 	suspendedDuration time.Duration
 	clockOffset       time.Duration
+	// Each event takes eventCost of one processor, which has run all earlier ones at the World's elapsed time idleAt.
+	eventCost, idleAt time.Duration
 }
 
 // NewProcess returns a running Process without tasks.
@@ -71,6 +73,24 @@ func (p *Process) Resume() {
 		p.world.scheduleOn(p, p.world.drawTaskDelay(), run)
 	}
 	p.isPaused, p.deferred = false, nil
+}
+
+// SetEventCost makes each later event of p, such as the start of a task or the arrival of a message, take cost of its only
+// processor. Events then wait for each other, so its delay depends on its load. With 0, the default, they take no time.
+func (p *Process) SetEventCost(cost time.Duration) { p.eventCost = cost }
+
+// queueEvent calls run once the processor has finished all earlier events.
+func (p *Process) queueEvent(run func()) {
+	p.idleAt = max(p.idleAt, p.world.elapsed) + p.eventCost
+	p.world.Schedule(p.idleAt-p.world.elapsed, func() {
+		switch {
+		case p.isKilled:
+		case p.isPaused:
+			p.deferred = append(p.deferred, run)
+		default:
+			run()
+		}
+	})
 }
 
 // IsKilled reports whether Kill has been called.

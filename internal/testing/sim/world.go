@@ -97,6 +97,8 @@ func (w *World) RunUntil(timeout time.Duration, isDone func() bool) bool {
 		case process != nil && process.isKilled:
 		case process != nil && process.isPaused:
 			process.deferred = append(process.deferred, next.run)
+		case process != nil && process.eventCost > 0:
+			process.queueEvent(next.run)
 		default:
 			next.run()
 		}

@@ -43,6 +43,7 @@ function classifyNode(node) {
   if (node.statistics.recovering_partitions > 0) return ["degraded", "recovering"];
   if (node.awaits_approval) return ["attention", "awaits approval"];
   if (node.repair.unserved_daemon_roles?.length) return ["attention", "daemon silent"];
+  if (node.slowness?.length) return ["attention", `slow ${node.slowness[0].cause}`];
   if (node.devices.some((device) => device.removed && !device.drained && !device.offline))
     return ["moving", "draining"];
   if (node.devices.every((device) => device.drained)) return ["moving", "draining"];
@@ -134,6 +135,13 @@ function listDeviceCells(device) {
   ];
 }
 
+/** @type {(node: NodeStatus, slowness: Slowness) => string} */
+function describeSlowness(node, slowness) {
+  const name = node.devices.find((device) => device.id === slowness.device)?.name ?? "";
+  const [delay, peerDelay] = [slowness.delay_ns, slowness.peer_delay_ns].map((value) => (value / 1e6).toFixed(1));
+  return `${slowness.cause} ${name} ${delay} ms, its peers ${peerDelay} ms`;
+}
+
 /** @param {number} id */
 async function describeNode(id) {
   const affected = await fetchDocument("node/partitions", { id: String(id) }).then(
@@ -149,6 +157,7 @@ async function describeNode(id) {
       Zone: node.zone || "–",
       "Recovering partitions": formatCount(node.statistics.recovering_partitions),
       ...(node.unreachable_peers && { "Cannot reach": node.unreachable_peers.join(", ") }),
+      ...(node.slowness && { Slow: node.slowness.map((slowness) => describeSlowness(node, slowness)).join("; ") }),
     }),
     createTable(
       ["Device", "Weight", "Partitions", "Space", "Corrupt copies", "Flags"],

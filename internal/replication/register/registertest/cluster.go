@@ -31,6 +31,8 @@ type Options struct {
 	ClusterVersion rpc.ClusterVersion
 	// Tables configures the version tables of every device.
 	Tables versiontable.Options
+	// MonitorsLoad runs the loadsignal.Monitor of each process, without which no node sheds work.
+	MonitorsLoad bool
 	// NewFeed, if set, runs at each start of a node, before its Server exists.
 	NewFeed func(node *Node) register.Feed
 	// OnStart, if set, runs at each start of a node. It may add handlers to Mux and start tasks.
@@ -102,6 +104,10 @@ func (c *Cluster) NewClient(role rpc.Role) *Client {
 func (c *Cluster) NewPeer(peer rpc.Peer, mux *rpc.Mux) *Client {
 	client := &Client{Process: c.World.NewProcess()}
 	client.Environment, client.Source = sim.NewEnvironment(client.Process, c.Network, c.Publisher, peer, mux)
+	if c.options.MonitorsLoad {
+		client.Environment.Load = client.Environment.Transport.(*sim.Endpoint).Load
+		client.Process.Go(client.Environment.RunLoadMonitor)
+	}
 	client.Blobs = blob.NewClient(client.Environment)
 	client.Records = register.NewClient(client.Environment, client.Blobs)
 	return client
@@ -137,6 +143,7 @@ func (c *Cluster) startNode(id ring.NodeID, image *memstore.Snapshot, memory *co
 		panic(fmt.Sprintf("registertest: start node=%d: %v", id, err))
 	}
 	node.Server.Register(node.Mux)
+	rpc.RegisterStatementHandler(node.Mux)
 	blob.NewServer(node.Environment, []*blob.Device{node.Disk.Blobs}).Register(node.Mux)
 	node.Server.Start()
 	if c.options.OnStart != nil {

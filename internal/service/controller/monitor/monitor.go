@@ -174,6 +174,7 @@ func (m *Monitor) Describe(s *state.State, now time.Time) *controlapi.Status {
 			status.Statistics.Add(node.Statistics)
 			status.Redundancy.MisplacedObjectCount += node.Repair.MisplacedObjectCount
 			node.UnreachablePeers = listUnreachablePeers(s.Map(), observed.heartbeat)
+			node.Slowness = observed.heartbeat.Slowness
 		}
 		for index, device := range node.Devices {
 			entry := findDevice(observed.heartbeat, device.ID)

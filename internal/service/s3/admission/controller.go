@@ -49,6 +49,9 @@ type Limits struct {
 	MaxBufferedBytes int64
 	// MaxWait is how long a request waits for memory before it is refused. The default is 20 s.
 	MaxWait time.Duration
+	// IsShedding, if set, reports whether other gateways should take the requests. The slots then have their lowest limit, and
+	// a request that would wait long for one is refused. It must not block.
+	IsShedding func() bool
 }
 
 // Controller admits the requests of one gateway. It is safe for concurrent use, and needs no shutdown.
@@ -83,12 +86,15 @@ type Tenant struct {
 
 // NewController returns a Controller without requests.
 func NewController(limits Limits) *Controller {
+	if limits.IsShedding == nil {
+		limits.IsShedding = func() bool { return false }
+	}
 	return &Controller{
 		maxWait:  cmp.Or(limits.MaxWait, 20*time.Second),
 		tenants:  map[catalog.TenantID]*Tenant{},
 		requests: pool{capacity: cmp.Or(limits.MaxRequests, 4096)},
 		memory:   pool{capacity: cmp.Or(limits.MaxBufferedBytes, 2<<30), canGrant: canGrantMemory},
-		slots:    slotPool{pool: pool{privateAmount: privateSlotCount, canGrant: canGrantSlots}},
+		slots:    slotPool{pool: pool{privateAmount: privateSlotCount, canGrant: canGrantSlots}, isShedding: limits.IsShedding},
 		pieces:   newPiecePool(),
 		updates:  pool{capacity: maxUpdateCount, canGrant: canGrantUpdates},
 	}

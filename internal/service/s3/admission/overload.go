@@ -11,6 +11,8 @@ const (
 	maxDrainDuration = 20 * time.Second
 	// minOverloadCount is the number of requests up to which the limit of slots would not shorten their latency.
 	minOverloadCount = 2 * minConcurrency
+	// maxSheddingQueueLength bounds the queue of a tenant while other gateways should take its requests.
+	maxSheddingQueueLength = 4 * minConcurrency
 )
 
 // backlog describes the waiters for slots since pool.halfFullAt.
@@ -50,6 +52,9 @@ func (s *slotPool) recordLatency(entry *claim, now time.Time) {
 
 // decideRefusal reports whether to refuse a request of a that arrives at now.
 func (s *slotPool) decideRefusal(a *account, now time.Time) (isRefused bool) {
+	if s.waiterCount > 0 && s.isShedding() && (len(a.queue) >= maxSheddingQueueLength || s.hasLongQueue(a, now)) {
+		return true
+	}
 	sinceRefusal := now.Sub(s.refusedAt)
 	if s.isOverloadedBy(a, now) {
 		isRefused = sinceRefusal <= overloadDuration || a.getQueueDelay(now) >= maxExpectedWait || !s.isBacklogTransient(now)

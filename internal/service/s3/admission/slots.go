@@ -49,6 +49,9 @@ type slotPool struct {
 	// queuedLatency is the lowest latency of the nodes since recordLatency has last found an overload. Work keeps its slots for twice as long.
 	queuedLatency time.Duration
 
+	// isShedding is Limits.IsShedding.
+	isShedding func() bool
+
 	lastTenant *Tenant
 	// contendedAt is the time of the last change of tenant or overload.
 	contendedAt time.Time
@@ -144,6 +147,9 @@ func (s *slotPool) startWaiters(now time.Time) {
 	s.capacity = math.MaxInt64
 	if now.Sub(s.congestedAt) <= contentionTimeout && s.isContended(now) {
 		s.capacity = s.limit.getLimit(now)
+	}
+	if s.isShedding() {
+		s.capacity = minConcurrency
 	}
 	s.isDrained = s.capacity == minConcurrency && (s.isDrained || s.used <= minConcurrency)
 	for entry := s.dequeueNext(); entry != nil; entry = s.dequeueNext() {
