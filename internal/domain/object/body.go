@@ -15,7 +15,7 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// copyChunkSize is the number of bytes that a copy reads at a time: a whole number of extents.
+// copyChunkSize is the number of bytes that a sectionReader without read-ahead reads at a time: a whole number of extents.
 const copyChunkSize = 8 << 20
 
 // section is a byte range of the concatenation of refs.
@@ -97,6 +97,8 @@ type sectionReader struct {
 	section section
 	chunk   *buffer.Buffer
 	unread  []byte
+	// stream, unless it is nil, supplies the chunks, and reads ahead of them.
+	stream *download
 	// checkEnd, unless it is nil, runs after the last byte. Its error replaces io.EOF.
 	checkEnd func() error
 }
@@ -105,32 +107,54 @@ func (r *sectionReader) makePayload(algorithm checksum.Algorithm) Payload {
 	return Payload{Reader: r, Size: r.section.length, Checksum: checksum.Value{Algorithm: algorithm}}
 }
 
+// enableReadAhead precedes the first Read. The reads of a large section then overlap with the work of the caller.
+func (r *sectionReader) enableReadAhead() {
+	if r.section.length > maxBufferedSize {
+		r.stream = &download{section: r.section}
+	}
+}
+
 func (r *sectionReader) Read(destination []byte) (count int, err error) {
 	if len(r.unread) == 0 {
-		r.releaseBuffer()
-		next := r.section
-		next.length = min(next.length, copyChunkSize)
-		if next.length == 0 {
+		r.releaseChunk()
+		if r.section.length == 0 {
 			if r.checkEnd != nil {
 				err = r.checkEnd()
 			}
 			return 0, cmp.Or(err, io.EOF)
 		}
-		if r.chunk, err = next.readBytes(); err != nil {
+		if r.chunk, err = r.readChunk(); err != nil {
 			return 0, err
 		}
 		r.unread = r.chunk.Data
-		r.section.offset += next.length
-		r.section.length -= next.length
+		r.section.offset += int64(len(r.unread))
+		r.section.length -= int64(len(r.unread))
 	}
 	count = copy(destination, r.unread)
 	r.unread = r.unread[count:]
 	return count, nil
 }
 
-func (r *sectionReader) releaseBuffer() {
+func (r *sectionReader) readChunk() (*buffer.Buffer, error) {
+	if r.stream != nil {
+		return r.stream.readSegment()
+	}
+	next := r.section
+	next.length = min(next.length, copyChunkSize)
+	return next.readBytes()
+}
+
+func (r *sectionReader) releaseChunk() {
 	r.chunk.Release()
 	r.chunk, r.unread = nil, nil
+}
+
+// releaseBuffer ends the use of a reader with read-ahead.
+func (r *sectionReader) releaseBuffer() {
+	r.releaseChunk()
+	if r.stream != nil {
+		r.stream.close()
+	}
 }
 
 // Body is the selected bytes of one version.

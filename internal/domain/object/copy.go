@@ -135,6 +135,7 @@ func (s *Service) openCopySource(source *CopySource, byteRange *Range, destinati
 		selected.copies = copies
 	}
 	reader := &sectionReader{section: selected}
+	reader.enableReadAhead()
 	if destination.Authorizer != nil && destination.Bucket != source.Bucket && !version.IsSmall() {
 		// The nodes of the commit check only the destination's bucket. This read shows a gateway with an outdated catalog
 		// every change of the source's bucket during the transfer. The read above does that for a small version.

@@ -2,12 +2,15 @@ package object
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
 	"ringstore/internal/base/encryption"
+	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/transport/rpc"
 )
 
 // pausingClient is the memory and the destination of one download. It pauses after each pauseInterval bytes.
@@ -86,6 +89,30 @@ func TestPausedDownloadHoldsOneSegmentAndResumesItsVersion(t *testing.T) {
 			}
 			f.downloadWithPauses(&Range{65_537, 4 << 20}, contents[65_537:4<<20+1], func() {})
 			f.downloadWithPauses(nil, contents, func() { f.putObject(f.makeData(100)) })
+		}
+	})
+}
+
+func TestCopyReadsAheadOfItsUpload(t *testing.T) {
+	runInCluster(t, catalogtest.ColdBucket, func(f *fixture) {
+		for _, key := range []*encryption.Key{nil, {1}} {
+			f.target.Encryption.CustomerKey = key
+			contents := f.putParts(5<<20+1, 12<<20)
+			readCount, readCountAtFirstPut := 0, 0
+			f.cluster.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+				if method.Name == "blob.read" {
+					readCount++
+				} else if strings.HasPrefix(method.Name, "blob.put") && readCountAtFirstPut == 0 {
+					readCountAtFirstPut = readCount
+				}
+				return 0, false
+			}
+			_, err := f.gateway.Copy(CopyInput{Target: f.target, Source: CopySource{Target: f.target}, ReplacesHeaders: true})
+			checkCode(t, err, "")
+			f.cluster.Network.Intercept = nil
+			// The window covers all three extents.
+			checkEqual(t, "read_count_at_first_put", readCountAtFirstPut, max(readCount, 1))
+			f.checkContents(GetInput{}, contents)
 		}
 	})
 }

@@ -18,7 +18,7 @@ func EstimateGetMemory(policy ring.Policy, size int64) int64 {
 	return estimateBufferedReadMemory(policy, size)
 }
 
-// estimateBufferedReadMemory returns the number of bytes that section.readBytes buffers for size bytes.
+// estimateBufferedReadMemory returns the number of bytes that a read of size bytes with a whole window buffers.
 func estimateBufferedReadMemory(policy ring.Policy, size int64) int64 {
 	memorySize := buffer.GetCapacity(min(size, MaxPutSize))
 	if policy == ring.Cold {
@@ -47,8 +47,14 @@ func EstimateCopyMemory(source, destination ring.Policy, size int64) int64 {
 	if size == UnknownSize {
 		size = MaxPutSize
 	}
-	chunkSize := min(size, copyChunkSize)
-	return min(buffer.GetCapacity(chunkSize), copyChunkSize) + estimateBufferedReadMemory(source, chunkSize) + EstimatePutMemory(destination, size)
+	sourceBytes := estimateBufferedReadMemory(source, size)
+	if size > maxBufferedSize {
+		// The read-ahead of a copy is not borrowed, so it is reserved too.
+		sourceBytes += EstimateGetMemory(source, size)
+	} else {
+		sourceBytes += buffer.GetCapacity(size)
+	}
+	return sourceBytes + EstimatePutMemory(destination, size)
 }
 
 // maxMetadataReadBytes bounds the encoded pages and manifests that a Service reads at a time for one tenant's buckets.
