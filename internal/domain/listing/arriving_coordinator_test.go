@@ -10,6 +10,7 @@ import (
 )
 
 func TestWritesDoNotWaitForInstallOfArrivingCoordinator(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		c := newObjectCluster(t, seed)
 		c.putObject("first")

@@ -49,6 +49,7 @@ func (c *testCluster) checkPages(query Query) error {
 }
 
 func TestListObjectsMatchesReference(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 10)
 	drawName := func(minLength, maxLength int) (name string) {
 		alphabet := []string{"a", "b", "/", "\x00", "\U0010ffff"}
@@ -96,6 +97,7 @@ func (fixedVersionLister) ListUploads(object.Target) ([]object.UploadInfo, error
 }
 
 func TestVersionAndUploadPagesResumeWithinKey(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 2)
 	c.client.versions = fixedVersionLister{}
 	complexKey := object.Summary{HasOtherVersions: true, Uploads: []object.UploadInfo{{UploadID: "u1"}, {UploadID: "u2"}}}
@@ -140,6 +142,7 @@ func TestVersionAndUploadPagesResumeWithinKey(t *testing.T) {
 }
 
 func TestPageVisitsFewRecords(t *testing.T) {
+	t.Parallel()
 	const objectCount, survivorInterval = 10000, 200
 	c := newTestCluster(t, 1, 0)
 	getName := func(index int) string { return fmt.Sprintf("%d/%s", index/1000, formatName(index)) }
@@ -168,6 +171,7 @@ func TestPageVisitsFewRecords(t *testing.T) {
 }
 
 func TestKeyWithManyUploads(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	var summary object.Summary
 	for index := range MaxPageSize {
@@ -184,6 +188,7 @@ func TestKeyWithManyUploads(t *testing.T) {
 }
 
 func TestPrefixesFromDirectoryMatchReference(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 3, func(t *testing.T, seed uint64) {
 		c := newTestCluster(t, seed, 20<<(seed%3))
 		drawName := func() string {
@@ -205,6 +210,7 @@ func TestPrefixesFromDirectoryMatchReference(t *testing.T) {
 }
 
 func TestLargePrefixesNeedFewBlocks(t *testing.T) {
+	t.Parallel()
 	const objectCount = 12000
 	c := newTestCluster(t, 1, 4000)
 	c.writeConcurrently(objectCount, func(index int) {
@@ -219,6 +225,7 @@ func TestLargePrefixesNeedFewBlocks(t *testing.T) {
 }
 
 func TestDelimiterOmitsShardsWithinOnePrefix(t *testing.T) {
+	t.Parallel()
 	const prefixCount, prefixLength = 4, 200
 	c := newTestCluster(t, 1, 16)
 	getName := func(index int) string { return fmt.Sprintf("%d/%s", index/prefixLength, formatName(index)) }
@@ -254,6 +261,7 @@ func (l *endlessVersionLister) ListBareVersions(_ object.Target, _ object.Versio
 }
 
 func TestVersionPageReadsFewExcessVersions(t *testing.T) {
+	t.Parallel()
 	c, lister := newTestCluster(t, 1, 0), &endlessVersionLister{}
 	c.client.versions = lister
 	c.runTask(func() error {
@@ -275,6 +283,7 @@ func (refusingAuthorizer) Authorize(*catalog.Map) (catalog.Access, error) {
 }
 
 func TestEmptyRangeIsAuthorized(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	for _, query := range []Query{{}, {MaxKeys: 1, Prefix: "a", Marker: "b"}, {MaxKeys: 1, Prefix: table.EndOfNames}} {
 		query.Bucket, query.Authorizer = testBucket, refusingAuthorizer{}
@@ -288,6 +297,7 @@ func TestEmptyRangeIsAuthorized(t *testing.T) {
 }
 
 func TestMarkerOfClosedUploadWithRandomID(t *testing.T) {
+	t.Parallel()
 	now := time.UnixMilli(1_800_000_000_000)
 	uploads := []object.UploadInfo{
 		{UploadID: strings.Repeat("f", 32), InitiatedAt: now.Add(-time.Hour)},

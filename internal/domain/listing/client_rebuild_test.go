@@ -10,6 +10,7 @@ import (
 )
 
 func TestRebuildRepairsIndex(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 50)
 	for count := 100; count <= 300; count += 100 {
 		c.writeSequence(count)
@@ -65,6 +66,7 @@ func (c *testCluster) deleteRecords(prefix catalog.Key) {
 }
 
 func TestRebuildAfterLossOfRootNeedsNoRestart(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 8, func(t *testing.T, seed uint64) {
 		c := newTestCluster(t, seed, 40)
 		c.writeSequence(400)
@@ -88,6 +90,7 @@ func TestRebuildAfterLossOfRootNeedsNoRestart(t *testing.T) {
 }
 
 func TestRebuildRepairsLostBlocksAndDirectory(t *testing.T) {
+	t.Parallel()
 	for _, tag := range []string{blockTag, directoryTag} {
 		c := newTestCluster(t, 1, 400)
 		c.writeSequence(300)

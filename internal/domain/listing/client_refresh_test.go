@@ -13,6 +13,7 @@ import (
 )
 
 func TestRepeatedCompleteWaitsForIndex(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	runTask(t, c.gateway.Process, func() error {
 		target := makeTarget("key")
@@ -35,6 +36,7 @@ func TestRepeatedCompleteWaitsForIndex(t *testing.T) {
 }
 
 func TestChangeInVersionPageStaysVisible(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	c.Publisher.Publish(catalogtest.UpdateBucket(c.Map(), testBucket, func(bucket *catalog.Bucket) {
 		document := testutil.MustSucceed(new(object.Configuration).EncodeVersioning(object.VersioningEnabled))
@@ -60,6 +62,7 @@ func TestChangeInVersionPageStaysVisible(t *testing.T) {
 }
 
 func TestChangeInUploadPageStaysVisible(t *testing.T) {
+	t.Parallel()
 	// So many uploads with these attributes spill to a page.
 	const uploadCount = 8
 	attributes := object.Attributes{Headers: []object.Header{{Name: "name", Value: strings.Repeat("a", 4000)}}}

@@ -10,6 +10,7 @@ import (
 )
 
 func TestUsageCountsColdClassVersions(t *testing.T) {
+	t.Parallel()
 	cold, hot := &object.CurrentVersion{Size: 10, StorageClass: lifecycle.ParseStorageClass("GLACIER_IR")}, &object.CurrentVersion{Size: 10}
 	noncurrent := object.HiddenUsage{NoncurrentCount: 4, NoncurrentByteCount: 4000}
 	for _, c := range []struct {

@@ -31,6 +31,7 @@ func (c *testCluster) writeBacklog(keyCount int) {
 }
 
 func TestLargeBacklogConvergesWithinOneMinute(t *testing.T) {
+	t.Parallel()
 	for _, restartedCount := range []int{0, testNodeCount} {
 		t.Run(fmt.Sprintf("restarted_count=%d", restartedCount), func(t *testing.T) {
 			c := newTestCluster(t, 1, 0)
@@ -61,6 +62,7 @@ func TestLargeBacklogConvergesWithinOneMinute(t *testing.T) {
 
 // Removals by daemons bypass the admission check, so all of them enter the backlog.
 func TestBacklogOfRemovalsConvergesWithinOneMinute(t *testing.T) {
+	t.Parallel()
 	c, names := newTestCluster(t, 1, 0), make([]string, 100_000)
 	c.writeConcurrently(len(names), func(index int) {
 		names[index] = fmt.Sprintf("%-1000x", c.gateway.Uint64())
@@ -76,6 +78,7 @@ func TestBacklogOfRemovalsConvergesWithinOneMinute(t *testing.T) {
 }
 
 func TestOverloadedShardAcknowledgesNoWrite(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	c.putObject("key")
 	setOverloaded := func(isOverloaded bool) {

@@ -29,6 +29,7 @@ func (disconnectedRouter) FindCoordinator(partition ring.PartitionID, _ time.Tim
 
 // The hint of a failed write is the only use of its stream, so no reply of the shard follows the fault.
 func TestWriteWaitsForShardLongAfterFailedHint(t *testing.T) {
+	t.Parallel()
 	c, key := newTestCluster(t, 1, 0), catalog.MakeObjectKey(testBucket, "key")
 	_, _, node := c.locateKey(key)
 	router := node.feeder.router
@@ -46,6 +47,7 @@ func TestWriteWaitsForShardLongAfterFailedHint(t *testing.T) {
 }
 
 func TestListingConvergesAfterCrashDuringMove(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		c := newObjectCluster(t, seed)
 		for index := range testPartitionCount {
@@ -85,6 +87,7 @@ func (c *objectCluster) crashWithoutPredecessor(holder *registertest.Node, name 
 }
 
 func TestUndecidedKeyDoesNotBlockFeedOfItsPartition(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		c := newObjectCluster(t, seed)
 		undecided, primaries := c.findNameInRootPartition("undecided"), catalogtest.GetPlacement(c.Map(), c.rootPartition).Primaries()
@@ -156,6 +159,7 @@ func (t silentShardTransport) Send(
 }
 
 func TestIndexOnRecentImageWhileOtherHoldersAreDown(t *testing.T) {
+	t.Parallel()
 	c := newObjectClusterWithCatalog(t, 1, catalogtest.Options{NodeCount: 9, PartitionCount: testPartitionCount})
 	primaries := catalogtest.GetPlacement(c.Map(), c.rootPartition).Primaries()
 	// The reverted device does not hold the record of the object.

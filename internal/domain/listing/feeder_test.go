@@ -31,6 +31,7 @@ func (c *testCluster) findRemoteName() string {
 }
 
 func TestAcknowledgedWriteIsListedAtOnce(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 8)
 	c.runTask(func() error {
 		for index := range 400 {
@@ -48,6 +49,7 @@ func TestAcknowledgedWriteIsListedAtOnce(t *testing.T) {
 }
 
 func TestWarmFeederReadsNoRecordAndBecomesIdle(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	c.writeSequence(200)
 	c.readCount = 0
@@ -73,6 +75,7 @@ func (c *testCluster) dropTombstones() {
 }
 
 func TestDelayedUpdateDoesNotReviveDroppedDelete(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		delay     time.Duration
 		afterDrop func(*testCluster)
@@ -108,6 +111,7 @@ func TestDelayedUpdateDoesNotReviveDroppedDelete(t *testing.T) {
 }
 
 func TestRefusedUpdateIsReadAgain(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	c.writeSequence(100)
 	key := catalog.MakeObjectKey(testBucket, formatName(0))
@@ -127,6 +131,7 @@ func TestRefusedUpdateIsReadAgain(t *testing.T) {
 }
 
 func TestCompactionsOfDeletesCauseNoRead(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	c.writeSequence(100)
 	c.readCount = 0
@@ -147,6 +152,7 @@ func delayFeedRequests(_, _ rpc.Peer, _ *rpc.Descriptor, message rpc.Message) (t
 }
 
 func TestWriteWaitsForSlowShard(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	c.writeSequence(50)
 	c.network.Intercept = delayFeedRequests
@@ -157,6 +163,7 @@ func TestWriteWaitsForSlowShard(t *testing.T) {
 }
 
 func TestPausedShardDelaysOneWriteAndBlocksCheckpoints(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	c.writeSequence(50)
 	name := c.findRemoteName()
@@ -184,6 +191,7 @@ func TestPausedShardDelaysOneWriteAndBlocksCheckpoints(t *testing.T) {
 }
 
 func TestBacklogThrottlesAndIsBounded(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	key := catalog.MakeObjectKey(testBucket, "key")
 	id, partition, node := c.locateKey(key)
@@ -219,6 +227,7 @@ func (c *testCluster) deleteBucket() {
 }
 
 func TestServerRefusesMalformedUpdates(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	valid := table.MakeTombstone(version.Version{})
 	for _, malformed := range []update{
@@ -238,6 +247,7 @@ func TestServerRefusesMalformedUpdates(t *testing.T) {
 }
 
 func TestRepeatedUpdatesCauseNoWriteOrRecount(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	c.writeSequence(3000)
 	c.world.RunFor(2 * time.Second)
@@ -254,6 +264,7 @@ func TestRepeatedUpdatesCauseNoWriteOrRecount(t *testing.T) {
 func isComplete(isFed, hasDropped bool) bool { return isFed && !hasDropped }
 
 func TestFullShardUsesReserveOnlyWithoutGrowth(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	c.writeSequence(1000)
 	c.isFull = true
@@ -279,6 +290,7 @@ func TestFullShardUsesReserveOnlyWithoutGrowth(t *testing.T) {
 }
 
 func TestClosedFeederAcknowledgesNoUnlistedWrite(t *testing.T) {
+	t.Parallel()
 	c, name := newWarmCluster(t)
 	c.network.Intercept = dropFeedRequests
 	key := catalog.MakeObjectKey(testBucket, name)

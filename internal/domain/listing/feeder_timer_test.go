@@ -33,6 +33,7 @@ func (c *objectCluster) putAtInterval(writeCount int, interval time.Duration) (f
 // A coordinator that slows down answers one more request before it fails. The writes that have queued behind that request reach
 // maxClientDelay before the silence of the shard does.
 func TestLateReplyBeforeSilenceFailsNoWrite(t *testing.T) {
+	t.Parallel()
 	const replyDelay = 1700 * time.Millisecond
 	for _, outage := range []time.Duration{5500 * time.Millisecond, 20 * time.Second} {
 		t.Run(fmt.Sprint(outage), func(t *testing.T) {
@@ -85,6 +86,7 @@ func (t lateRefusalTransport) Send(
 }
 
 func TestLateRefusalsFailWriteBeforeGatewayTimeout(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	c.putAtInterval(50, 10*time.Millisecond)
 	c.World.RunFor(time.Second)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestIndexOfRecoveredBucketIsStale(t *testing.T) {
+	t.Parallel()
 	const recoveredEpoch = 7
 	m := catalogtest.UpdateBucket(catalogtest.NewMap(catalogtest.Options{}), catalogtest.HotBucket, func(bucket *catalog.Bucket) {
 		bucket.RecoveredEpoch = recoveredEpoch

@@ -18,6 +18,7 @@ import (
 )
 
 func TestDrainCommitsEverySession(t *testing.T) {
+	t.Parallel()
 	c := newObjectClusterWithCatalog(t, 1, catalogtest.Options{PartitionCount: 1})
 	var buckets []*catalog.Bucket
 	for index := range 12 * maxFanOut {
@@ -62,6 +63,7 @@ func TestDrainCommitsEverySession(t *testing.T) {
 
 // The stopping node cannot commit, for example because its disk is slow, but the next coordinator can.
 func TestStopFlushesSessionsThatDrainCouldNotCommit(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	c.putUncommitted()
 	node := c.Node(ring.NodeID(c.getRootPlacement().Current[0]))
@@ -80,6 +82,7 @@ func TestStopFlushesSessionsThatDrainCouldNotCommit(t *testing.T) {
 }
 
 func TestStoppingFeederAcknowledgesNoUnlistedWrite(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	c.putObject("listed")
 	for _, feeder := range c.feeders {
@@ -99,6 +102,7 @@ func TestStoppingFeederAcknowledgesNoUnlistedWrite(t *testing.T) {
 }
 
 func TestWriteThatOnlyHandoffsHoldIsListedWhileItsPrimariesAreDown(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		c := newObjectCluster(t, seed)
 		c.putObject("first")
@@ -145,6 +149,7 @@ func newClusterWithUncommittedStop(t *testing.T, seed uint64) (c *objectCluster,
 }
 
 func TestShardThatStopsAfterItsVotersListsItsLastWrite(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		c, last := newClusterWithUncommittedStop(t, seed)
 		for _, node := range c.Nodes {
@@ -176,6 +181,7 @@ func (c *objectCluster) requireListedNames(expected ...string) {
 }
 
 func TestFeedThatStaysBlockedDelaysPagesOnlyUntilConvergenceIsDue(t *testing.T) {
+	t.Parallel()
 	c, _ := newClusterWithUncommittedStop(t, 1)
 	for _, node := range c.Nodes {
 		c.Restart(node.ID)
@@ -185,6 +191,7 @@ func TestFeedThatStaysBlockedDelaysPagesOnlyUntilConvergenceIsDue(t *testing.T) 
 }
 
 func TestRollingRestartDelaysNoPage(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	c.putUncommitted()
 	for _, device := range c.getRootPlacement().Voters()[1:] {

@@ -40,6 +40,7 @@ func (c *testCluster) loseWrite(name string, summary object.Summary) {
 }
 
 func TestRebuildListsRevivedObject(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	c.writeSequence(20)
 	c.loseWrite(formatName(0), object.Summary{})
@@ -50,6 +51,7 @@ func TestRebuildListsRevivedObject(t *testing.T) {
 }
 
 func TestFeederDoesNotDeliverLostWrite(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	c.writeSequence(20)
 	c.network.Intercept = dropFeedRequests
@@ -68,6 +70,7 @@ func TestFeederDoesNotDeliverLostWrite(t *testing.T) {
 }
 
 func TestListingIsExactAfterPartitionRebuild(t *testing.T) {
+	t.Parallel()
 	for name, loseRecords := range map[string]func(c *testCluster){
 		"write":  func(c *testCluster) { c.loseWrite("lost", makeObjectSummary(1)) },
 		"delete": func(c *testCluster) { c.loseWrite(slices.Min(slices.Collect(maps.Keys(c.sizes))), object.Summary{}) },
@@ -91,6 +94,7 @@ func TestListingIsExactAfterPartitionRebuild(t *testing.T) {
 }
 
 func TestListingFailsWhileIndexIsStaleAfterPartitionRebuild(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	c.writeSequence(20)
 	c.loseWrite("lost", makeObjectSummary(1))
@@ -112,6 +116,7 @@ func TestListingFailsWhileIndexIsStaleAfterPartitionRebuild(t *testing.T) {
 }
 
 func TestUsageConvergesAfterPartitionRebuild(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	c.writeSequence(20)
 	c.loseWrite("lost", makeObjectSummary(1))
@@ -133,6 +138,7 @@ func (c *testCluster) makeLostUpdate(session *shard) (update, ring.PartitionID) 
 }
 
 func TestSessionFromBeforeIndexRebuildAddsNoLostWrite(t *testing.T) {
+	t.Parallel()
 	for name, nextIndex := range map[string]int{"same node": 0, "handover": 2} {
 		t.Run(name, func(t *testing.T) {
 			c, _ := newWarmCluster(t)
@@ -164,6 +170,7 @@ func TestSessionFromBeforeIndexRebuildAddsNoLostWrite(t *testing.T) {
 }
 
 func TestFeedRequestFromBeforeIndexRebuildAddsNoLostWrite(t *testing.T) {
+	t.Parallel()
 	c, _ := newWarmCluster(t)
 	// This stores the header of the root, so that the next rebuild has no other reason to write to its partition first.
 	c.rebuildIndex()
@@ -175,6 +182,7 @@ func TestFeedRequestFromBeforeIndexRebuildAddsNoLostWrite(t *testing.T) {
 }
 
 func TestShardRepairKeepsAcknowledgedUpdates(t *testing.T) {
+	t.Parallel()
 	c, _ := newWarmCluster(t)
 	c.writeConcurrently(1, func(int) {
 		c.writeSummary("uncommitted", makeObjectSummary(1))

@@ -21,6 +21,7 @@ func (c *testCluster) countIndexKeys() (count int) {
 }
 
 func TestOverwritesReuseSlotsAndDeletesFreeThem(t *testing.T) {
+	t.Parallel()
 	const objectCount = 2 * minTombstoneCount
 	c := newTestCluster(t, 1, 0)
 	var keyCounts []int
@@ -39,6 +40,7 @@ func TestOverwritesReuseSlotsAndDeletesFreeThem(t *testing.T) {
 }
 
 func TestLongNamesSpanDirectoryRecords(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	c.writeConcurrently(4000, func(index int) {
 		name := formatName(index)
@@ -53,6 +55,7 @@ func TestLongNamesSpanDirectoryRecords(t *testing.T) {
 }
 
 func TestEvictedSessionsLoseNothing(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 50)
 	for _, node := range c.nodes[1:] {
 		node.server.memoryBytes.Add(maxMemoryBytes)

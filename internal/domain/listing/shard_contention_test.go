@@ -39,6 +39,7 @@ func runContendedCluster(t *testing.T, runningCount, taskCount int, request func
 }
 
 func TestCutLinkBetweenTheLastTwoPrimaries(t *testing.T) {
+	t.Parallel()
 	c := runContendedCluster(t, 2, 1, func(c *objectCluster, id ring.NodeID) {
 		node := c.Node(id)
 		_, _ = c.servers[node].client.GetUsage(testBucket)
@@ -54,6 +55,7 @@ func TestCutLinkBetweenTheLastTwoPrimaries(t *testing.T) {
 }
 
 func TestContendingPrimariesServeTheirRequests(t *testing.T) {
+	t.Parallel()
 	for _, runningCount := range []int{2, 3} {
 		writeCount := 0
 		runContendedCluster(t, runningCount, 2, func(c *objectCluster, id ring.NodeID) {
@@ -77,6 +79,7 @@ func TestContendingPrimariesServeTheirRequests(t *testing.T) {
 }
 
 func TestContendingPrimariesWaitForSilentThirdPrimary(t *testing.T) {
+	t.Parallel()
 	hasClearedDownMark, timeoutCount := false, 0
 	runContendedCluster(t, 2, 2, func(c *objectCluster, id ring.NodeID) {
 		if !hasClearedDownMark {
@@ -98,6 +101,7 @@ func TestContendingPrimariesWaitForSilentThirdPrimary(t *testing.T) {
 }
 
 func TestListingContinuesWithCutLinkBetweenPrimaries(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 12, func(t *testing.T, seed uint64) {
 		c := newObjectCluster(t, seed)
 		c.putObject("first")

@@ -28,6 +28,7 @@ func exceedSessionMemory(session *shard) (evictSessions func()) {
 }
 
 func TestEvictionKeepsUpdatesForHandover(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	c.putUncommitted()
 	former, root := catalogtest.GetPlacement(c.Map(), c.rootPartition).Current[0], shardKey{testBucket, rootShard}
@@ -50,6 +51,7 @@ func TestEvictionKeepsUpdatesForHandover(t *testing.T) {
 }
 
 func TestEvictedSessionKeepsHintDuringLongOverload(t *testing.T) {
+	t.Parallel()
 	c, name := newWarmCluster(t)
 	c.writeWithoutEntry(name, 99)
 	session := c.findRootSession()
@@ -72,6 +74,7 @@ func TestEvictedSessionKeepsHintDuringLongOverload(t *testing.T) {
 
 // Only reads are overloaded, so the scan of the eviction opens the next session.
 func TestEvictionPassesUnreadHintToNextSession(t *testing.T) {
+	t.Parallel()
 	for _, remainingOverload := range []time.Duration{0, 2 * handoverRetention} {
 		c, name := newWarmCluster(t)
 		c.writeWithoutEntry(name, 99)
@@ -86,6 +89,7 @@ func TestEvictionPassesUnreadHintToNextSession(t *testing.T) {
 }
 
 func TestEvictionStartsHandoverToAnotherCoordinator(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	c.putUncommitted()
 	former, root := catalogtest.GetPlacement(c.Map(), c.rootPartition).Current[0], shardKey{testBucket, rootShard}
@@ -106,6 +110,7 @@ func TestEvictionStartsHandoverToAnotherCoordinator(t *testing.T) {
 }
 
 func TestEndedSessionOfDeletedBucketIsEvicted(t *testing.T) {
+	t.Parallel()
 	c, name := newWarmCluster(t)
 	c.writeWithoutEntry(name, 99)
 	session, deleted := c.findRootSession(), *c.publisher.Latest().FindBucket(testBucket)

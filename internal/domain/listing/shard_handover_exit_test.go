@@ -9,6 +9,7 @@ import (
 )
 
 func TestPageDoesNotWaitForExitedPrimaries(t *testing.T) {
+	t.Parallel()
 	const maxLatency = 300 * time.Millisecond
 	for _, killedPositions := range [][]int{{0}, {2}, {0, 1}, {0, 3}} {
 		c := newObjectCluster(t, 1)
@@ -48,6 +49,7 @@ func (t firewalledTransport) Send(
 }
 
 func TestHandoverWaitsUnlessEveryVoterIsRefused(t *testing.T) {
+	t.Parallel()
 	for silentIndex := range 4 {
 		c := newObjectCluster(t, 1)
 		c.putUncommitted()
@@ -93,6 +95,7 @@ func (t resettingTransport) Send(
 
 // Unlike a cut link, a reset fails the direct request at once, so the relays answer before the fault ends.
 func TestHandoverWaitsIfOnlyTheRelaysAreRefused(t *testing.T) {
+	t.Parallel()
 	for resetIndex := range 2 {
 		c := newObjectCluster(t, 1)
 		c.putUncommitted()

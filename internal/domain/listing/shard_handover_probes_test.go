@@ -45,6 +45,7 @@ func newRelayCluster(t *testing.T) (_ *objectCluster, former rpc.Peer) {
 }
 
 func TestRelayedHandoverWaitsDuringOverload(t *testing.T) {
+	t.Parallel()
 	for name, refused := range map[string]*rpc.Descriptor{"relay": &relayHandoverMethod.Descriptor, "target": &handoverMethod.Descriptor} {
 		t.Run(name, func(t *testing.T) {
 			c, former := newRelayCluster(t)
@@ -58,6 +59,7 @@ func TestRelayedHandoverWaitsDuringOverload(t *testing.T) {
 }
 
 func TestRelayedHandoverRetriesAfterLostRequest(t *testing.T) {
+	t.Parallel()
 	c, _ := newRelayCluster(t)
 	requestCounts := map[rpc.Peer]int{}
 	c.Network.Intercept = func(from, to rpc.Peer, method *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
@@ -72,6 +74,7 @@ func TestRelayedHandoverRetriesAfterLostRequest(t *testing.T) {
 
 // The transport also reports an overload when its queue to a silent peer is full.
 func TestHandoverSkipsFailedPrimaryWithFullSendQueues(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	c.putObject("key")
 	c.checkIndex()
@@ -82,6 +85,7 @@ func TestHandoverSkipsFailedPrimaryWithFullSendQueues(t *testing.T) {
 }
 
 func TestSilenceOfPrimaryEnds(t *testing.T) {
+	t.Parallel()
 	for _, cause := range []string{"answer", "relayed answer", "overloaded relay", "no use"} {
 		t.Run(cause, func(t *testing.T) {
 			c := newObjectCluster(t, 1)

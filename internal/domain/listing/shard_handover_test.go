@@ -13,6 +13,7 @@ import (
 )
 
 func TestChangeOfCoordinatorHidesNoWrite(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		c := newTestCluster(t, seed, []int{0, 16}[seed%2])
 		c.runTask(func() error {
@@ -34,6 +35,7 @@ func TestChangeOfCoordinatorHidesNoWrite(t *testing.T) {
 }
 
 func TestPageWaitsOnlyForCommitOfItsOwnNames(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	c.writeSequence(10)
 	c.checkIndex()
@@ -68,6 +70,7 @@ func (c *objectCluster) resignDevice(device ring.DeviceID) {
 }
 
 func TestHandoverWaitsForBrieflyUnreachableCoordinator(t *testing.T) {
+	t.Parallel()
 	for name, setUnreachable := range map[string]func(c *objectCluster, id ring.NodeID, isUnreachable bool){
 		"refused connections": func(c *objectCluster, id ring.NodeID, isUnreachable bool) {
 			var mux *rpc.Mux
@@ -98,6 +101,7 @@ func TestHandoverWaitsForBrieflyUnreachableCoordinator(t *testing.T) {
 }
 
 func TestDrainedServerNeedsNoHandover(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		c := newObjectCluster(t, seed)
 		c.putUncommitted()
@@ -122,6 +126,7 @@ func (c *objectCluster) checkUsageWithin(timeout time.Duration) {
 }
 
 func TestUsageDoesNotWaitForUnreachablePrimary(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*objectCluster, ring.NodeID){
 		"killed": func(c *objectCluster, id ring.NodeID) { c.Kill(id) },
 		"paused": func(c *objectCluster, id ring.NodeID) { c.Node(id).Process.Pause() },
@@ -137,6 +142,7 @@ func TestUsageDoesNotWaitForUnreachablePrimary(t *testing.T) {
 }
 
 func TestUsageWaitsForHandoverOfReachablePrimary(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	c.putUncommitted()
 	c.Network.Intercept = func(from, to rpc.Peer, method *rpc.Descriptor, message rpc.Message) (time.Duration, bool) {
@@ -159,6 +165,7 @@ func (c *objectCluster) stopDevice(device ring.DeviceID) {
 }
 
 func TestHandoverReachesNodeOfStoppedDevice(t *testing.T) {
+	t.Parallel()
 	for _, overload := range []time.Duration{0, 2 * maxClientDelay} {
 		c := newObjectCluster(t, 1)
 		c.putUncommitted()
@@ -179,6 +186,7 @@ func TestHandoverReachesNodeOfStoppedDevice(t *testing.T) {
 }
 
 func TestMoveFlushesNodeOfStoppedDevice(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	c.putUncommitted()
 	c.stopDevice(c.getRootPlacement().Current[0])
@@ -187,6 +195,7 @@ func TestMoveFlushesNodeOfStoppedDevice(t *testing.T) {
 }
 
 func TestDrainFlushesSessionOfEndedBallot(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		c := newObjectCluster(t, seed)
 		c.putUncommitted()

@@ -66,6 +66,7 @@ func newWarmCluster(t *testing.T) (*testCluster, string) {
 }
 
 func TestHintsHideNoWrite(t *testing.T) {
+	t.Parallel()
 	const writerCount, nameCount, stepCount = 6, 8, 120
 	runSeeds(t, 12, func(t *testing.T, seed uint64) {
 		c := newTestCluster(t, seed, []int{0, 4, 4}[seed%3])
@@ -105,6 +106,7 @@ func TestHintsHideNoWrite(t *testing.T) {
 }
 
 func TestAnnouncedWriteWaitsForNoRequestAndCostsTwo(t *testing.T) {
+	t.Parallel()
 	c, name := newWarmCluster(t)
 	c.readCount, c.network.RequestCounts[&feedMethod.Descriptor] = 0, 0
 	c.runTask(func() error {
@@ -126,6 +128,7 @@ func TestAnnouncedWriteWaitsForNoRequestAndCostsTwo(t *testing.T) {
 }
 
 func TestHintNeedsNoObservation(t *testing.T) {
+	t.Parallel()
 	c, name := newWarmCluster(t)
 	_, partition, _ := c.locateKey(catalog.MakeObjectKey(testBucket, name))
 	c.startNode(partition.latest.Ballot.Device)
@@ -142,6 +145,7 @@ func TestHintNeedsNoObservation(t *testing.T) {
 }
 
 func TestHintOutlastsEntryOfEarlierWrite(t *testing.T) {
+	t.Parallel()
 	c, name := newWarmCluster(t)
 	c.runTask(func() error {
 		c.writeAnnounced(name, 98, testAcceptDelay)
@@ -159,6 +163,7 @@ func TestHintOutlastsEntryOfEarlierWrite(t *testing.T) {
 }
 
 func TestUsageCountsAnnouncedWrite(t *testing.T) {
+	t.Parallel()
 	c, name := newWarmCluster(t)
 	c.runTask(func() error {
 		c.writeAnnounced(name, 0, testAcceptDelay)
@@ -171,6 +176,7 @@ func TestUsageCountsAnnouncedWrite(t *testing.T) {
 }
 
 func TestSlowProposalDoesNotRelyOnHint(t *testing.T) {
+	t.Parallel()
 	c, name := newWarmCluster(t)
 	c.runTask(func() error {
 		c.writeAnnounced(name, 99, 2*hintLifetime)
@@ -179,6 +185,7 @@ func TestSlowProposalDoesNotRelyOnHint(t *testing.T) {
 }
 
 func TestShardReadsHintOfStoppedFeeder(t *testing.T) {
+	t.Parallel()
 	c, name := newWarmCluster(t)
 	c.writeConcurrently(1, func(int) { c.writeAnnounced(name, 99, testAcceptDelay) })
 	_, _, source := c.locateKey(catalog.MakeObjectKey(testBucket, name))
@@ -189,6 +196,7 @@ func TestShardReadsHintOfStoppedFeeder(t *testing.T) {
 }
 
 func TestUnreadableHintsDoNotBlockPages(t *testing.T) {
+	t.Parallel()
 	c, name := newWarmCluster(t)
 	c.readErr = rpc.Errorf(rpc.CodeUnavailable, "injected failure")
 	isWriting := true
@@ -205,6 +213,7 @@ func TestUnreadableHintsDoNotBlockPages(t *testing.T) {
 }
 
 func TestHintsAreBoundedAndExpire(t *testing.T) {
+	t.Parallel()
 	c, name := newWarmCluster(t)
 	_, _, source := c.locateKey(catalog.MakeObjectKey(testBucket, name))
 	for index := range 3 * maxHintCount {
@@ -229,6 +238,7 @@ func TestHintsAreBoundedAndExpire(t *testing.T) {
 }
 
 func TestCoordinatorAnnouncesProposal(t *testing.T) {
+	t.Parallel()
 	c, hintCount := newRegisterCluster(t, 1), 0
 	c.Network.Intercept = func(_, _ rpc.Peer, _ *rpc.Descriptor, message rpc.Message) (time.Duration, bool) {
 		if request, isFeed := message.(*feedRequest); isFeed && len(request.Updates) > 0 && request.Updates[len(request.Updates)-1].isHint() {
@@ -253,6 +263,7 @@ func TestCoordinatorAnnouncesProposal(t *testing.T) {
 
 // The timer abandons a hint for a shard that has been replaced since, and the change that waited for it goes to an idle stream.
 func TestChangeOfAbandonedHintBecomesDurable(t *testing.T) {
+	t.Parallel()
 	const replacedShard = 99
 	c, name := newWarmCluster(t)
 	c.world.RunFor(time.Minute)
@@ -283,6 +294,7 @@ func (c *testCluster) writeWithoutEntry(name string, size int64) {
 }
 
 func TestHintOutlastsOverloadedReads(t *testing.T) {
+	t.Parallel()
 	for _, duration := range []time.Duration{hintLifetime / 2, 2 * hintLifetime} {
 		c, name := newWarmCluster(t)
 		c.writeWithoutEntry(name, 99)
@@ -300,6 +312,7 @@ func (c *testCluster) findRecordNode(name string) ring.NodeID {
 }
 
 func TestUnreadableHintEndsAfterVoterFailure(t *testing.T) {
+	t.Parallel()
 	for _, isMarkedDown := range []bool{true, false} {
 		c, name := newWarmCluster(t)
 		c.writeWithoutEntry(name, 99)
@@ -314,6 +327,7 @@ func TestUnreadableHintEndsAfterVoterFailure(t *testing.T) {
 }
 
 func TestWriteIsListedAfterLongOverload(t *testing.T) {
+	t.Parallel()
 	c, name := newWarmCluster(t)
 	c.writeWithoutEntry(name, 99)
 	c.world.RunFor(5 * time.Minute)
@@ -327,6 +341,7 @@ func TestWriteIsListedAfterLongOverload(t *testing.T) {
 }
 
 func TestHintOutlastsFalseSuspicions(t *testing.T) {
+	t.Parallel()
 	c, name := newWarmCluster(t)
 	c.writeWithoutEntry(name, 99)
 	for range 5 {
@@ -346,6 +361,7 @@ func (c *testCluster) findRootSession() *shard {
 }
 
 func TestEndedSessionKeepsHintDuringLongOverload(t *testing.T) {
+	t.Parallel()
 	c, name := newWarmCluster(t)
 	c.writeWithoutEntry(name, 99)
 	c.findRootSession().closeWithError(rpc.Errorf(rpc.CodeNoReply, "injected timeout of a commit"))
@@ -355,6 +371,7 @@ func TestEndedSessionKeepsHintDuringLongOverload(t *testing.T) {
 }
 
 func TestUnreadableHintEndsWithItsBucket(t *testing.T) {
+	t.Parallel()
 	c, name := newWarmCluster(t)
 	c.writeWithoutEntry(name, 98)
 	session, deleted := c.findRootSession(), *c.publisher.Latest().FindBucket(testBucket)

@@ -22,6 +22,7 @@ func (c *testCluster) deleteSequence(from string, count int) {
 }
 
 func TestEmptiedShardsMergeIntoRoot(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		c := newTestCluster(t, seed, 16)
 		for count := 10; count <= 200; count += 10 {
@@ -46,6 +47,7 @@ func TestEmptiedShardsMergeIntoRoot(t *testing.T) {
 }
 
 func TestPageAcrossMergeIsOrdered(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 16)
 	for count := 10; count <= 100; count += 10 {
 		c.writeSequence(count)
@@ -81,6 +83,7 @@ func TestPageAcrossMergeIsOrdered(t *testing.T) {
 }
 
 func TestDelayedUpdateDoesNotReviveKeyOfMergedShard(t *testing.T) {
+	t.Parallel()
 	const objectCount = 24
 	c := newTestCluster(t, 1, 16)
 	c.writeSequence(objectCount)
@@ -118,6 +121,7 @@ func writeWindow(step int, write func(string, object.Summary)) {
 }
 
 func TestMergesHideNoWrite(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 3, func(t *testing.T, seed uint64) {
 		c := newTestCluster(t, seed, 4)
 		c.runTask(func() error {
@@ -149,6 +153,7 @@ func (c *testCluster) isUnpublished(start boundary) bool {
 
 // One shard merges between the list of shards and the walk of each pass.
 func TestRebuildFinishesWhileShardsMerge(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 4)
 	for count := 4; count <= 120; count += 4 {
 		c.writeSequence(count)
@@ -173,6 +178,7 @@ func TestRebuildFinishesWhileShardsMerge(t *testing.T) {
 }
 
 func TestMergesUnderFaults(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 6, func(t *testing.T, seed uint64) {
 		c, isRunning := newTestCluster(t, seed, 4), true
 		c.modifyFailureRate, c.modifyFailureCode, c.confirmFailureRate = 0.03, rpc.CodeUnavailable, 0.02

@@ -26,6 +26,7 @@ func (c *objectCluster) startMoveWithoutSpace() (freeSpace func()) {
 }
 
 func TestMoveOffDevicesWithoutReserve(t *testing.T) {
+	t.Parallel()
 	for _, isAborted := range []bool{false, true} {
 		t.Run(fmt.Sprintf("is_aborted=%t", isAborted), func(t *testing.T) {
 			c := newObjectCluster(t, 1)
@@ -44,6 +45,7 @@ func TestMoveOffDevicesWithoutReserve(t *testing.T) {
 }
 
 func TestRepeatedTransferAddsNoUpdate(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	c.startMoveWithoutSpace()
 	placement, key := c.getRootPlacement(), shardKey{bucket: testBucket, id: rootShard}

@@ -20,6 +20,7 @@ import (
 
 // TestMoveOfCoordinatorHidesNoWrite uses the production register, because the model has no placement epochs.
 func TestMoveOfCoordinatorHidesNoWrite(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		servers := map[ring.NodeID]*Server{}
 		c := registertest.NewCluster(registertest.Options{
@@ -135,6 +136,7 @@ func (c *objectCluster) checkIndexAfterRollingRestart() {
 }
 
 func TestDepartingPrimaryAcknowledgesOnlyDurableUpdates(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		c := newObjectCluster(t, seed)
 		c.replaceRootCoordinator(ring.DeviceID(len(c.Nodes)), c.putUncommitted)
@@ -143,6 +145,7 @@ func TestDepartingPrimaryAcknowledgesOnlyDurableUpdates(t *testing.T) {
 }
 
 func TestMoveFlushesDepartingPrimary(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		c := newObjectCluster(t, seed)
 		c.putUncommitted()
@@ -152,6 +155,7 @@ func TestMoveFlushesDepartingPrimary(t *testing.T) {
 }
 
 func TestMoveWaitsForOverloadedFlush(t *testing.T) {
+	t.Parallel()
 	for _, refused := range []*rpc.Descriptor{&flushMethod.Descriptor, &commitMethod.Descriptor, &handoverMethod.Descriptor} {
 		t.Run(refused.Name, func(t *testing.T) {
 			c, isOverloaded := newObjectCluster(t, 1), true
@@ -175,6 +179,7 @@ func TestMoveWaitsForOverloadedFlush(t *testing.T) {
 }
 
 func TestFlushNeedsCurrentMap(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	request := &shardRequest{shardAddress{Route: catalog.Route{Partition: c.rootPartition, Epoch: c.Map().Epoch + 1}}}
 	if _, err := c.servers[c.Node(1)].handleFlush(rpc.Peer{}, request); rpc.GetCode(err) != rpc.CodeOverloaded {
@@ -183,6 +188,7 @@ func TestFlushNeedsCurrentMap(t *testing.T) {
 }
 
 func TestMoveSkipsFailedPrimary(t *testing.T) {
+	t.Parallel()
 	for _, isMarkedDown := range []bool{false, true} {
 		c := newObjectCluster(t, 1)
 		c.putUncommitted()
@@ -202,6 +208,7 @@ func TestMoveSkipsFailedPrimary(t *testing.T) {
 }
 
 func TestDepartingPrimaryCommitsWithoutDelay(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	c.startRootMove(ring.DeviceID(len(c.Nodes)))
 	c.putObject("key")
@@ -213,6 +220,7 @@ func TestDepartingPrimaryCommitsWithoutDelay(t *testing.T) {
 }
 
 func TestStayingPrimaryAcknowledgesFromMemory(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	c.Publisher.Publish(catalogtest.StartReplacement(c.Map(), c.rootPartition, 2, ring.DeviceID(len(c.Nodes))))
 	c.World.RunFor(time.Second)
@@ -227,6 +235,7 @@ func (c *objectCluster) findRootSession(device ring.DeviceID) *shard {
 }
 
 func TestHandoverToJoiningPrimaryAllowsNoEviction(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	c.putUncommitted()
 	joining, session := ring.DeviceID(len(c.Nodes)), c.findRootSession(c.getRootPlacement().Current[0])
@@ -245,6 +254,7 @@ func TestHandoverToJoiningPrimaryAllowsNoEviction(t *testing.T) {
 
 // The hint of a split's source has already answered its client, so the target cannot refuse it.
 func TestDepartingSplitTargetCommitsHintedRecords(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	c.Network.Intercept = func(_, _ rpc.Peer, _ *rpc.Descriptor, message rpc.Message) (time.Duration, bool) {
 		request, isFeed := message.(*feedRequest)

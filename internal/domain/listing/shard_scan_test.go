@@ -39,6 +39,7 @@ func (c *delayedCoordinator) Modify([]catalog.Key, bool, time.Time, func(int, *r
 }
 
 func TestReadersShareOnlyLaterConfirmations(t *testing.T) {
+	t.Parallel()
 	const readerCount, readerInterval, schedulingDelay = 400, 50 * time.Microsecond, 200 * time.Microsecond
 	for _, roundTripTime := range []time.Duration{maxConfirmationDelay / 2, 30 * maxConfirmationDelay} {
 		world := sim.NewWorld(1)
@@ -126,6 +127,7 @@ func (c *objectCluster) readSize(name string) (size int64) {
 }
 
 func TestShardServesPagesBesideBlockedKey(t *testing.T) {
+	t.Parallel()
 	c := newObjectCluster(t, 1)
 	blocked, primaries := c.findNameInRootPartition("blocked"), catalogtest.GetPlacement(c.Map(), c.rootPartition).Primaries()
 	c.putObject(blocked)

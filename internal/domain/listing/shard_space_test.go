@@ -18,6 +18,7 @@ import (
 func formatLongName(index int) string { return fmt.Sprintf("%-1000d", index) }
 
 func TestFullShardKeepsAcceptingDeletes(t *testing.T) {
+	t.Parallel()
 	const objectCount = maxMemtableBytes / 1000
 	c := newTestCluster(t, 1, 0)
 	c.isFull = true
@@ -44,6 +45,7 @@ func TestFullShardKeepsAcceptingDeletes(t *testing.T) {
 }
 
 func TestFullShardAcceptsOnlyDeletes(t *testing.T) {
+	t.Parallel()
 	c := newObjectClusterWithCatalog(t, 1, catalogtest.Options{NodeCount: 9, PartitionCount: testPartitionCount})
 	c.putObject("first")
 	primaries := catalogtest.GetPlacement(c.Map(), c.rootPartition).Primaries()
@@ -133,6 +135,7 @@ func (c *testCluster) restartShardWithoutFeeders() {
 }
 
 func TestFullShardCommitsBeforeAPageOrAStop(t *testing.T) {
+	t.Parallel()
 	for name, commit := range map[string]func(*testCluster){
 		"page": (*testCluster).checkIndex,
 		"stop": func(c *testCluster) {
@@ -154,6 +157,7 @@ func TestFullShardCommitsBeforeAPageOrAStop(t *testing.T) {
 }
 
 func TestShardWithoutReserveRefusesOnlyPagesWithUncommittedChanges(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	c.writeSequence(50)
 	c.checkIndex()
@@ -185,6 +189,7 @@ func newLargeFullCluster(t *testing.T, entryCount int) *testCluster {
 }
 
 func TestPagesDoNotLetAFullShardGrow(t *testing.T) {
+	t.Parallel()
 	const entryCount = 5000
 	c := newLargeFullCluster(t, entryCount)
 	isRefused := func(name string) bool {
@@ -217,6 +222,7 @@ func TestPagesDoNotLetAFullShardGrow(t *testing.T) {
 }
 
 func TestScatteredDeletesDoNotRewriteAFullShard(t *testing.T) {
+	t.Parallel()
 	const entryCount, deleteCount = 9000, 1500
 	c := newLargeFullCluster(t, entryCount)
 	c.writeConcurrently(deleteCount, func(index int) { c.writeSummary(formatLongName(index*entryCount/deleteCount), object.Summary{}) })
@@ -239,6 +245,7 @@ func TestScatteredDeletesDoNotRewriteAFullShard(t *testing.T) {
 }
 
 func TestShardWithoutReserveRefusesNewKeys(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	c.writeSequence(50)
 	c.checkIndex()
@@ -256,6 +263,7 @@ func TestShardWithoutReserveRefusesNewKeys(t *testing.T) {
 }
 
 func TestIdleShardAcceptsWritesAfterSpaceIsFreed(t *testing.T) {
+	t.Parallel()
 	c := newLargeFullCluster(t, 2000)
 	c.writeConcurrently(commitThreshold, func(index int) { c.writeSummary(formatLongName(index), makeObjectSummary(2)) })
 	c.world.RunFor(time.Second)
@@ -324,6 +332,7 @@ func (c *objectCluster) isAbandoned(write register.Write) bool {
 }
 
 func TestAbandonedWritesAreNotFedToAFullShard(t *testing.T) {
+	t.Parallel()
 	c := newObjectClusterWithCatalog(t, 1, catalogtest.Options{NodeCount: 9, PartitionCount: testPartitionCount})
 	names := c.fillRootShard(3 * commitThreshold)
 	c.checkIndex()
@@ -356,6 +365,7 @@ func TestAbandonedWritesAreNotFedToAFullShard(t *testing.T) {
 
 // An abandonment replaces the entry of its key in the change index, from which a dropped change is fed again.
 func TestAbandonmentWaitsForAChangeThatAFullShardLacks(t *testing.T) {
+	t.Parallel()
 	c := newObjectClusterWithCatalog(t, 1, catalogtest.Options{NodeCount: 9, PartitionCount: testPartitionCount})
 	name := c.fillRootShard(3 * commitThreshold)[0]
 	c.checkIndex()
@@ -386,6 +396,7 @@ func TestAbandonmentWaitsForAChangeThatAFullShardLacks(t *testing.T) {
 
 // The deletes exceed the size of the blocks, but each new session resets reserveByteCount.
 func TestEmptiedFullShardCompactsAfterRestart(t *testing.T) {
+	t.Parallel()
 	const entryCount, batchSize = 2000, 1500
 	for _, hasRestart := range []bool{false, true} {
 		c := newLargeFullCluster(t, entryCount)

@@ -29,6 +29,7 @@ func runSeeds(t *testing.T, seedCount int, run func(t *testing.T, seed uint64)) 
 }
 
 func TestAscendingNamesSplitWithFewCopies(t *testing.T) {
+	t.Parallel()
 	const objectCount, splitThreshold = 20000, 4000
 	c := newTestCluster(t, 1, splitThreshold)
 	// The rate of writes determines how many arrive during a split, and are copied.
@@ -44,6 +45,7 @@ func TestAscendingNamesSplitWithFewCopies(t *testing.T) {
 }
 
 func TestSplitOfOversizedShardMovesBoundedCount(t *testing.T) {
+	t.Parallel()
 	var blocks []blockReference
 	for index := range 10 {
 		blocks = append(blocks, blockReference{First: fmt.Sprint(index), EntryCount: 100})
@@ -84,6 +86,7 @@ func (c *testCluster) injectFault() {
 }
 
 func TestSplitsUnderFaults(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 8, func(t *testing.T, seed uint64) {
 		c := newTestCluster(t, seed, 12)
 		c.writeSequence(40)
@@ -184,6 +187,7 @@ func (r partialRouter) FindCoordinator(partition ring.PartitionID, deadline time
 }
 
 func TestSplitAvoidsPartitionWithoutQuorum(t *testing.T) {
+	t.Parallel()
 	const splitThreshold = 16
 	c := newTestCluster(t, 1, splitThreshold)
 	rootPartition, _, _ := c.locateKey(shardKey{testBucket, rootShard}.makeHeaderKey())
@@ -216,6 +220,7 @@ func TestSplitAvoidsPartitionWithoutQuorum(t *testing.T) {
 }
 
 func TestShardEmptiedDuringChoiceOfTargetDoesNotSplit(t *testing.T) {
+	t.Parallel()
 	const objectCount = 100
 	c := newTestCluster(t, 1, 16)
 	c.writeSequence(20)
@@ -252,6 +257,7 @@ func TestShardEmptiedDuringChoiceOfTargetDoesNotSplit(t *testing.T) {
 }
 
 func TestShardWithLongNamesSplitsBySize(t *testing.T) {
+	t.Parallel()
 	const nameLength = 1000
 	c := newTestCluster(t, 1, 0)
 	c.writeConcurrently((splitByteThreshold+2*maxLogBytes)/nameLength, func(int) {

@@ -101,9 +101,15 @@ func (c registerCluster) injectFault() {
 	c.World.RunFor(duration)
 }
 
-func TestIndexConvergesOnRegisterUnderFaults(t *testing.T) { testConvergenceOnRegister(t, false) }
+func TestIndexConvergesOnRegisterUnderFaults(t *testing.T) {
+	t.Parallel()
+	testConvergenceOnRegister(t, false)
+}
 
-func TestMergesConvergeOnRegisterUnderFaults(t *testing.T) { testConvergenceOnRegister(t, true) }
+func TestMergesConvergeOnRegisterUnderFaults(t *testing.T) {
+	t.Parallel()
+	testConvergenceOnRegister(t, true)
+}
 
 // testConvergenceOnRegister writes random names or, if emptiesShards is set, a moving window between two stable ones.
 func testConvergenceOnRegister(t *testing.T, emptiesShards bool) {
@@ -155,6 +161,7 @@ func testConvergenceOnRegister(t *testing.T, emptiesShards bool) {
 }
 
 func TestListingFailsOverFromPausedCoordinatorBeforeTimeout(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 3, func(t *testing.T, seed uint64) {
 		c, expected := newRegisterCluster(t, seed), map[string]int64{"key": 1}
 		runTask(t, c.gateway.Process, func() error { return c.writeSummary("key", makeObjectSummary(1)) })
@@ -179,6 +186,7 @@ func TestListingFailsOverFromPausedCoordinatorBeforeTimeout(t *testing.T) {
 }
 
 func TestRepeatedDeleteWaitsForFeedOfFirst(t *testing.T) {
+	t.Parallel()
 	c := newRegisterCluster(t, 1)
 	runTask(t, c.gateway.Process, func() error {
 		if err := c.writeSummary("key", makeObjectSummary(1)); err != nil {

@@ -121,6 +121,7 @@ func TestFormerHoldersDropCopiesAndRecordsOnlyAfterTheMove(t *testing.T) {
 
 // Without a handoff, a data fragment takes the position of a parity fragment.
 func TestPrimaryRemovesForeignFragmentWithoutInspectingItsOwn(t *testing.T) {
+	t.Parallel()
 	const ownCount = 20
 	c := newTestCluster(t, 1, ring.Cold)
 	c.startDaemons()
@@ -292,6 +293,7 @@ func TestAuditorQuarantinesCorruptCopyUntilItIsRebuilt(t *testing.T) {
 }
 
 func TestRandomFaultsLoseNothingAndLeaveNoGarbage(t *testing.T) {
+	t.Parallel()
 	const keyCount = 6
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

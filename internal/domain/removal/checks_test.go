@@ -9,6 +9,7 @@ import (
 )
 
 func TestBucketThatCanBecomeActiveAgainIsNotFinished(t *testing.T) {
+	t.Parallel()
 	for _, state := range []catalog.BucketState{catalog.BucketDeleting, catalog.BucketPurging} {
 		m := catalogtest.UpdateBucket(catalogtest.NewMap(catalogtest.Options{}), catalogtest.HotBucket,
 			func(bucket *catalog.Bucket) { bucket.State = state })
@@ -19,12 +20,14 @@ func TestBucketThatCanBecomeActiveAgainIsNotFinished(t *testing.T) {
 }
 
 func TestCopyWithPendingPutCountsAsChanged(t *testing.T) {
+	t.Parallel()
 	if header := new(blob.Header); isCopyUnchanged(header, header, true) {
 		t.Error("isCopyUnchanged() = true with has_pending_put=true")
 	}
 }
 
 func TestIncompleteScanDoesNotProvePurge(t *testing.T) {
+	t.Parallel()
 	if IsPartitionPurged(false, false) {
 		t.Error("isPartitionPurged() = true with is_scan_complete=false")
 	}

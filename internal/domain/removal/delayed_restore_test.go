@@ -43,6 +43,7 @@ func (c *testCluster) sendDelayedRestore(delay time.Duration) {
 }
 
 func TestDelayedRestoreDoesNotUndoLaterDelete(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	c.purgeFirstKey()
 	c.putObjects(1)
@@ -53,6 +54,7 @@ func TestDelayedRestoreDoesNotUndoLaterDelete(t *testing.T) {
 }
 
 func TestRestoreTakesEffectOnlyBeforeItsDeadline(t *testing.T) {
+	t.Parallel()
 	for delay, expected := range map[time.Duration]removal.RestoreResult{5 * time.Second: {}, 2 * time.Minute: {RestoredCount: 1}} {
 		c := newTestCluster(t, 1, ring.Hot)
 		c.purgeFirstKey()

@@ -22,6 +22,7 @@ func (constantPlanner) FillPlan(_ *catalog.Map, plan *PendingPlan) error {
 }
 
 func TestWorkOfEarlierIncarnationEndsWithIt(t *testing.T) {
+	t.Parallel()
 	f := newLogFixture(t)
 	earlier, later := &jobs.Disk{Disk: f.Node(1).Disk}, f.Node(1).Disk
 	later.Incarnation++

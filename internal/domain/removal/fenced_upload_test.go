@@ -14,6 +14,7 @@ import (
 )
 
 func TestSlowUploadSucceedsAfterFenceOfLaterBlob(t *testing.T) {
+	t.Parallel()
 	for name, attributes := range map[string]object.Attributes{"standard": {}, "cold class": infrequentAccess} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -18,6 +18,7 @@ func (f *logFixture) requireCompleteSince(expected time.Time) {
 }
 
 func TestLogIsCompleteOnlySinceItsDiskWasReplaced(t *testing.T) {
+	t.Parallel()
 	f := newLogFixture(t)
 	for range 2 {
 		f.writeRoutineEntries(1)
@@ -34,6 +35,7 @@ func TestLogIsCompleteOnlySinceItsDiskWasReplaced(t *testing.T) {
 }
 
 func TestLogIsCompleteOnlySinceARetiredDiskWasDetached(t *testing.T) {
+	t.Parallel()
 	f := newLogFixture(t)
 	detachedAt := f.World.Now()
 	f.Publisher.Publish(catalogtest.Apply(f.Map(), catalog.Delta{Devices: []*catalog.Device{{

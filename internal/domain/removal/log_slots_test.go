@@ -12,6 +12,7 @@ import (
 )
 
 func TestRestartReusesNoSlotThatWasCommittedOutOfOrder(t *testing.T) {
+	t.Parallel()
 	d := &device{Disk: &jobs.Disk{Disk: register.Disk{Store: memstore.New(sched.System{}, memstore.Options{})}}}
 	var first, second storage.Batch
 	d.log.appendSlot(&first, destructiveLog, []byte{jobs.FormatVersion})

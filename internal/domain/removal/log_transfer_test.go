@@ -61,6 +61,7 @@ func (f *transferFixture) listEntries(query LogQuery, excluded ring.NodeID) (ent
 }
 
 func TestLogOfARemovedDeviceOutlivesIt(t *testing.T) {
+	t.Parallel()
 	f := newTransferFixture(t)
 	f.writeRoutineEntries(3000)
 	expected := f.queryLog(LogQuery{}).Entries
@@ -97,6 +98,7 @@ func TestLogOfARemovedDeviceOutlivesIt(t *testing.T) {
 }
 
 func TestIntentIsNotTransferredBeforeItsOutcome(t *testing.T) {
+	t.Parallel()
 	f := newTransferFixture(t)
 	f.removeDevice(1)
 	f.runTask(func() {
@@ -112,6 +114,7 @@ func TestIntentIsNotTransferredBeforeItsOutcome(t *testing.T) {
 }
 
 func TestAdoptedEntriesHideNoNewerOne(t *testing.T) {
+	t.Parallel()
 	f := newTransferFixture(t)
 	f.writeRoutineEntries(1)
 	old := Entry{Time: 1, Origin: 2, Action: ActionTrashed, Reason: ReasonGarbage, Detail: strings.Repeat("x", 2000)}

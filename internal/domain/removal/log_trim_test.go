@@ -77,6 +77,7 @@ func (f *logFixture) queryLog(query LogQuery) (page *LogPage) {
 }
 
 func TestLogKeepsEntriesUntilItsByteLimitOrRetention(t *testing.T) {
+	t.Parallel()
 	f := newLogFixture(t)
 	f.runTask(func() {
 		f.server.writeLog([]Entry{{Action: ActionRefused, Detail: strings.Repeat("x", 2*maxTextLength)}})
@@ -115,6 +116,7 @@ func TestLogKeepsEntriesUntilItsByteLimitOrRetention(t *testing.T) {
 }
 
 func TestNumberedSlotsAreTheOldestPartOfTheLog(t *testing.T) {
+	t.Parallel()
 	f := newLogFixture(t)
 	entry := Entry{Time: f.World.Now().UnixMilli(), Action: ActionTrashed, Reason: ReasonGarbage, Key: makeLogKey(0)}
 	batch := &storage.Batch{}

@@ -57,6 +57,7 @@ func TestPartsWhoseRecordARebuildLostAreOrphans(t *testing.T) {
 }
 
 func TestPartsThatAClientAbortsAfterARebuildAreGarbage(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	c.changeSettings("tenant-breaker-minimum=0")
 	uploadID := c.uploadParts("upload", 3)
@@ -84,6 +85,7 @@ func (c *testCluster) putMultipartObject(name string) {
 }
 
 func TestPartsThatAClientDeletesAfterARebuildAreGarbage(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	c.changeSettings("tenant-breaker-minimum=0")
 	c.putMultipartObject("object")
@@ -96,6 +98,7 @@ func TestPartsThatAClientDeletesAfterARebuildAreGarbage(t *testing.T) {
 }
 
 func TestPartsOfLostUploadStayAfterLaterWrite(t *testing.T) {
+	t.Parallel()
 	// Writes that are a minute apart raise the fence of buffered blobs above the parts.
 	for _, class := range []blob.Class{blob.Streamed, blob.Buffered} {
 		t.Run(fmt.Sprint("class=", class), func(t *testing.T) {

@@ -92,6 +92,7 @@ func TestOrphanIsChargedOnceForAllItsHolders(t *testing.T) {
 }
 
 func TestOrphanAwaitsSecondPrimaryWithoutTrippingTheBreaker(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	c.changeSettings("trash-retention=1s", "orphan-age=1m", "tenant-breaker-minimum=2")
 	c.putObjects(1)

@@ -20,6 +20,7 @@ func (c *testCluster) setDevicesFull(isFull bool) {
 }
 
 func TestAbandonedWritesLeaveTheReserve(t *testing.T) {
+	t.Parallel()
 	const writeCount = 150
 	c := newTestCluster(t, 1, ring.Hot)
 	c.putObjects(1)
@@ -69,6 +70,7 @@ func TestUploadThatOneDeviceStoresIsFreedOnFullDevices(t *testing.T) {
 
 // Two devices have space. Their copies of refused uploads cannot be freed once the abandonments have used their share of the reserve.
 func TestRefusedUploadsDoNotFillTheDevicesWithSpace(t *testing.T) {
+	t.Parallel()
 	const uploadCount, maxLiveCount = 200, 4
 	for _, size := range []int{100_000, 1<<20 + 1} {
 		c := newTestCluster(t, 1, ring.Hot)
@@ -94,6 +96,7 @@ func TestRefusedUploadsDoNotFillTheDevicesWithSpace(t *testing.T) {
 
 // The second extent is sent before the first is refused.
 func TestUploadWhoseSecondExtentIsStoredIsFreed(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{8 << 20, 12 << 20} {
 		c := newTestCluster(t, 1, ring.Hot)
 		c.setDevicesFull(true)

@@ -151,6 +151,7 @@ func (c *testCluster) replacePrimary() {
 }
 
 func TestPausedTransitionDestroysAndRevivesNothing(t *testing.T) {
+	t.Parallel()
 	name := makeName(0)
 	for _, testCase := range []struct {
 		name      string

@@ -11,6 +11,7 @@ import (
 )
 
 func TestSteadyRuleInVersionedBucketTripsNoBreaker(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	c.changeSettings("tenant-breaker-minimum=10")
 	c.configureBucket(object.VersioningDocument, testutil.MustSucceed(new(object.Configuration).EncodeVersioning(object.VersioningEnabled)))

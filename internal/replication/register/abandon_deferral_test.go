@@ -9,6 +9,7 @@ import (
 )
 
 func TestUnconfirmedAbandonmentOutlastsLongAbsenceOfOtherPrimaries(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.requireNoError(c.takeCheckpoint())

@@ -7,6 +7,7 @@ import (
 )
 
 func TestAcceptorMethodsBoundTheirHandlers(t *testing.T) {
+	t.Parallel()
 	const maxHandlerCount = 64
 	mux, blockingCount := rpc.NewMux(), 0
 	new(Server).registerAcceptor(mux)

@@ -38,6 +38,7 @@ func (c *scriptedCluster) startBallot(coordinator ring.NodeID) {
 
 // Only the coordinator of the current ballot receives the overwrite that a deferred write waits for.
 func TestDeferredWriteFollowsChangeOfBallot(t *testing.T) {
+	t.Parallel()
 	for _, successor := range []ring.NodeID{1, 2} {
 		t.Run(fmt.Sprint("successor=", successor), func(t *testing.T) {
 			c := newScriptedCluster(t, swapMachine{})
@@ -56,6 +57,7 @@ func TestDeferredWriteFollowsChangeOfBallot(t *testing.T) {
 
 // Each ballot defers the write again. At its deadline, the gateway would report an unknown outcome.
 func TestDeferredWriteIsRefusedBeforeItsDeadline(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	requireResult := c.startDeferredWrite()
 	for range 3 {

@@ -63,6 +63,7 @@ func (c *scriptedCluster) setReferenceOffset(offset time.Duration) {
 }
 
 func TestDelayedWriteUndoesNoLaterWrite(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*scriptedCluster){
 		"none":     func(*scriptedCluster) {},
 		"takeover": func(c *scriptedCluster) { c.Nodes[0].Process.Kill() },
@@ -90,6 +91,7 @@ func TestDelayedWriteUndoesNoLaterWrite(t *testing.T) {
 }
 
 func TestAbsentKeyInheritsTimeOfReclaimedTombstone(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*scriptedCluster){
 		"none":     func(*scriptedCluster) {},
 		"takeover": func(c *scriptedCluster) { c.Nodes[0].Process.Kill() },
@@ -117,6 +119,7 @@ func TestAbsentKeyInheritsTimeOfReclaimedTombstone(t *testing.T) {
 }
 
 func TestStepOfReferenceTimeHidesNoReclaimedTombstone(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	abandoned := c.receiveRequest()
 	c.World.RunFor(time.Second)
@@ -134,6 +137,7 @@ func TestStepOfReferenceTimeHidesNoReclaimedTombstone(t *testing.T) {
 
 // The new processes have only seen the reference time after its step.
 func TestStepOfReferenceTimeDuringRestartHidesNoWrite(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.setReferenceOffset(-5 * time.Second)
 	c.World.RunFor(2 * time.Minute)
@@ -147,6 +151,7 @@ func TestStepOfReferenceTimeDuringRestartHidesNoWrite(t *testing.T) {
 
 // The isolated nodes have no contact with the controllers from two minutes before a write of node 1, which then fails.
 func TestMissedStepOfReferenceTimeHidesNoWrite(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		isolated []ring.NodeID
 		step     time.Duration
@@ -181,6 +186,7 @@ func TestMissedStepOfReferenceTimeHidesNoWrite(t *testing.T) {
 }
 
 func TestStepOfReferenceTimeRefusesNoWriteOfTheSameBallot(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.setReferenceOffset(time.Hour)
 	c.requireCommitCode(c.receiveRequest(), 1, 0)
@@ -191,6 +197,7 @@ func TestStepOfReferenceTimeRefusesNoWriteOfTheSameBallot(t *testing.T) {
 
 // A late reply of the controllers sets the reference time of one node back.
 func TestArrivalFromClockThatFellBehindRefusesDelayedWrite(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	abandoned := c.receiveRequest()
 	c.World.RunFor(time.Second)
@@ -201,6 +208,7 @@ func TestArrivalFromClockThatFellBehindRefusesDelayedWrite(t *testing.T) {
 }
 
 func TestWritesThatWaitInOrderAreAccepted(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	requests := make([]timedRequest, 10)
 	for index := range requests {
@@ -216,6 +224,7 @@ func TestWritesThatWaitInOrderAreAccepted(t *testing.T) {
 }
 
 func TestWritesThatWaitInOrderInTheNetworkAreAccepted(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
@@ -230,6 +239,7 @@ func TestWritesThatWaitInOrderInTheNetworkAreAccepted(t *testing.T) {
 }
 
 func TestArrivalFromClockThatWasAheadRefusesNoPromptWrite(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.gateway.Source.ReferenceOffset, c.Nodes[0].Source.ReferenceOffset = time.Hour, time.Hour
 	c.requireCommitCode(c.receiveRequest(), 1, 0)
@@ -247,6 +257,7 @@ func (c *scriptedCluster) readFor(duration time.Duration, expected uint64) {
 }
 
 func TestDelayBetweenGatewayAndCoordinatorCounts(t *testing.T) {
+	t.Parallel()
 	for name, prepareGateway := range map[string]func(*scriptedCluster){
 		"recent reading": func(c *scriptedCluster) { c.writeValue(firstKey, 1) },
 		"old reading": func(c *scriptedCluster) {
@@ -272,6 +283,7 @@ func TestDelayBetweenGatewayAndCoordinatorCounts(t *testing.T) {
 }
 
 func TestOldClockReadingRefusesNoPromptWrite(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.readFor(20*time.Minute, 1)
@@ -306,10 +318,16 @@ func checkDelayBeforeCoordinator(t *testing.T, c *scriptedCluster) {
 }
 
 // One client writes rising values through random gateways, and abandons each request after 1 s. No read may be below an acknowledged value.
-func TestSimulationOfAbandonedWrites(t *testing.T) { simulateAbandonedWrites(t, false, "overtaken") }
+func TestSimulationOfAbandonedWrites(t *testing.T) {
+	t.Parallel()
+	simulateAbandonedWrites(t, false, "overtaken")
+}
 
 // An overtaken overwrite succeeds, and no read returns it.
-func TestSimulationOfAbandonedOverwrites(t *testing.T) { simulateAbandonedWrites(t, true, "inserted") }
+func TestSimulationOfAbandonedOverwrites(t *testing.T) {
+	t.Parallel()
+	simulateAbandonedWrites(t, true, "inserted")
+}
 
 func simulateAbandonedWrites(t *testing.T, isOverwrite bool, requiredCounter string) {
 	simtest.RunSeeds(t, 32, func(seed uint64) (map[string]int, error) { return runAbandonedWrites(t, seed, isOverwrite) }, requiredCounter)
@@ -356,6 +374,7 @@ func runAbandonedWrites(t *testing.T, seed uint64, isOverwrite bool) (map[string
 
 // The clients of both writes still wait, so either order is linearizable.
 func TestWritesThatArriveCloseTogetherCommitInAnyOrder(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	earlier := c.receiveRequest()
 	c.World.RunFor(300 * time.Millisecond)
@@ -366,6 +385,7 @@ func TestWritesThatArriveCloseTogetherCommitInAnyOrder(t *testing.T) {
 
 // In these seeds a paused gateway has a poor reading of the clock, so its prompt overwrite is deferred. An older one then arrives.
 func TestDeferredWritePrecedesNoOlderOverwrite(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{5331, 5578} {
 		_, err := runAbandonedWrites(t, seed, true)
 		testutil.RequireNoError(t, err)

@@ -46,6 +46,7 @@ func (c *scriptedCluster) commitRequest(gateway *registertest.Client, request re
 }
 
 func TestUnawaitedWriteUndoesNoAwaitedReplacement(t *testing.T) {
+	t.Parallel()
 	for laterKind, expected := range map[string]rpc.Code{"replacement": rpc.CodeOverloaded, "edit": 0, "upload": rpc.CodeOverloaded} {
 		t.Run(laterKind, func(t *testing.T) {
 			c := newScriptedCluster(t, swapMachine{})
@@ -64,6 +65,7 @@ func TestUnawaitedWriteUndoesNoAwaitedReplacement(t *testing.T) {
 }
 
 func TestRestartRefusesOnlyOvertakenUnawaitedWrite(t *testing.T) {
+	t.Parallel()
 	for _, isOvertaken := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_overtaken=", isOvertaken), func(t *testing.T) {
 			c := newScriptedCluster(t, swapMachine{})
@@ -96,6 +98,7 @@ func (r backlogRequest) MeasureAge() register.RequestAge {
 
 // The next coordinator converts the arrival of request 2 on connection 7 one second too late.
 func TestUploadAfterTakeoverFollowsOnlyItsOwnConnection(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		connectionID, requestNumber uint64
 		hasLaterWrite, isEdit       bool
@@ -126,6 +129,7 @@ func TestUploadAfterTakeoverFollowsOnlyItsOwnConnection(t *testing.T) {
 }
 
 func TestUnawaitedWriteDirectlyAfterResponseIsStored(t *testing.T) {
+	t.Parallel()
 	for _, isPipelined := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_pipelined=", isPipelined), func(t *testing.T) {
 			c := newScriptedCluster(t, swapMachine{})
@@ -141,6 +145,7 @@ func TestUnawaitedWriteDirectlyAfterResponseIsStored(t *testing.T) {
 }
 
 func TestUploadsInTheOrderOfTheirArrivalAreAllStored(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	gateways := []*registertest.Client{c.gateway, c.NewClient(rpc.RoleGateway)}
 	var uploads []unawaitedRequest
@@ -154,6 +159,7 @@ func TestUploadsInTheOrderOfTheirArrivalAreAllStored(t *testing.T) {
 }
 
 func TestUploadPrecedesTheNextUnlessItOutlastsIt(t *testing.T) {
+	t.Parallel()
 	for overlap, expected := range map[time.Duration]rpc.Code{100 * time.Millisecond: rpc.CodeOverloaded, 2 * time.Second: 0} {
 		c := newScriptedCluster(t, swapMachine{})
 		long := c.receiveUpload()
@@ -166,6 +172,7 @@ func TestUploadPrecedesTheNextUnlessItOutlastsIt(t *testing.T) {
 }
 
 func TestUploadsAtDifferentGatewaysWithinTheLatencyOfMessages(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	earlier := c.receiveUpload()
 	c.World.RunFor(10 * time.Microsecond)

@@ -17,6 +17,7 @@ import (
 
 // The last write of each partition is not known to be chosen, so its next coordinator polls the voters.
 func TestBarrierPassesWithTwoPausedNodesAfterWritesToManyPartitions(t *testing.T) {
+	t.Parallel()
 	c := &scriptedCluster{t: t, Cluster: registertest.NewCluster(registertest.Options{
 		Seed: 1, Machine: swapMachine{}, Catalog: catalogtest.Options{PartitionCount: 1024},
 	})}
@@ -36,6 +37,7 @@ func TestBarrierPassesWithTwoPausedNodesAfterWritesToManyPartitions(t *testing.T
 
 // Node 3 takes over during the request, so it trusts its own suspicion of node 2 only if the leader confirms it.
 func TestSettlementDoesNotPollAVoterThatIsSilentForTheLeader(t *testing.T) {
+	t.Parallel()
 	for _, silentDevices := range [][]ring.DeviceID{{1}, {1, 2}} {
 		c := newClusterWithoutChanges(t)
 		c.startUnsentWrite(3)
@@ -71,6 +73,7 @@ func newClusterWithoutChanges(t *testing.T) *scriptedCluster {
 
 // Nodes 2, 3 and 4 store the range. Node 5 holds the proposal, and is not restarted, because its recovery would give it the range.
 func TestMoveKeepsObsoleteRangesOnQuorum(t *testing.T) {
+	t.Parallel()
 	c := newClusterWithoutChanges(t)
 	c.startUnsentWrite(5)
 	c.World.RunFor(2 * time.Second)
@@ -135,6 +138,7 @@ func strandReproposal(t *testing.T, receivers []ring.NodeID, hasOtherWrite, hasL
 }
 
 func TestObsoleteReproposalIsDroppedWhileTwoVotersAreOut(t *testing.T) {
+	t.Parallel()
 	for _, receivers := range [][]ring.NodeID{nil, {5}} {
 		for _, hasLineage := range []bool{false, true} {
 			t.Run(fmt.Sprintf("receivers=%v,has_lineage=%t", receivers, hasLineage), func(t *testing.T) {
@@ -146,6 +150,7 @@ func TestObsoleteReproposalIsDroppedWhileTwoVotersAreOut(t *testing.T) {
 
 // Without a lineage, the version between the two ranges may be a chosen re-proposal of the same write.
 func TestReproposalInSecondObsoleteRangeWaitsForVoterThatIsOut(t *testing.T) {
+	t.Parallel()
 	c := strandReproposal(t, nil, true, false)
 	c.requireUnavailable(firstKey)
 	c.Restart(2)
@@ -155,6 +160,7 @@ func TestReproposalInSecondObsoleteRangeWaitsForVoterThatIsOut(t *testing.T) {
 
 // Each ballot with a write adds a range, and node 1 prevents checkpoints.
 func TestSettlementWithTooManyRangesKeepsEarlierOnes(t *testing.T) {
+	t.Parallel()
 	for _, ballotCount := range []int{40, 70} {
 		t.Run(fmt.Sprint("ballot_count=", ballotCount), func(t *testing.T) {
 			c := newClusterWithoutChanges(t)

@@ -14,6 +14,7 @@ import (
 
 // Only node 1 holds the re-proposal. The receivers hold the first proposal, and the handoffs 4 and 5 have no checkpoint.
 func TestObsoleteReproposalIsReplacedByPreviousState(t *testing.T) {
+	t.Parallel()
 	for _, previousValue := range []uint64{0, 1} {
 		for _, nodes := range []struct{ receivers, out []ring.NodeID }{
 			{nil, []ring.NodeID{2, 4}}, {[]ring.NodeID{5}, []ring.NodeID{2, 4}}, {nil, []ring.NodeID{2, 3}},
@@ -42,6 +43,7 @@ func TestObsoleteReproposalIsReplacedByPreviousState(t *testing.T) {
 
 // Nodes 1, 2 and 3 choose the first write of firstKey, and its re-proposal reaches only node 1.
 func TestObsoleteReproposalOfChosenFirstWriteIsNotDropped(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(secondKey, 1)
 	c.requireNoError(c.takeCheckpoint())
@@ -86,6 +88,7 @@ func (c *scriptedCluster) takeNodesOut(ids ...ring.NodeID) {
 
 // A settlement that meets the obsolete proposal of node 2 lists only the ranges above it. Node 1 prevents checkpoints.
 func TestSettlementAboveObsoleteProposalKeepsEarlierRanges(t *testing.T) {
+	t.Parallel()
 	for _, ballotCount := range []int{20, 40} {
 		t.Run(fmt.Sprint("ballot_count=", ballotCount), func(t *testing.T) {
 			c := newClusterWithoutChanges(t)

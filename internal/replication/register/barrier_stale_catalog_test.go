@@ -11,6 +11,7 @@ import (
 
 // A node whose state directory has failed answers with rpc.CodeStaleMap for longer than a restricting change waits.
 func TestBarrierReplacesIdleCoordinatorThatCannotPersistCatalog(t *testing.T) {
+	t.Parallel()
 	c := newClusterWithoutChanges(t)
 	c.requireCoordinator(1)
 	c.writeValue(firstKey, 1)
@@ -22,6 +23,7 @@ func TestBarrierReplacesIdleCoordinatorThatCannotPersistCatalog(t *testing.T) {
 }
 
 func TestBarrierReplacesCoordinatorThatCannotPersistCatalog(t *testing.T) {
+	t.Parallel()
 	for _, staleNodes := range [][]ring.NodeID{{1}, {1, 2}, {1, 4}} {
 		t.Run(fmt.Sprint("stale_nodes=", staleNodes), func(t *testing.T) {
 			c := newClusterWithoutChanges(t)

@@ -11,6 +11,7 @@ import (
 // Node 1 alone holds a proposal that a restricting change forbids. Node 2 misses that change with all clocks stopped, so it keeps its
 // catalog lease, and is then the only primary that can coordinate the key.
 func TestCoordinatorWithStoppedClockCompletesNoProposalAfterBarrier(t *testing.T) {
+	t.Parallel()
 	for _, isGatewayStale := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_gateway_stale=", isGatewayStale), func(t *testing.T) {
 			c := newScriptedCluster(t, swapMachine{})

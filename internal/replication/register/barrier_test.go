@@ -64,6 +64,7 @@ func runWithNodePairs(t *testing.T, lowest ring.NodeID, run func(c *scriptedClus
 }
 
 func TestBarrierOfHealthyClusterSettlesNoPartition(t *testing.T) {
+	t.Parallel()
 	c := &scriptedCluster{t: t, Cluster: registertest.NewCluster(registertest.Options{
 		Seed: 1, Machine: swapMachine{}, Catalog: catalogtest.Options{NodeCount: 20, PartitionCount: 256},
 	})}
@@ -86,6 +87,7 @@ func TestBarrierOfHealthyClusterSettlesNoPartition(t *testing.T) {
 }
 
 func TestBarrierPassesWithAnyTwoSilentNodes(t *testing.T) {
+	t.Parallel()
 	runWithNodePairs(t, 1, func(c *scriptedCluster, pair ...ring.NodeID) {
 		c.startUnsentWrite()
 		for _, id := range pair {
@@ -97,6 +99,7 @@ func TestBarrierPassesWithAnyTwoSilentNodes(t *testing.T) {
 }
 
 func TestBarrierWaitsWhileAllPrimariesAreSilent(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.omitNodes(1, 2, 3)
 	if c.RunBarrier(0, time.Minute) {
@@ -105,6 +108,7 @@ func TestBarrierWaitsWhileAllPrimariesAreSilent(t *testing.T) {
 }
 
 func TestBarrierSettlesProposalOfSilentPrimary(t *testing.T) {
+	t.Parallel()
 	runWithNodePairs(t, 2, func(c *scriptedCluster, pair ...ring.NodeID) {
 		c.crashDuringWrite(1, c.beginWrite(firstKey), 2)
 		c.completeRestriction()
@@ -127,6 +131,7 @@ func (c *scriptedCluster) requireStableValue(holder ring.NodeID, others ...ring.
 }
 
 func TestBarrierSettlesProposalThatRestartedPrimaryHasLost(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.completeRestriction()
@@ -140,6 +145,7 @@ func TestBarrierSettlesProposalThatRestartedPrimaryHasLost(t *testing.T) {
 }
 
 func TestBarrierSettlesProposalOfFormerPrimary(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.completeRestriction()
@@ -153,6 +159,7 @@ func TestBarrierSettlesProposalOfFormerPrimary(t *testing.T) {
 }
 
 func TestBarrierWaitsForRoundOfRunningPrimary(t *testing.T) {
+	t.Parallel()
 	for _, hasFailed := range []bool{false, true} {
 		t.Run(fmt.Sprint("has_failed=", hasFailed), func(t *testing.T) {
 			c := newScriptedCluster(t, swapMachine{})
@@ -179,6 +186,7 @@ func TestBarrierWaitsForRoundOfRunningPrimary(t *testing.T) {
 }
 
 func TestUndecidedKeyDelaysOnlyChangesOfItsBucket(t *testing.T) {
+	t.Parallel()
 	c, write, _ := startBlobWrite(t)
 	c.crashDuringWrite(1, write, 2)
 	c.settleWithUnreadableBlob()
@@ -191,6 +199,7 @@ func TestUndecidedKeyDelaysOnlyChangesOfItsBucket(t *testing.T) {
 
 // While one round lasts, each later write leaves a gap in the change index of the next coordinator.
 func TestBarrierCoversProposalBelowMoreGapsThanRanges(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.startUnsentWrite()
@@ -220,6 +229,7 @@ func TestBarrierCoversProposalBelowMoreGapsThanRanges(t *testing.T) {
 }
 
 func TestSettlementNeedsQuorumThatKnowsTheChange(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	for id := ring.NodeID(3); id <= 5; id++ {
@@ -233,6 +243,7 @@ func TestSettlementNeedsQuorumThatKnowsTheChange(t *testing.T) {
 }
 
 func TestConcurrentRequestsShareOneSettlement(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.requireNoError(c.runTask(c.gateway, func() error {
@@ -244,6 +255,7 @@ func TestConcurrentRequestsShareOneSettlement(t *testing.T) {
 }
 
 func TestSupersededProcessWinsNoBallotAfterBarrier(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.Node(1).Source.IsFrozen, c.gateway.Source.IsFrozen = true, true
@@ -264,6 +276,7 @@ func TestSupersededProcessWinsNoBallotAfterBarrier(t *testing.T) {
 
 // Node 1 would omit the partition that it has left, and the new primaries may have answered before they had it.
 func TestNodeRefusesBarrierOfEarlierRingEpoch(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	request := &register.BarrierRequest{Revision: c.Map().Revision, MapRevision: c.Map().Revision, Epoch: c.Map().Epoch}
 	c.setPlacement(ring.List{6, 7, 8, 9, 10}, nil)
@@ -277,6 +290,7 @@ func TestNodeRefusesBarrierOfEarlierRingEpoch(t *testing.T) {
 
 // A task that holds the lock of a key may have read it from another quorum than the merge has.
 func TestSettlementWaitsForHolderOfKeyLock(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	node, isLocked := c.Node(1), false

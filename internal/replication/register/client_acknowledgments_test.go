@@ -14,6 +14,7 @@ import (
 )
 
 func TestHistoryKeepsOnlyUnacknowledgedWrites(t *testing.T) {
+	t.Parallel()
 	cluster := registertest.NewCluster(registertest.Options{
 		Machine: swapMachine{}, Catalog: catalogtest.Options{NodeCount: 5, PartitionCount: 1},
 	})

@@ -20,6 +20,7 @@ func (c *scriptedCluster) requireBucketRuledOut(expected bool) {
 
 // Node 1 and the empty handoffs 4 and 5 are a quorum without a live record.
 func TestUnchosenTombstoneRulesOutNoBucket(t *testing.T) {
+	t.Parallel()
 	for _, areHoldersPaused := range []bool{false, true} {
 		c := newScriptedCluster(t, swapMachine{})
 		c.writeValue(firstKey, 1)
@@ -39,6 +40,7 @@ func TestUnchosenTombstoneRulesOutNoBucket(t *testing.T) {
 }
 
 func TestChosenTombstonesRuleOutBucketBeforeCheckpoint(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	for _, value := range []uint64{1, 0} {
 		c.writeValue(firstKey, value)

@@ -14,6 +14,7 @@ import (
 )
 
 func TestColdReadsWaitForSeekOfPlainCopyHolder(t *testing.T) {
+	t.Parallel()
 	const seekTime, readCount = 20 * time.Millisecond, 500
 	c := registertest.NewCluster(registertest.Options{Catalog: catalogtest.Options{NodeCount: 14, PartitionCount: 64}, Machine: swapMachine{}})
 	t.Cleanup(c.Close)

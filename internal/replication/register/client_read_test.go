@@ -31,6 +31,7 @@ func (c *scriptedCluster) readAtNode(id ring.NodeID, expected uint64) (methodNam
 }
 
 func TestReadAtAnyVoterMakesTwoRemoteCalls(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	expected := []string{"register.probe", "register.probe"}
@@ -47,6 +48,7 @@ func TestReadAtAnyVoterMakesTwoRemoteCalls(t *testing.T) {
 }
 
 func TestReadAtHandoffIgnoresItsOldRecord(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.dropRequests("register.accept", 2)
 	c.writeValue(firstKey, 1)
@@ -61,6 +63,7 @@ func TestReadAtHandoffIgnoresItsOldRecord(t *testing.T) {
 const omittedValueCount = 12
 
 func TestReadOfCheckpointedRecordTakesOneRound(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	for value := uint64(1); value <= omittedValueCount; value++ {
 		c.writeValue(firstKey, value)
@@ -75,6 +78,7 @@ func TestReadOfCheckpointedRecordTakesOneRound(t *testing.T) {
 }
 
 func TestReadOfCheckpointedRecordSurvivesAnySilentVoter(t *testing.T) {
+	t.Parallel()
 	for silent := ring.NodeID(1); silent <= 5; silent++ {
 		c := newScriptedCluster(t, swapMachine{})
 		for value := uint64(1); value <= omittedValueCount; value++ {
@@ -89,6 +93,7 @@ func TestReadOfCheckpointedRecordSurvivesAnySilentVoter(t *testing.T) {
 
 // A restarted node counts from 0, so a sequence number of its previous process lies in the future of its new ballots.
 func TestSlowReadDoesNotRestoreSequenceOfPreviousProcess(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	for value := range uint64(20) {
 		c.writeValue(firstKey, value+1)

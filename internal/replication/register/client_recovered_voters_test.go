@@ -15,11 +15,13 @@ import (
 // The handoffs answer before a recovery, and the emptied primary after it. None of the three has the record. The primary
 // has started before the read, so the Map does not change during the read, and only read rule 4 rejects that quorum.
 func TestReadSpansRecoveryOfPrimaryThatStartedEarlier(t *testing.T) {
+	t.Parallel()
 	readDuringRecovery(t, func(c *scriptedCluster) { c.requireValue(firstKey, 2) })
 }
 
 // Read rule 5 repeats only a client's probes, so it cannot replace read rule 4 here.
 func TestDaemonReadSpansRecoveryOfPrimaryThatStartedEarlier(t *testing.T) {
+	t.Parallel()
 	readDuringRecovery(t, func(c *scriptedCluster) {
 		var result register.ReadResult
 		c.requireNoError(c.runTask(c.daemon, func() (err error) {
@@ -64,6 +66,7 @@ func (c *scriptedCluster) startCloneOfThirdPrimary() *registertest.Node {
 }
 
 func TestReadDoesNotCountSupersededProcess(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	reader := c.NewClient(rpc.RoleGateway)
@@ -79,6 +82,7 @@ func TestReadDoesNotCountSupersededProcess(t *testing.T) {
 }
 
 func TestWriteDoesNotCountSupersededProcess(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.startCloneOfThirdPrimary().Attach()
@@ -89,6 +93,7 @@ func TestWriteDoesNotCountSupersededProcess(t *testing.T) {
 }
 
 func TestSupersededProcessGivesNoInventory(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	superseded := c.startCloneOfThirdPrimary()
 	inspector := c.NewClient(rpc.RoleDaemon)

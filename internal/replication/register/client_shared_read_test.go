@@ -48,6 +48,7 @@ const (
 )
 
 func TestSharedReadStartsAfterEachCall(t *testing.T) {
+	t.Parallel()
 	const duration = 5 * time.Millisecond
 	if readCount := runSharedReads(t, 1000, true, 2*duration, duration); readCount > 22 {
 		t.Errorf("read_count=%d, expected one for each %v", readCount, duration)
@@ -55,11 +56,13 @@ func TestSharedReadStartsAfterEachCall(t *testing.T) {
 }
 
 func TestSlowReadDelaysOthersByMaxDelay(t *testing.T) {
+	t.Parallel()
 	durations := []time.Duration{time.Millisecond, maxTestDelay, maxTestDelay, 4 * maxTestDelay}
 	runSharedReads(t, 1000, true, maxTestDelay+slices.Max(durations), durations...)
 }
 
 func TestUnsharedResultIsReadAgain(t *testing.T) {
+	t.Parallel()
 	if readCount := runSharedReads(t, 100, false, 3*maxTestDelay, maxTestDelay); readCount != 100 {
 		t.Errorf("read_count=%d, expected one for each of 100 calls", readCount)
 	}
@@ -81,6 +84,7 @@ func newTestBuffer() *buffer.Buffer {
 }
 
 func TestEachSharingReaderHoldsOneReference(t *testing.T) {
+	t.Parallel()
 	const callCount = 40
 	for _, isShared := range []bool{true, false} {
 		world := sim.NewWorld(1)
@@ -113,6 +117,7 @@ func TestEachSharingReaderHoldsOneReference(t *testing.T) {
 }
 
 func TestResultKeepsOnlyCopiesOfItsBlob(t *testing.T) {
+	t.Parallel()
 	id, kept, dropped := blob.ID{1}, newTestBuffer(), newTestBuffer()
 	result := ReadResult{Record: &Record{State: State{ProbeBlob: &id}}}
 	result.takeCopy(probedCopy{Copy: &blob.Copy{Header: blob.Header{ID: blob.ID{2}}}, Payload: rpc.Payload{Data: []byte{2}, Owner: dropped}})
@@ -126,6 +131,7 @@ func TestResultKeepsOnlyCopiesOfItsBlob(t *testing.T) {
 }
 
 func TestVersionWithoutRecordIsNotAbsent(t *testing.T) {
+	t.Parallel()
 	if record, err := (heldRecord{Version: makeVersion(1, 1)}).decode(); err == nil {
 		t.Errorf("record=%+v, expected an error", record)
 	}

@@ -12,6 +12,7 @@ import (
 )
 
 func TestSequenceOfOneDeviceServesAllOfItsNode(t *testing.T) {
+	t.Parallel()
 	world := sim.NewWorld(1)
 	defer world.Close()
 	m := catalogtest.UpdateDevice(catalogtest.NewMap(catalogtest.Options{PartitionCount: 1}), 2, func(d *catalog.Device) { d.Node = 1 })

@@ -17,6 +17,7 @@ import (
 
 // A coordinator that misses a change of versioning would replace the version that a PUT must keep.
 func TestStaleCoordinatorLearnsBucketChangeBeforeItApplies(t *testing.T) {
+	t.Parallel()
 	var appliedRevision catalog.Revision
 	c := newScriptedCluster(t, machineFunc(func(input register.Input) (register.Outcome, error) {
 		appliedRevision = input.Map.FindBucket(catalogtest.HotBucket).Revision
@@ -31,6 +32,7 @@ func TestStaleCoordinatorLearnsBucketChangeBeforeItApplies(t *testing.T) {
 }
 
 func TestPartitionLargerThanOneBatchIsInstalled(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, machineFunc(func(input register.Input) (register.Outcome, error) {
 		value := make([]byte, register.MaxValueSize)
 		copy(value, input.Command)
@@ -64,6 +66,7 @@ func (c *scriptedCluster) commitRevokedWrite(command operation, failedNodes ...r
 }
 
 func TestWriteAuthorizedBeforeRestrictingChangeIsNotCompleted(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.Node(1).Source.KeepsCatalogLease = true
@@ -93,6 +96,7 @@ func TestWriteAuthorizedBeforeRestrictingChangeIsNotCompleted(t *testing.T) {
 
 // With a voter down, no quorum could prove that a proposal of the coordinator was not chosen.
 func TestWriteAfterRestrictingChangeIsRefusedWhileVoterIsDown(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	err := c.commitRevokedWrite(operation{value: 2}, 5)
@@ -103,6 +107,7 @@ func TestWriteAfterRestrictingChangeIsRefusedWhileVoterIsDown(t *testing.T) {
 // Only a quorum with the recovering voter could prove that the proposal was not chosen, and the recovery
 // needs the lock of the key that waits for that quorum.
 func TestResolveDoesNotWaitForRecoveringVoter(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	write := c.beginWrite(firstKey)
@@ -125,11 +130,13 @@ func TestResolveDoesNotWaitForRecoveringVoter(t *testing.T) {
 }
 
 func TestCommandWithoutEffectIsRefusedAfterRestrictingChange(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, machineFunc(func(register.Input) (register.Outcome, error) { return register.Outcome{}, nil }))
 	c.requireCode(c.commitRevokedWrite(operation{value: 1}), rpc.CodeForbidden)
 }
 
 func TestCoordinatorFindsProposalOfBucketThatItLacks(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	bucket := *c.Map().FindBucket(catalogtest.HotBucket)
@@ -161,6 +168,7 @@ func TestCoordinatorFindsProposalOfBucketThatItLacks(t *testing.T) {
 }
 
 func TestInstallDropsMoreVoidRecordsThanOneBatchHolds(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	keys := make([]catalog.Key, storage.MaxBatchBytes/catalog.MaxNameLength)
@@ -221,6 +229,7 @@ func checkRevokedWrite(t *testing.T, sendWrite func(c *scriptedCluster, failedNo
 
 // No checkpoint precedes the barrier here. The coordinator has sent its Accept, so the outcome is unknown to it.
 func TestWriteUnderCatalogLeaseOfStoppedClockAfterBarrier(t *testing.T) {
+	t.Parallel()
 	checkRevokedWrite(t, func(c *scriptedCluster, failedNodes []ring.NodeID) {
 		commit := c.revokeWithStoppedClock()
 		for _, id := range failedNodes {
@@ -231,6 +240,7 @@ func TestWriteUnderCatalogLeaseOfStoppedClockAfterBarrier(t *testing.T) {
 }
 
 func TestRestrictingChangeStopsWriteInProgress(t *testing.T) {
+	t.Parallel()
 	checkRevokedWrite(t, func(c *scriptedCluster, failedNodes []ring.NodeID) {
 		write := c.beginWrite(firstKey)
 		c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
@@ -253,6 +263,7 @@ func TestRestrictingChangeStopsWriteInProgress(t *testing.T) {
 
 // Nodes 1 to 3 hold the same records as in TestRestrictingChangeStopsWriteInProgress, but the write was acknowledged.
 func TestAcknowledgedWriteOutlastsRestrictingChangeAndTwoFailures(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.dropRequests("register.accept", 2, 3)
@@ -269,6 +280,7 @@ func TestAcknowledgedWriteOutlastsRestrictingChangeAndTwoFailures(t *testing.T) 
 
 // Only node 1 has the proposal, and nodes 2 and 3 could disprove it.
 func TestRestrictingChangeWaitsForSkippedFailedWrite(t *testing.T) {
+	t.Parallel()
 	c, write, _ := startBlobWrite(t)
 	c.crashDuringWrite(1, write, 2)
 	c.settleWithUnreadableBlob()
@@ -291,6 +303,7 @@ func TestRestrictingChangeWaitsForSkippedFailedWrite(t *testing.T) {
 
 // The failed write is that of secondKey. A skipped proposal of firstKey makes its range unproven only for firstKey.
 func TestObsoleteWriteIsNotCompletedAfterPowerLoss(t *testing.T) {
+	t.Parallel()
 	for _, isUnproven := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_unproven=", isUnproven), func(t *testing.T) {
 			c, write, _ := startBlobWrite(t)

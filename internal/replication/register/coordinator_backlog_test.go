@@ -56,6 +56,7 @@ func (c *outageCluster) restartUnclean(ids ...ring.NodeID) {
 }
 
 func TestWorkAfterOutageIsIndependentOfItsWrites(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		name        string
 		injectFault func(*outageCluster)
@@ -83,6 +84,7 @@ func TestWorkAfterOutageIsIndependentOfItsWrites(t *testing.T) {
 }
 
 func TestSettlementVisitsOnlyRecentChanges(t *testing.T) {
+	t.Parallel()
 	c := newOutageCluster(t, 3)
 	c.Kill(1)
 	c.settleChanges()
@@ -118,6 +120,7 @@ func (c *outageCluster) countLocalRecords(coordinator register.Coordinator, kind
 }
 
 func TestRequestsDoNotWaitForCopyOfMissedObjects(t *testing.T) {
+	t.Parallel()
 	c := newOutageCluster(t, 1)
 	c.requireNoError(c.runTask(&c.Node(2).Client, func() error {
 		route := c.Map().MakeRoute(catalogtest.GetPlacement(c.Map(), hotPartition), 2)
@@ -144,6 +147,7 @@ func TestRequestsDoNotWaitForCopyOfMissedObjects(t *testing.T) {
 }
 
 func TestSettlementDuringCatchUpDeclaresNoMissedRecordObsolete(t *testing.T) {
+	t.Parallel()
 	c := newOutageCluster(t, 1)
 	coordinator := c.startCatchUp()
 	c.requireNoError(c.runTask(&c.Node(1).Client, func() error { return c.Node(1).Server.SettleLocally(1, hotPartition) }))
@@ -166,6 +170,7 @@ func TestSettlementDuringCatchUpDeclaresNoMissedRecordObsolete(t *testing.T) {
 }
 
 func TestCatchUpCompletesNoProposalThatItsMergeHasNotSeen(t *testing.T) {
+	t.Parallel()
 	c := newOutageCluster(t, 1)
 	c.Restart(1)
 	c.requireActive()
@@ -185,6 +190,7 @@ func TestCatchUpCompletesNoProposalThatItsMergeHasNotSeen(t *testing.T) {
 }
 
 func TestReadDuringCatchUpCompletesProposalOfMinority(t *testing.T) {
+	t.Parallel()
 	c := newOutageCluster(t, 1)
 	c.Restart(1)
 	c.requireActive()
@@ -206,6 +212,7 @@ func TestReadDuringCatchUpCompletesProposalOfMinority(t *testing.T) {
 }
 
 func TestCatchUpStartsAnotherBallotWhenItsQuorumFails(t *testing.T) {
+	t.Parallel()
 	c := newOutageCluster(t, 1)
 	coordinator := c.startCatchUp()
 	c.World.RunFor(time.Second)
@@ -223,6 +230,7 @@ func TestCatchUpStartsAnotherBallotWhenItsQuorumFails(t *testing.T) {
 }
 
 func TestDamagedDiskForgetsItsAcceptedSpans(t *testing.T) {
+	t.Parallel()
 	c := newOutageCluster(t, 3)
 	node, batch := c.Node(2), &storage.Batch{}
 	iterator, err := node.Store.NewIterator([]byte{0}, nil)
@@ -241,6 +249,7 @@ func TestDamagedDiskForgetsItsAcceptedSpans(t *testing.T) {
 }
 
 func TestRefusedProposalLeavesNoGapInAcceptedSpans(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	node := c.Node(1)
@@ -262,6 +271,7 @@ func TestRefusedProposalLeavesNoGapInAcceptedSpans(t *testing.T) {
 
 // Node 2 lacks the write, so it has no change to report. The other voters have promised its ballot, and reach it.
 func TestChosenWriteIsFedAfterFailedElection(t *testing.T) {
+	t.Parallel()
 	c := newFedCluster(t, 0)
 	// A short retention of tombstones, or the recent start of the nodes, would prevent the deferral of reports.
 	settings := c.Map().Settings
@@ -279,6 +289,7 @@ func TestChosenWriteIsFedAfterFailedElection(t *testing.T) {
 }
 
 func TestTakeoverFeedsChosenChangesThatWereDropped(t *testing.T) {
+	t.Parallel()
 	for _, hasMissedThem := range []bool{false, true} {
 		const keyCount = 10
 		c := newFedCluster(t, 0)
@@ -298,6 +309,7 @@ func TestTakeoverFeedsChosenChangesThatWereDropped(t *testing.T) {
 }
 
 func TestRecoveryRefillsEmptiedHandoffDuringOutage(t *testing.T) {
+	t.Parallel()
 	c := newOutageCluster(t, 3)
 	c.RestartWithLoss(4, nil)
 	c.requireActive()

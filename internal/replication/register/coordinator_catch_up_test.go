@@ -53,6 +53,7 @@ func (c *scriptedCluster) requireCoordinatorValue(key catalog.Key, expected uint
 }
 
 func TestTakeoverProposesOnlyTheLastChangeAgain(t *testing.T) {
+	t.Parallel()
 	const keyCount = 300
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeKeys(0, keyCount)
@@ -65,6 +66,7 @@ func TestTakeoverProposesOnlyTheLastChangeAgain(t *testing.T) {
 }
 
 func TestReturnedPrimaryCopiesMissedChangesWhenItTakesOver(t *testing.T) {
+	t.Parallel()
 	const keyCount = 300
 	c := newScriptedCluster(t, swapMachine{})
 	c.Kill(1)
@@ -81,6 +83,7 @@ func TestReturnedPrimaryCopiesMissedChangesWhenItTakesOver(t *testing.T) {
 }
 
 func TestProposalInProgressIsNotAnnouncedAsChosen(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.dropRequests("register.accept", 3, 4, 5)
@@ -98,6 +101,7 @@ func TestProposalInProgressIsNotAnnouncedAsChosen(t *testing.T) {
 }
 
 func TestMergeResolvesMoreUncertainKeysThanItKeeps(t *testing.T) {
+	t.Parallel()
 	const keyCount = 1500
 	c := newScriptedCluster(t, swapMachine{})
 	c.Kill(1)
@@ -115,6 +119,7 @@ func TestMergeResolvesMoreUncertainKeysThanItKeeps(t *testing.T) {
 
 // Only nodes 1 and 2 accept the writes, so a value that node 2 returns survives its crash only if the merge has resolved the key.
 func TestMergeOfManyUnchosenProposalsReturnsOnlyChosenValues(t *testing.T) {
+	t.Parallel()
 	const keyCount = 1100
 	c := newClusterWithoutChanges(t)
 	c.dropRequests("register.accept", 3, 4, 5)
@@ -134,6 +139,7 @@ func TestMergeOfManyUnchosenProposalsReturnsOnlyChosenValues(t *testing.T) {
 }
 
 func TestRecoveryCopiesNothingThatAnyQuorumHolds(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.Kill(3)
 	c.dropRequests("register.accept", 4)
@@ -147,6 +153,7 @@ func TestRecoveryCopiesNothingThatAnyQuorumHolds(t *testing.T) {
 }
 
 func TestPrimaryThatIsBehindLeavesRecoveryToCoordinator(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.Kill(1)
 	c.writeKeys(0, 10)
@@ -160,6 +167,7 @@ func TestPrimaryThatIsBehindLeavesRecoveryToCoordinator(t *testing.T) {
 }
 
 func TestPrimaryThatMissedOnlyTheCommitNeedsNoInstall(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.dropRequests("register.commit", 3)
@@ -175,6 +183,7 @@ func TestPrimaryThatMissedOnlyTheCommitNeedsNoInstall(t *testing.T) {
 }
 
 func TestDiskFromBetweenSealAndRepairIsInstalled(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.dropRequests("register.accept", 3)
 	c.writeValue(firstKey, 1)
@@ -259,6 +268,7 @@ func (c *fedCluster) requireIndexLength(expected int) {
 }
 
 func TestTakeoverFeedsOnlyRecentChangesAgain(t *testing.T) {
+	t.Parallel()
 	const keyCount, maxFedCount = 1000, 130
 	c := newFedCluster(t, keyCount)
 	c.Kill(3)
@@ -274,6 +284,7 @@ func TestTakeoverFeedsOnlyRecentChangesAgain(t *testing.T) {
 }
 
 func TestCheckpointFeedsMoreDroppedChangesThanTheFeedHolds(t *testing.T) {
+	t.Parallel()
 	const keyCount = 2*register.MaxBatchSize + 1
 	c := newFedCluster(t, 0)
 	c.writeKeys(0, keyCount)
@@ -282,6 +293,7 @@ func TestCheckpointFeedsMoreDroppedChangesThanTheFeedHolds(t *testing.T) {
 }
 
 func TestDroppedChangesAreFedWithoutCheckpoint(t *testing.T) {
+	t.Parallel()
 	for _, keyCount := range []int{1, 64, 3*register.MaxBatchSize + 1} {
 		c := newFedCluster(t, 0)
 		c.writeKeys(0, keyCount)

@@ -23,6 +23,7 @@ func (c *scriptedCluster) requireNoDivergence() {
 }
 
 func TestComparisonIgnoresReclaimedTombstonesAndRecentChanges(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 0)
 	c.writeValue(secondKey, 1)
@@ -36,6 +37,7 @@ func TestComparisonIgnoresReclaimedTombstonesAndRecentChanges(t *testing.T) {
 }
 
 func TestRewriteDoesNotProposeVoidRecord(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.dropRequests("register.accept", 3)
 	c.writeValue(firstKey, 1)
@@ -68,6 +70,7 @@ func (c *scriptedCluster) overwriteStoredRecord(id ring.NodeID, key, value []byt
 }
 
 func TestReadOutvotesSilentlyOlderRecord(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 100)
 	key, older := c.readStoredRecord(2)
@@ -80,6 +83,7 @@ func TestReadOutvotesSilentlyOlderRecord(t *testing.T) {
 }
 
 func TestComparisonRestoresContentsOfMajority(t *testing.T) {
+	t.Parallel()
 	const expected = 0x1122334455667788
 	for id := ring.NodeID(1); id <= 3; id++ {
 		c := newScriptedCluster(t, swapMachine{})

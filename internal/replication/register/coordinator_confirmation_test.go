@@ -42,6 +42,7 @@ func (c *scriptedCluster) revokeWithStoppedClock() (commit func() error) {
 }
 
 func TestStaleCoordinatorProposesOnlyObsoleteVersions(t *testing.T) {
+	t.Parallel()
 	runWithNodePairs(t, 2, func(c *scriptedCluster, pair ...ring.NodeID) {
 		c.requireNoError(c.takeCheckpoint())
 		commit := c.revokeWithStoppedClock()
@@ -59,6 +60,7 @@ func TestStaleCoordinatorProposesOnlyObsoleteVersions(t *testing.T) {
 
 // No obsolete range covers a ballot above that of the settlement.
 func TestStaleWinnerOfLaterBallotConfirmsItsWrites(t *testing.T) {
+	t.Parallel()
 	runWithNodePairs(t, 2, func(c *scriptedCluster, pair ...ring.NodeID) {
 		c.requireNoError(c.takeCheckpoint())
 		commit, node := c.revokeWithStoppedClock(), c.Node(1)
@@ -86,6 +88,7 @@ func (c *scriptedCluster) loseCheckpointedRecord() {
 }
 
 func TestEveryKindOfUpdateOutvotesLostRecordOfCoordinator(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"accept", "confirmation", "condition", "internal"} {
 		t.Run(kind, func(t *testing.T) {
 			c := newScriptedCluster(t, swapMachine{})
@@ -111,6 +114,7 @@ func TestEveryKindOfUpdateOutvotesLostRecordOfCoordinator(t *testing.T) {
 }
 
 func TestRefutedProposalWaitsForSilentVoters(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.loseCheckpointedRecord()
 	c.omitNodes(3, 4)
@@ -122,6 +126,7 @@ func TestRefutedProposalWaitsForSilentVoters(t *testing.T) {
 }
 
 func TestTombstoneThatOnlyCoordinatorHasReclaimedRefutesNoProposal(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.writeValue(firstKey, 0)
@@ -134,6 +139,7 @@ func TestTombstoneThatOnlyCoordinatorHasReclaimedRefutesNoProposal(t *testing.T)
 }
 
 func TestOnlyInternalUpdateIsConfirmedAfterItsEvaluation(t *testing.T) {
+	t.Parallel()
 	for _, isInternal := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_internal=", isInternal), func(t *testing.T) {
 			c := newScriptedCluster(t, swapMachine{})

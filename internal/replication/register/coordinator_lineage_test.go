@@ -62,6 +62,7 @@ func strandChosenWrite(t *testing.T, previousValue uint64, hasLineage bool) *scr
 }
 
 func TestChosenWriteWithObsoleteReproposalSurvivesTwoVoters(t *testing.T) {
+	t.Parallel()
 	for _, previousValue := range []uint64{0, 1} {
 		t.Run(fmt.Sprint("previous_value=", previousValue), func(t *testing.T) {
 			strandChosenWrite(t, previousValue, true).requireValue(firstKey, 2)
@@ -70,6 +71,7 @@ func TestChosenWriteWithObsoleteReproposalSurvivesTwoVoters(t *testing.T) {
 }
 
 func TestReproposalWithoutLineageIsCompletedOnceAbsentVotersAreDeclaredLost(t *testing.T) {
+	t.Parallel()
 	c := strandChosenWrite(t, 0, false)
 	c.takeNodesOut(3, 4)
 	for _, id := range []ring.NodeID{3, 4} {
@@ -80,5 +82,6 @@ func TestReproposalWithoutLineageIsCompletedOnceAbsentVotersAreDeclaredLost(t *t
 }
 
 func TestFailedWriteInSeparateObsoleteRangesIsDropped(t *testing.T) {
+	t.Parallel()
 	strandReproposal(t, nil, true, true).requireValue(firstKey, 1)
 }

@@ -15,6 +15,7 @@ import (
 
 // The gateway's Map lacks the loss and no election has announced it, so only the coordinator's Map can void the receipt.
 func TestCoordinatorRefusesReceiptThatItsMapSupersedes(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(secondKey, 1)
 	write := c.beginWrite(firstKey)
@@ -29,6 +30,7 @@ func TestCoordinatorRefusesReceiptThatItsMapSupersedes(t *testing.T) {
 
 // The round holds the lock of a key, which the recovery may need.
 func TestRoundThatNeedsRecoveringVoterEndsEarly(t *testing.T) {
+	t.Parallel()
 	checkRoundWithRecoveringVoter(t, newClusterWithConfirmation(t), rpc.CodeOverloaded, "register.update")
 	// A failed Accept has an unknown outcome, so the next attempt starts with a request for a higher ballot.
 	checkRoundWithRecoveringVoter(t, newScriptedCluster(t, swapMachine{}), rpc.CodeUnavailable, "register.observe")
@@ -58,6 +60,7 @@ func checkRoundWithRecoveringVoter(t *testing.T, c *scriptedCluster, expected rp
 
 // No handoff receives the first round, so the vote of a primary that has failed since completes its quorum.
 func TestSlowRoundReplacesFailedVoterOfInlineBlob(t *testing.T) {
+	t.Parallel()
 	const acceptDelay = 800 * time.Millisecond
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(secondKey, 1)
@@ -86,6 +89,7 @@ func TestSlowRoundReplacesFailedVoterOfInlineBlob(t *testing.T) {
 }
 
 func TestAcceptsToSlowVoterAreBoundedUnlessQuorumNeedsIt(t *testing.T) {
+	t.Parallel()
 	const writeCount, maxAcceptCount = 500, 128
 	c, acceptCount := newScriptedCluster(t, swapMachine{}), 0
 	c.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {

@@ -51,6 +51,7 @@ func runWithOutdatedProposal(t *testing.T, receivers ring.List, run func(c *scri
 }
 
 func TestOutdatedProposalIsDroppedAfterRestarts(t *testing.T) {
+	t.Parallel()
 	for _, receivers := range []ring.List{nil, {2}, {2, 3}, {4}} {
 		for _, restarted := range [][]ring.NodeID{{1}, {1, 2, 3}, {1, 2, 3, 4, 5}} {
 			for _, isClean := range []bool{false, true} {
@@ -72,6 +73,7 @@ func TestOutdatedProposalIsDroppedAfterRestarts(t *testing.T) {
 
 // Node 1 has retained the outdated record as the predecessor of its proposal.
 func TestObsoleteOutdatedProposalDoesNotRestoreItsPredecessor(t *testing.T) {
+	t.Parallel()
 	runWithOutdatedProposal(t, nil, func(c *scriptedCluster) {
 		c.SetDown(1, true)
 		c.completeRestriction()
@@ -88,6 +90,7 @@ func TestObsoleteOutdatedProposalDoesNotRestoreItsPredecessor(t *testing.T) {
 // The coordinator's disk loses a checkpointed record before each write. One voter then misses the proposal, or all do, and any set of
 // nodes restarts. Another primary stays in each quorum, because the handoffs receive no request of the write.
 func TestSimulationWithSilentRecordLoss(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 100, func(seed uint64) (map[string]int, error) {
 		s := newSimulation(seed)
 		defer s.Close()
@@ -158,6 +161,7 @@ func runWithoutOtherPrimaries(t *testing.T, write func(c *scriptedCluster)) (val
 }
 
 func TestCreationAfterSilentRecordLossWithoutOtherPrimaries(t *testing.T) {
+	t.Parallel()
 	value := runWithoutOtherPrimaries(t, func(c *scriptedCluster) {
 		c.requireCode(c.runOperation(operation{isWrite: true, isConditional: true, value: 3}), rpc.CodeOverloaded)
 	})
@@ -168,6 +172,7 @@ func TestCreationAfterSilentRecordLossWithoutOtherPrimaries(t *testing.T) {
 
 // The other primaries are silent, but not known to be down.
 func TestCreationAfterSilentRecordLossWaitsForSlowPrimaries(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.loseCheckpointedRecord()
 	c.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
@@ -179,6 +184,7 @@ func TestCreationAfterSilentRecordLossWaitsForSlowPrimaries(t *testing.T) {
 }
 
 func TestAbandonedCreationReplacesNoSilentlyLostRecord(t *testing.T) {
+	t.Parallel()
 	value := runWithoutOtherPrimaries(t, func(c *scriptedCluster) {
 		write := c.beginWrite(firstKey)
 		write.IsUnconfirmed = true
@@ -200,6 +206,7 @@ func (c *scriptedCluster) raiseFence(key catalog.Key) error {
 }
 
 func TestFenceReplacesNoSilentlyLostRecord(t *testing.T) {
+	t.Parallel()
 	value := runWithoutOtherPrimaries(t, func(c *scriptedCluster) { c.requireCode(c.raiseFence(firstKey), rpc.CodeUnreachable) })
 	if value != 2 {
 		t.Errorf("value=%d, expected 2", value)
@@ -207,6 +214,7 @@ func TestFenceReplacesNoSilentlyLostRecord(t *testing.T) {
 }
 
 func TestOtherUpdatesNeitherNeedNorAwaitSecondPrimary(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.writeValue(secondKey, 1)
@@ -230,6 +238,7 @@ func TestOtherUpdatesNeitherNeedNorAwaitSecondPrimary(t *testing.T) {
 }
 
 func TestCreationNeedsOneOtherPrimaryOrTheirDeclaredLoss(t *testing.T) {
+	t.Parallel()
 	for _, isDeclared := range []bool{false, true} {
 		c := newScriptedCluster(t, swapMachine{})
 		c.writeValue(secondKey, 1)
@@ -247,12 +256,14 @@ func TestCreationNeedsOneOtherPrimaryOrTheirDeclaredLoss(t *testing.T) {
 }
 
 func TestReadAfterSilentRecordLossWithoutOtherPrimaries(t *testing.T) {
+	t.Parallel()
 	runWithoutOtherPrimaries(t, func(c *scriptedCluster) {
 		testutil.ExpectFailure(t, "a key counts as absent if the only running primary has silently lost its record", c.readValue(firstKey) == 0)
 	})
 }
 
 func TestWriteAfterSilentRecordLossWithoutOtherPrimaries(t *testing.T) {
+	t.Parallel()
 	var replaced uint64
 	runWithoutOtherPrimaries(t, func(c *scriptedCluster) {
 		c.requireNoError(c.runTask(c.gateway, func() (err error) {

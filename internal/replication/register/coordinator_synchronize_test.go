@@ -43,6 +43,7 @@ func (c *scriptedCluster) electEmptyCoordinator(others ...ring.DeviceID) {
 }
 
 func TestEmptyCoordinatorIsInstalledBeforeItReadsLocally(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.requireNoError(c.takeCheckpoint())
@@ -52,6 +53,7 @@ func TestEmptyCoordinatorIsInstalledBeforeItReadsLocally(t *testing.T) {
 }
 
 func TestInstallIncludesKeyThatChangedAfterCheckpoint(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.requireNoError(c.takeCheckpoint())
@@ -63,6 +65,7 @@ func TestInstallIncludesKeyThatChangedAfterCheckpoint(t *testing.T) {
 }
 
 func TestEmptyCoordinatorInheritsFenceBeforeAndAfterItsInstall(t *testing.T) {
+	t.Parallel()
 	for _, droppedMethod := range []string{"register.stage", ""} {
 		c := newScriptedCluster(t, swapMachine{})
 		stalled := c.beginWrite(firstKey)
@@ -77,6 +80,7 @@ func TestEmptyCoordinatorInheritsFenceBeforeAndAfterItsInstall(t *testing.T) {
 }
 
 func TestInstallInheritsFenceOfKeyThatResolvesAsAbsent(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	stalled := c.beginWrite(secondKey)
 	c.writeValue(firstKey, 0)
@@ -91,6 +95,7 @@ func TestInstallInheritsFenceOfKeyThatResolvesAsAbsent(t *testing.T) {
 }
 
 func TestInstallIsRefusedIfLaterCheckpointResolvedAKey(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.requireNoError(c.takeCheckpoint())
@@ -106,6 +111,7 @@ func TestInstallIsRefusedIfLaterCheckpointResolvedAKey(t *testing.T) {
 }
 
 func TestFormerPrimaryClearsCheckpointWhenItDropsRecords(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.requireNoError(c.takeCheckpoint())
@@ -120,6 +126,7 @@ func TestFormerPrimaryClearsCheckpointWhenItDropsRecords(t *testing.T) {
 
 // The statuses of the new primaries alone show none of the records.
 func TestMoveToDisjointListCopiesUncheckpointedRecords(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	next := ring.List{6, 7, 8, 9, 10}
@@ -132,6 +139,7 @@ func TestMoveToDisjointListCopiesUncheckpointedRecords(t *testing.T) {
 }
 
 func TestJointPartitionFeedsDroppedChanges(t *testing.T) {
+	t.Parallel()
 	const keyCount = 10
 	c := newFedCluster(t, 0)
 	target := slices.Clone(catalogtest.GetPlacement(c.Map(), 0).Current)

@@ -50,6 +50,7 @@ func (c *scriptedCluster) writeToMinority() register.Write {
 }
 
 func TestReproposalCarriesInlineBlob(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	write := c.writeToMinority()
 	c.requireValue(firstKey, 2)
@@ -57,12 +58,14 @@ func TestReproposalCarriesInlineBlob(t *testing.T) {
 }
 
 func TestMinorityProposalWithUnreadableBlobIsSuperseded(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.Node(1).Store.CorruptBlob(makeAddress(c.writeToMinority()).StorageKey(), 0)
 	c.requireValue(firstKey, 1)
 }
 
 func TestUploadThatStartedBelowFenceIsRefused(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	write, node := c.beginWrite(firstKey), &c.Node(2).Client
 	c.requireNoError(c.runTask(node, func() error { _, err := node.Records.RaiseFence(firstKey, write.Origin); return err }))
@@ -77,6 +80,7 @@ func (c *scriptedCluster) requireFenced(write register.Write) {
 }
 
 func TestCopyOnLostDiskIsReplacedBeforeCommit(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	write := c.beginWrite(firstKey)
 	upload := c.uploadBlob(write, blob.MaxInlineSize+1)
@@ -88,6 +92,7 @@ func TestCopyOnLostDiskIsReplacedBeforeCommit(t *testing.T) {
 }
 
 func TestDelayedWriteDoesNotStartAfterItsDeadline(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	write := c.beginWrite(firstKey)
 	c.Network.Intercept = func(from, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
@@ -113,6 +118,7 @@ func (a revokedAuthorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
 }
 
 func TestVotersEnforceChangeThatGatewayAndCoordinatorLack(t *testing.T) {
+	t.Parallel()
 	for _, isWrite := range []bool{false, true} {
 		c := newScriptedCluster(t, swapMachine{})
 		write := c.beginWrite(firstKey)
@@ -134,6 +140,7 @@ func TestVotersEnforceChangeThatGatewayAndCoordinatorLack(t *testing.T) {
 }
 
 func TestRecordRemovalIsRefusedAfterPlacementChanges(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 0)
 	c.requireNoError(c.takeCheckpoint())
@@ -149,6 +156,7 @@ func TestRecordRemovalIsRefusedAfterPlacementChanges(t *testing.T) {
 }
 
 func TestPrimaryThatLosesItsDiskAfterSealDoesNotCommit(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.dropRequests("register.commit", 3)
@@ -165,6 +173,7 @@ func TestPrimaryThatLosesItsDiskAfterSealDoesNotCommit(t *testing.T) {
 }
 
 func TestPartialCommitIsNoCheckpoint(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.dropRequests("register.commit", 3)
@@ -179,6 +188,7 @@ func TestPartialCommitIsNoCheckpoint(t *testing.T) {
 }
 
 func TestPartitionWithoutIntactQuorumStaysRecovering(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(secondKey, 1)
 	for id := range ring.NodeID(3) {
@@ -190,6 +200,7 @@ func TestPartitionWithoutIntactQuorumStaysRecovering(t *testing.T) {
 }
 
 func TestRecoveryAfterPowerLossOmitsOnlyVotersThatAreMarkedDown(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.Kill(5)
 	for id := range ring.NodeID(4) {
@@ -212,6 +223,7 @@ func (c *scriptedCluster) runOperation(o operation) error {
 var failingCondition = operation{isWrite: true, isConditional: true, expected: 9}
 
 func TestJointReadNeedsQuorumOfBothLists(t *testing.T) {
+	t.Parallel()
 	for _, first := range []ring.NodeID{1, 6} {
 		c := newScriptedCluster(t, swapMachine{})
 		c.setPlacement(ring.List{1, 2, 3, 4, 5}, ring.List{6, 7, 8, 9, 10})
@@ -221,6 +233,7 @@ func TestJointReadNeedsQuorumOfBothLists(t *testing.T) {
 }
 
 func TestFailedConditionConfirmsBallot(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
@@ -232,6 +245,7 @@ func TestFailedConditionConfirmsBallot(t *testing.T) {
 }
 
 func TestReadDoesNotReturnProposalInProgress(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.dropRequests("register.accept", 2, 3, 4, 5)
@@ -244,6 +258,7 @@ func TestReadDoesNotReturnProposalInProgress(t *testing.T) {
 }
 
 func TestRetryWritesAlthoughItsConditionFails(t *testing.T) {
+	t.Parallel()
 	c, counts := newScriptedCluster(t, swapMachine{}), map[string]int{}
 	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
 		counts[method.Name]++
@@ -256,6 +271,7 @@ func TestRetryWritesAlthoughItsConditionFails(t *testing.T) {
 }
 
 func TestReceiptOfSupersededIncarnationIsVerifiedAgain(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	write := c.beginWrite(firstKey)
 	upload := c.uploadBlob(write, blob.MaxInlineSize+1)
@@ -266,6 +282,7 @@ func TestReceiptOfSupersededIncarnationIsVerifiedAgain(t *testing.T) {
 }
 
 func TestDownMarksDoNotRefuseWritesWithoutControllers(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	for _, id := range []ring.NodeID{1, 2, 4} {
@@ -282,6 +299,7 @@ func TestDownMarksDoNotRefuseWritesWithoutControllers(t *testing.T) {
 }
 
 func TestCoordinatorThatCannotPersistCatalogYields(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.requireCoordinator(1)
 	c.Node(1).Source.IsFrozen = true

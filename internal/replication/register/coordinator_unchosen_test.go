@@ -34,6 +34,7 @@ func (c *scriptedCluster) acceptLossOfFirstKey() {
 }
 
 func TestImagesThatLackThePredecessorDoNotDropAProposal(t *testing.T) {
+	t.Parallel()
 	for name, strandProposal := range map[string]func(c *scriptedCluster, takeImages func()){
 		"acknowledged write": func(c *scriptedCluster, takeImages func()) {
 			for range 4 {
@@ -80,6 +81,7 @@ func TestImagesThatLackThePredecessorDoNotDropAProposal(t *testing.T) {
 }
 
 func TestPredecessorKeepsAFenceThatImagesLack(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 2)
 	write := c.beginWrite(firstKey)
@@ -92,6 +94,7 @@ func TestPredecessorKeepsAFenceThatImagesLack(t *testing.T) {
 }
 
 func TestObsoleteProposalIsReplacedByItsPredecessorWithoutAQuorum(t *testing.T) {
+	t.Parallel()
 	for name, failDisks := range map[string]func(c *scriptedCluster){
 		"crashes":    func(c *scriptedCluster) { c.restartProcesses(1, 2, 4, 5) },
 		"lost disk":  func(c *scriptedCluster) { c.eraseNodes(4); c.World.RunFor(time.Minute); c.resumeNodes(2) },
@@ -122,6 +125,7 @@ func (c *scriptedCluster) hideInlineBlob() {
 }
 
 func TestImageDoesNotVoteToDropAWriteWithAnUnreadableInlineBlob(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.hideInlineBlob()
 	c.requireAwaitedDevices(3)
@@ -137,6 +141,7 @@ func (c *scriptedCluster) dropBlobRequests() {
 }
 
 func TestImageDoesNotVoteToDropAWriteWhoseBlobHoldersAreSilent(t *testing.T) {
+	t.Parallel()
 	for _, isSettled := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_settled=", isSettled), func(t *testing.T) {
 			c, write, images := startBlobWrite(t)
@@ -161,6 +166,7 @@ func TestImageDoesNotVoteToDropAWriteWhoseBlobHoldersAreSilent(t *testing.T) {
 
 // All primaries store the write, and a client reads it, although its round fails.
 func TestRetainedPredecessorDoesNotReplaceAChosenWrite(t *testing.T) {
+	t.Parallel()
 	c, write, _ := startBlobWrite(t)
 	c.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
 		return 0, method.Name == "register.prepare" || method.Name == "register.accept" && to.ID > 3
@@ -177,6 +183,7 @@ func TestRetainedPredecessorDoesNotReplaceAChosenWrite(t *testing.T) {
 
 // Nodes 3 and 5 are no quorum, but node 3 has the predecessor.
 func TestObsoleteProposalWaitsForOneSilentVoter(t *testing.T) {
+	t.Parallel()
 	for name, endWait := range map[string]func(c *scriptedCluster){
 		"voter returns": func(c *scriptedCluster) { c.resumeNodes(3); c.requireCheckpointedValue(2) },
 		"voter loses its disk": func(c *scriptedCluster) {

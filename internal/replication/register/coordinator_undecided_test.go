@@ -24,6 +24,7 @@ func (c *scriptedCluster) settleWithUnreadableBlob() {
 }
 
 func TestSkippedWriteIsReadableAsSoonAsItsBlobIs(t *testing.T) {
+	t.Parallel()
 	c, write, _ := startBlobWrite(t)
 	c.requireNoError(c.commitWrite(write, 2, nil))
 	c.settleWithUnreadableBlob()
@@ -32,6 +33,7 @@ func TestSkippedWriteIsReadableAsSoonAsItsBlobIs(t *testing.T) {
 }
 
 func TestReadSupersedesAProposalThatTheSettlementHasSkipped(t *testing.T) {
+	t.Parallel()
 	c, write, _ := startBlobWrite(t)
 	c.crashDuringWrite(1, write, 2)
 	c.settleWithUnreadableBlob()
@@ -48,6 +50,7 @@ func TestReadSupersedesAProposalThatTheSettlementHasSkipped(t *testing.T) {
 
 // The change index of node 1 lacks value 4, so a range of the settlement contains it.
 func TestRangeBelowASkippedProposalDoesNotDisproveItsPredecessor(t *testing.T) {
+	t.Parallel()
 	c, write, _ := startBlobWrite(t)
 	images := c.takeImages()
 	c.writeValue(firstKey, 4)
@@ -67,6 +70,7 @@ func TestRangeBelowASkippedProposalDoesNotDisproveItsPredecessor(t *testing.T) {
 
 // The merge itself resolves over maxUncertainCount uncertain keys, and each of its batches contains an undecided one.
 func TestUndecidedKeysDoNotBlockAMergeOfManyUncertainKeys(t *testing.T) {
+	t.Parallel()
 	c, keys := newScriptedCluster(t, swapMachine{}), []catalog.Key{firstKey}
 	for index := range 1100 {
 		keys = append(keys, catalog.MakeObjectKey(catalogtest.HotBucket, fmt.Sprintf("key-%04d", index)))

@@ -11,6 +11,7 @@ import (
 
 // The coordinator evaluates the write after 17 s, and its round that confirms the access ends after 23 s.
 func TestWriteDoesNotStartIfItsDeadlinePassesDuringTheConfirmation(t *testing.T) {
+	t.Parallel()
 	c := newClusterWithConfirmation(t)
 	c.writeValue(firstKey, 1)
 	write, client := c.beginWrite(firstKey), c.NewClient(rpc.RoleGateway)
@@ -43,6 +44,7 @@ func TestWriteDoesNotStartIfItsDeadlinePassesDuringTheConfirmation(t *testing.T)
 
 // A delayed write and a recent one queue behind a third. The first one's deadline passes while their batch is confirmed.
 func TestBatchHasTheEarliestDeadlineOfItsWrites(t *testing.T) {
+	t.Parallel()
 	c := newClusterWithConfirmation(t)
 	c.writeValue(firstKey, 1)
 	delays := map[string]time.Duration{}
@@ -73,6 +75,7 @@ func TestBatchHasTheEarliestDeadlineOfItsWrites(t *testing.T) {
 
 // The command applies in the trial, and no longer after its intent, as if its permit had lapsed in between.
 func TestReadReplacesIntentThatIsKnownToBeChosen(t *testing.T) {
+	t.Parallel()
 	evaluationCount := 0
 	c := newScriptedCluster(t, machineFunc(func(input register.Input) (register.Outcome, error) {
 		evaluationCount++
@@ -94,6 +97,7 @@ func TestReadReplacesIntentThatIsKnownToBeChosen(t *testing.T) {
 }
 
 func TestWriteOutvotesSilentlyOlderRecordOfCoordinator(t *testing.T) {
+	t.Parallel()
 	const olderValue, latestValue = 1, 2
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, olderValue)
@@ -113,6 +117,7 @@ func TestWriteOutvotesSilentlyOlderRecordOfCoordinator(t *testing.T) {
 
 // A tombstone without a time would be reclaimed at once, which fences the uploads to all absent keys of its partition.
 func TestTombstoneOfRepeatedFailedWriteHasItsTime(t *testing.T) {
+	t.Parallel()
 	c, updateCount := newScriptedCluster(t, swapMachine{}), 0
 	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
 		if method.Name != "register.update" {

@@ -7,6 +7,7 @@ import (
 )
 
 func TestDenseTableKeepsElementsWhileItGrows(t *testing.T) {
+	t.Parallel()
 	const writerCount, elementCount = 4, 100 * tableChunkLength
 	var table denseTable[atomic.Int64]
 	var writers sync.WaitGroup

@@ -20,6 +20,7 @@ func (c *scriptedCluster) publishBarrierRevision(revision catalog.Revision) {
 
 // An earlier release has left a proposal on node 1, and has returned from a restricting change without settling it.
 func TestNoClientIsServedBeforeTheFirstBarrier(t *testing.T) {
+	t.Parallel()
 	for _, absent := range [][]ring.NodeID{nil, {1}, {1, 4}, {2, 3}} {
 		t.Run(fmt.Sprint("absent_nodes=", absent), func(t *testing.T) {
 			c, all := newClusterWithoutChanges(t), []ring.NodeID{1, 2, 3, 4, 5}

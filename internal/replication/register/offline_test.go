@@ -12,6 +12,7 @@ import (
 
 // The read finds the last write on a minority, and the client knows only the coordinator whose disk has failed.
 func TestReadOutlastsFailedDiskOfCoordinator(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	write := c.beginWrite(firstKey)
@@ -26,6 +27,7 @@ func TestReadOutlastsFailedDiskOfCoordinator(t *testing.T) {
 
 // Without a leader, all processes ignore the offline marks of devices 1 and 5. So each write starts a pre-vote on an active primary.
 func TestRetriedWritesDoNotStarveRecoveryBesideOfflineDevices(t *testing.T) {
+	t.Parallel()
 	const writerCount, recoveryTimeout = 256, 3 * time.Second
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)

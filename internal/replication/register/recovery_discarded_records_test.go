@@ -37,6 +37,7 @@ func makeNumberedKey(index int) catalog.Key {
 }
 
 func TestRebuildReadsTheRecordsOfADiscardedPlacement(t *testing.T) {
+	t.Parallel()
 	// The number of keys exceeds one page.
 	const keyCount = 300
 	for _, list := range []ring.List{{6, 7, 8, 9, 10}, {4, 5, 6, 7, 8}, {6, 7, 8, 1, 4}, {3, 6, 7, 8, 9}} {
@@ -64,6 +65,7 @@ func TestRebuildReadsTheRecordsOfADiscardedPlacement(t *testing.T) {
 }
 
 func TestRebuildCopiesChangesThatTheMostCompleteHolderLacks(t *testing.T) {
+	t.Parallel()
 	c := newCheckpointedCluster(t)
 	c.omitNodes(1)
 	c.writeValue(secondKey, 2)
@@ -79,6 +81,7 @@ func TestRebuildCopiesChangesThatTheMostCompleteHolderLacks(t *testing.T) {
 }
 
 func TestRebuildWaitsForDevicesThatMayHoldADiscardedPlacement(t *testing.T) {
+	t.Parallel()
 	c := newCheckpointedCluster(t)
 	c.replaceRing(ring.List{6, 7, 8, 9, 10})
 	c.omitNodes(1, 2, 3)
@@ -101,6 +104,7 @@ func TestRebuildWaitsForDevicesThatMayHoldADiscardedPlacement(t *testing.T) {
 }
 
 func TestRebuildWaitsForASilentHolderOfADiscardedPlacement(t *testing.T) {
+	t.Parallel()
 	c := newCheckpointedCluster(t)
 	c.replaceRing(ring.List{6, 7, 8, 9, 10})
 	c.dropRequests("register.scan_discarded", 1, 2, 3)
@@ -112,6 +116,7 @@ func TestRebuildWaitsForASilentHolderOfADiscardedPlacement(t *testing.T) {
 }
 
 func TestRebuildRevivesNoRecordThatADiscardedCheckpointHasVoided(t *testing.T) {
+	t.Parallel()
 	// The handoffs keep the value 1.
 	c := newCheckpointedCluster(t)
 	c.writeValue(firstKey, 0)
@@ -126,6 +131,7 @@ func TestRebuildRevivesNoRecordThatADiscardedCheckpointHasVoided(t *testing.T) {
 }
 
 func TestRebuildDropsNoChangeWhoseBlobIsOutsideItsList(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{100, 512 << 10} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			machine := &blobMachine{}
@@ -187,12 +193,14 @@ func checkRandomDiscardedMoves(t *testing.T, seed uint64) {
 }
 
 func TestRebuildAfterRandomDiscardedMovesLosesNoWrite(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { checkRandomDiscardedMoves(t, seed) })
 	}
 }
 
 func TestRebuildWaitsForHoldersThatWereDrainedInTheBackup(t *testing.T) {
+	t.Parallel()
 	c := newCheckpointedCluster(t)
 	c.replaceRing(ring.List{6, 7, 8, 9, 10})
 	c.omitNodes(1, 2, 3)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestRebuildWithHoldersThatAreNewerThanTheBackup(t *testing.T) {
+	t.Parallel()
 	c := newCheckpointedCluster(t)
 	c.replaceRing(ring.List{6, 7, 8, 9, 10})
 	restored := *catalogtest.Apply(c.Map(), catalog.Delta{})
@@ -27,6 +28,7 @@ func TestRebuildWithHoldersThatAreNewerThanTheBackup(t *testing.T) {
 }
 
 func TestRebuildWithEmptiedVotersAfterADiscardedMove(t *testing.T) {
+	t.Parallel()
 	for _, areHoldersDown := range []bool{false, true} {
 		c := newCheckpointedCluster(t)
 		m := catalogtest.SetPlacement(c.Map(), hotPartition, ring.List{6, 7, 8, 9, 10}, nil)
@@ -45,6 +47,7 @@ func TestRebuildWithEmptiedVotersAfterADiscardedMove(t *testing.T) {
 }
 
 func TestRestoreOfAPlacementThatARebuildHasRead(t *testing.T) {
+	t.Parallel()
 	c := newCheckpointedCluster(t)
 	backup := c.Map()
 	c.replaceRing(ring.List{6, 7, 8, 9, 10})

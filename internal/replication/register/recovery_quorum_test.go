@@ -133,6 +133,7 @@ func runAssignments(t *testing.T, assignments []faultAssignment, key catalog.Key
 func newHotCluster(t *testing.T) *scriptedCluster { return newScriptedCluster(t, swapMachine{}) }
 
 func TestFaultAssignmentsKeepAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
 	hotVoters, hotBypassed := ring.List{1, 2, 3, 4, 5}, [][]ring.NodeID{{4, 5}, {2, 3}, {3, 5}}
 	t.Run("power_loss", func(t *testing.T) {
 		runAssignments(t, listFaultAssignments("rpiea", 5, 2, hotBypassed...), firstKey, newHotCluster)
@@ -186,6 +187,7 @@ func (c *scriptedCluster) requireAwaitedDevices(expected ...ring.DeviceID) {
 }
 
 func TestDeclaredLossEndsTheWaitAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
 	c := newHotCluster(t)
 	c.writeValue(firstKey, 2)
 	c.omitNodes(2, 3)
@@ -204,6 +206,7 @@ func TestDeclaredLossEndsTheWaitAfterAPowerLoss(t *testing.T) {
 }
 
 func TestRecoveryDoesNotAwaitADeviceThatHasNeverStarted(t *testing.T) {
+	t.Parallel()
 	c := newHotCluster(t)
 	c.omitNodes(5)
 	c.Publisher.Publish(catalogtest.UpdateDevice(c.Map(), 5, func(device *catalog.Device) { device.Incarnation = 0 }))
@@ -219,6 +222,7 @@ func (c *scriptedCluster) restartProcesses(nodes ...ring.NodeID) {
 }
 
 func TestRepeatedCrashesAwaitNoAbsentVoter(t *testing.T) {
+	t.Parallel()
 	c := newHotCluster(t)
 	// Node 6 joins the list after a power loss, so it has no activation in the partition.
 	c.restartAfterCrash(1, 6)
@@ -231,6 +235,7 @@ func TestRepeatedCrashesAwaitNoAbsentVoter(t *testing.T) {
 }
 
 func TestRestartsDoNotMakeAnImageTrusted(t *testing.T) {
+	t.Parallel()
 	c := newHotCluster(t)
 	c.writeValue(firstKey, 1)
 	images := c.takeImages()
@@ -273,6 +278,7 @@ func (c *scriptedCluster) detachPrimaries() (returnDisks func()) {
 }
 
 func TestReturnedDisksRestoreTheQuorum(t *testing.T) {
+	t.Parallel()
 	c := newCheckpointedCluster(t)
 	c.writeValue(secondKey, 2)
 	returnDisks := c.detachPrimaries()
@@ -285,6 +291,7 @@ func TestReturnedDisksRestoreTheQuorum(t *testing.T) {
 }
 
 func TestReturnedDisksDoNotCountAfterTheirReplacementsHaveVoted(t *testing.T) {
+	t.Parallel()
 	c := newCheckpointedCluster(t)
 	returnDisks := c.detachPrimaries()
 	c.restartNodes(1, 2, 3)
@@ -295,6 +302,7 @@ func TestReturnedDisksDoNotCountAfterTheirReplacementsHaveVoted(t *testing.T) {
 }
 
 func TestReturnedDisksDoNotCountInALaterPlacement(t *testing.T) {
+	t.Parallel()
 	c := newCheckpointedCluster(t)
 	returnDisks := c.detachPrimaries()
 	c.setPlacement(ring.List{2, 1, 3, 4, 5}, nil)
@@ -303,6 +311,7 @@ func TestReturnedDisksDoNotCountInALaterPlacement(t *testing.T) {
 }
 
 func TestReturnedDisksThatWereNeverRefilledDoNotCount(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.eraseNodes(1, 2, 3)
@@ -314,6 +323,7 @@ func TestReturnedDisksThatWereNeverRefilledDoNotCount(t *testing.T) {
 // A false suspicion sends a request to a second primary. If each preempted recovery then moved on to the next
 // primary, it would preempt another one, and the contention would outlast its cause.
 func TestPrimariesStopPreemptingEachOtherAfterPowerLoss(t *testing.T) {
+	t.Parallel()
 	const recoveryTimeout = 10 * time.Second
 	for seed := range uint64(20) {
 		c := &scriptedCluster{t: t, Cluster: registertest.NewCluster(registertest.Options{

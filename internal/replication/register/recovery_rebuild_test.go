@@ -79,6 +79,7 @@ func (c *scriptedCluster) requireValueOnEveryPrimary(key catalog.Key, expected u
 }
 
 func TestWriteAfterRebuildSurvivesReturnOfOmittedVoters(t *testing.T) {
+	t.Parallel()
 	c := newCheckpointedCluster(t)
 	c.omitNodes(2, 3)
 	c.eraseNodes(1, 4, 5)
@@ -92,6 +93,7 @@ func TestWriteAfterRebuildSurvivesReturnOfOmittedVoters(t *testing.T) {
 }
 
 func TestOmittedPrimaryAdoptsRebuiltRecords(t *testing.T) {
+	t.Parallel()
 	for name, isMoved := range map[string]bool{"same epoch": false, "later epoch": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newCheckpointedCluster(t)
@@ -123,6 +125,7 @@ func TestOmittedPrimaryAdoptsRebuiltRecords(t *testing.T) {
 }
 
 func TestRebuildKeepsChangesOfHandoffsAndListsThem(t *testing.T) {
+	t.Parallel()
 	c := newCheckpointedCluster(t)
 	c.dropRequests("register.accept", 2, 3)
 	c.writeValue(secondKey, 2)
@@ -141,6 +144,7 @@ func TestRebuildKeepsChangesOfHandoffsAndListsThem(t *testing.T) {
 }
 
 func TestRebuildWithIntactPrimaryLosesNothing(t *testing.T) {
+	t.Parallel()
 	c := newCheckpointedCluster(t)
 	c.writeValue(secondKey, 2)
 	c.eraseNodes(1, 2, 4)
@@ -150,6 +154,7 @@ func TestRebuildWithIntactPrimaryLosesNothing(t *testing.T) {
 }
 
 func TestOrderPermitsOneLoss(t *testing.T) {
+	t.Parallel()
 	c := newCheckpointedCluster(t)
 	c.omitNodes(2, 3)
 	c.eraseNodes(1)
@@ -172,6 +177,7 @@ func TestOrderPermitsOneLoss(t *testing.T) {
 }
 
 func TestLossRevealedAfterStartPreventsRecoveryWithoutIntactQuorum(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.Kill(2)
@@ -214,6 +220,7 @@ func newClusterWithoutRebuiltPrimary(t *testing.T) *scriptedCluster {
 }
 
 func TestOnlyRebuiltPrimaryRecoversAmongActiveVotersThatMissedRebuild(t *testing.T) {
+	t.Parallel()
 	c := newClusterWithoutRebuiltPrimary(t)
 	c.Restart(1)
 	c.requireActive()
@@ -222,6 +229,7 @@ func TestOnlyRebuiltPrimaryRecoversAmongActiveVotersThatMissedRebuild(t *testing
 }
 
 func TestRetriedWritesDoNotPreemptRecoveryOfOnlyRebuiltPrimary(t *testing.T) {
+	t.Parallel()
 	c := newClusterWithoutRebuiltPrimary(t)
 	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (delay time.Duration, _ bool) {
 		if method.Name == "register.changes" || method.Name == "register.stage" {
@@ -244,6 +252,7 @@ func TestRetriedWritesDoNotPreemptRecoveryOfOnlyRebuiltPrimary(t *testing.T) {
 }
 
 func TestRebuildStartsFromMostCompletePrimary(t *testing.T) {
+	t.Parallel()
 	c := newCheckpointedCluster(t)
 	image := c.Node(3).Store.Snapshot()
 	c.dropRequests("register.accept", 2, 3)

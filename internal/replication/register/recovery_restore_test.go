@@ -20,6 +20,7 @@ func (c *scriptedCluster) eraseFormerPrimaries() {
 }
 
 func TestFirstRequestAfterARestoreFindsTheLossOfAFormerVoter(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.eraseFormerPrimaries()
 	m := catalogtest.SetPlacement(c.Map(), hotPartition, ring.List{1, 2, 3, 4, 5}, nil)
@@ -29,6 +30,7 @@ func TestFirstRequestAfterARestoreFindsTheLossOfAFormerVoter(t *testing.T) {
 }
 
 func TestFormerVotersWhoseLossTheCatalogLacksServeNoRead(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.eraseFormerPrimaries()
 	// A restore below cluster version 3 records no skipped epochs.
@@ -41,6 +43,7 @@ func TestFormerVotersWhoseLossTheCatalogLacksServeNoRead(t *testing.T) {
 }
 
 func TestEmptiedVotersOfTheNextListConfirmNoRestoredMove(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.eraseFormerPrimaries()
 	m := catalogtest.SetPlacement(c.Map(), hotPartition, ring.List{6, 7, 8, 9, 10}, ring.List{1, 2, 3, 4, 5})
@@ -59,6 +62,7 @@ func TestEmptiedVotersOfTheNextListConfirmNoRestoredMove(t *testing.T) {
 }
 
 func TestActiveVotersOfADiscardedPlacementElectNoCoordinator(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	skipped := catalog.EpochRange{After: c.Map().Epoch - 1, Before: c.Map().Epoch + 1}
@@ -78,6 +82,7 @@ func TestActiveVotersOfADiscardedPlacementElectNoCoordinator(t *testing.T) {
 }
 
 func TestActiveVotersOfADiscardedPlacementServeNoRead(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	skipped := catalog.EpochRange{After: c.Map().Epoch - 1, Before: c.Map().Epoch + 1}
@@ -90,6 +95,7 @@ func TestActiveVotersOfADiscardedPlacementServeNoRead(t *testing.T) {
 }
 
 func TestPlacementOfASkippedEpochServesOnlyAfterARebuildOrder(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	// The voters of a replacement ring have no promise.

@@ -9,6 +9,7 @@ import (
 )
 
 func TestRecoveryWindowShrinksOnlyAfterTimeouts(t *testing.T) {
+	t.Parallel()
 	window, permitCount := newRecoveryWindow(sched.System{}), int64(backgroundConcurrency)
 	for _, step := range []struct {
 		hasRecovered bool

@@ -30,6 +30,7 @@ func makeNamedEntries(v version.Version, names ...string) (entries []Entry) {
 }
 
 func TestStagedPageKeepsNewerRecordsWithoutLookups(t *testing.T) {
+	t.Parallel()
 	store := &lookupCountingStore{Store: memstore.New(sched.System{}, memstore.Options{})}
 	r := openTestReplica(t, Disk{ID: 1, Incarnation: 1, IsNew: true, Store: store})
 	older, staged, newer := makeVersion(1, 1), makeVersion(1, 2), makeVersion(1, 3)
@@ -49,6 +50,7 @@ func TestStagedPageKeepsNewerRecordsWithoutLookups(t *testing.T) {
 }
 
 func TestScanOfVersionsIncludesUncommittedChanges(t *testing.T) {
+	t.Parallel()
 	r := newTestReplica(t)
 	stored, uncommitted := makeVersion(1, 1), makeVersion(1, 2)
 	RequireCode(t, r.storeCopies(makeNamedEntries(stored, "a", "b", "d"), true), 0)

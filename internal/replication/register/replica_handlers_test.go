@@ -17,6 +17,7 @@ import (
 
 // Other voters can choose a proposal, and its update can be answered, while the coordinator's own disk is still writing.
 func TestQueuedAcceptRetainsItsPayload(t *testing.T) {
+	t.Parallel()
 	world := sim.NewWorld(1)
 	defer world.Close()
 	process := world.NewProcess()
@@ -44,6 +45,7 @@ func TestQueuedAcceptRetainsItsPayload(t *testing.T) {
 }
 
 func TestProposalWithSeveralBlobsOwnsTheirData(t *testing.T) {
+	t.Parallel()
 	var d draft
 	for index := range byte(2) {
 		request := &updateRequest{Inline: &blob.Copy{Header: blob.Header{ID: blob.ID{index}}}, Payload: rpc.Payload{Data: []byte{index}}}
@@ -71,6 +73,7 @@ func (s fixedSource) Current() *catalog.Map { return s.m }
 
 // The Server has no device, so each refusal precedes storage.
 func TestInvalidRequestsAreRefusedBeforeStorage(t *testing.T) {
+	t.Parallel()
 	m, gateway := catalogtest.NewMap(catalogtest.Options{PartitionCount: 1}), rpc.Peer{Role: rpc.RoleGateway}
 	c := &coordinator{server: &Server{environment: catalog.Environment{Maps: fixedSource{m: m}}}}
 	route, wrongRoute := m.MakeRoute(testPlacement, 1), catalog.Route{Partition: testPlacement.Partition + 1}
@@ -93,6 +96,7 @@ func (s backlogStore) Status() storage.Status {
 }
 
 func TestFetchesAreBoundedOnlyBehindHungOrSlowReads(t *testing.T) {
+	t.Parallel()
 	const excessCount = 10
 	for _, testCase := range []struct {
 		wrapStore    func(storage.Store) storage.Store
@@ -135,6 +139,7 @@ func TestFetchesAreBoundedOnlyBehindHungOrSlowReads(t *testing.T) {
 }
 
 func TestStatusRequestsBehindHungRead(t *testing.T) {
+	t.Parallel()
 	const refusalCount = 10
 	r, m := newTestReplica(t), catalogtest.NewMap(catalogtest.Options{PartitionCount: 1})
 	server, store := &Server{environment: catalog.Environment{Maps: fixedSource{m: m}}}, r.device.Store

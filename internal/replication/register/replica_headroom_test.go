@@ -36,6 +36,7 @@ func (r testReplica) setMarkers(markers record.Markers) {
 }
 
 func TestHeadroomServesOnePartitionUntilItsTombstonesAreReclaimed(t *testing.T) {
+	t.Parallel()
 	first, second := newReplicasWithLowHeadroom(t)
 	older, newer := makeVersion(1, 1), makeVersion(1, 2)
 	RequireCode(t, first.storeCopies(makeNamedTombstones(older, "a"), true), 0)
@@ -49,6 +50,7 @@ func TestHeadroomServesOnePartitionUntilItsTombstonesAreReclaimed(t *testing.T) 
 }
 
 func TestHeadroomLeaseOfBlockedPartitionExpires(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		first, second := newReplicasWithLowHeadroom(t)
 		tombstones := makeNamedTombstones(makeVersion(1, 1), "a")
@@ -61,6 +63,7 @@ func TestHeadroomLeaseOfBlockedPartitionExpires(t *testing.T) {
 }
 
 func TestHeadroomServesNeitherHandoffsNorLiveRecordsWithoutCredit(t *testing.T) {
+	t.Parallel()
 	first, second := newReplicasWithLowHeadroom(t)
 	RequireCode(t, first.storeCopies(makeNamedTombstones(makeVersion(1, 1), "a"), false), rpc.CodeNoSpace)
 	RequireCode(t, first.storeCopies(makeNamedEntries(makeVersion(1, 2), "b"), true), rpc.CodeNoSpace)
@@ -68,6 +71,7 @@ func TestHeadroomServesNeitherHandoffsNorLiveRecordsWithoutCredit(t *testing.T) 
 }
 
 func TestContinuousDeletesDoNotExtendHeadroomLease(t *testing.T) {
+	t.Parallel()
 	first, second := newReplicasWithLowHeadroom(t)
 	// Each round copies a tombstone, takes a checkpoint, and reclaims the tombstone of the round before.
 	for index, expected := range []rpc.Code{rpc.CodeNoSpace, 0} {
@@ -79,6 +83,7 @@ func TestContinuousDeletesDoNotExtendHeadroomLease(t *testing.T) {
 }
 
 func TestHolderOfExpiredHeadroomLeaseAcquiresItAgain(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		first, second := newReplicasWithLowHeadroom(t)
 		for index := range 2 {

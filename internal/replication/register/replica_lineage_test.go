@@ -11,6 +11,7 @@ import (
 
 // The coordinator has missed the second restore too, and so has accepted the request.
 func TestVoterRefusesProposalOfAnotherLineage(t *testing.T) {
+	t.Parallel()
 	backup := catalogtest.NewMap(catalogtest.Options{NodeCount: 5, PartitionCount: 1})
 	restoreBackup := func(id uint64) *catalog.Map {
 		return catalogtest.Apply(backup, catalog.Delta{Lineage: &catalog.Lineage{ID: id, Revision: backup.Revision + 1}})

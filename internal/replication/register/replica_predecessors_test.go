@@ -46,6 +46,7 @@ func (c *scriptedCluster) strandWrite(holder ring.NodeID) {
 }
 
 func TestPredecessorIsRemovedOnceItsSuccessorIsChosen(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.requirePredecessorCount(0)
@@ -65,6 +66,7 @@ func TestPredecessorIsRemovedOnceItsSuccessorIsChosen(t *testing.T) {
 }
 
 func TestCrashedWriteIsReplacedByItsRetainedPredecessor(t *testing.T) {
+	t.Parallel()
 	for name, previous := range map[string]uint64{"absent key": 0, "overwrite": 2} {
 		t.Run(name, func(t *testing.T) {
 			c := newScriptedCluster(t, swapMachine{})
@@ -94,6 +96,7 @@ func (c *scriptedCluster) eraseOtherPrimaries() {
 }
 
 func TestVoterThatDoesNotCoordinateRetainsThePredecessor(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 2)
 	c.requireNoError(c.takeCheckpoint())
@@ -103,6 +106,7 @@ func TestVoterThatDoesNotCoordinateRetainsThePredecessor(t *testing.T) {
 }
 
 func TestProposalIsNotCompletedWhileItsHolderWithholdsThePredecessor(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 2)
 	c.requireNoError(c.takeCheckpoint())
@@ -116,6 +120,7 @@ func TestProposalIsNotCompletedWhileItsHolderWithholdsThePredecessor(t *testing.
 
 // Node 2 holds value 1 when it accepts the proposal that follows value 2.
 func TestVoterThatHasMissedThePredecessorRetainsNothing(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.dropRequests("register.accept", 2, 5)
@@ -127,6 +132,7 @@ func TestVoterThatHasMissedThePredecessorRetainsNothing(t *testing.T) {
 }
 
 func TestFailedFenceDoesNotRemoveTheFirstWriteOfItsKey(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 2)
 	c.writeValue(secondKey, 1)
@@ -145,6 +151,7 @@ func TestFailedFenceDoesNotRemoveTheFirstWriteOfItsKey(t *testing.T) {
 }
 
 func TestReproposalDoesNotReplaceAnAbsentKey(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 2)
 	c.requireNoError(c.runTask(c.daemon, func() error {
@@ -161,6 +168,7 @@ func TestReproposalDoesNotReplaceAnAbsentKey(t *testing.T) {
 
 // Node 1 reclaims the tombstone between the evaluation of the write and its accept.
 func TestFailedRoundRetainsAReclaimedPredecessor(t *testing.T) {
+	t.Parallel()
 	c := newClusterWithConfirmation(t)
 	c.writeValue(firstKey, 1)
 	c.writeValue(firstKey, 0)

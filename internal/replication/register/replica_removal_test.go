@@ -8,6 +8,7 @@ import (
 )
 
 func TestSurplusRemovalFindsRecordsBelowItsCursor(t *testing.T) {
+	t.Parallel()
 	c := newOutageCluster(t, 3)
 	c.Restart(3)
 	c.requireActive()

@@ -24,6 +24,7 @@ func (c *scriptedCluster) deleteDuringCompaction(key catalog.Key) {
 }
 
 func TestFullPrimaryReclaimsTombstonesAfterMissedDelete(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.requireNoError(c.takeCheckpoint())
@@ -44,6 +45,7 @@ func isFullDeviceError(err error) bool {
 }
 
 func TestCopiesOfLiveRecordsLeaveTheReserve(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.Node(3).Store.SetFull(true)
@@ -73,6 +75,7 @@ func (c *scriptedCluster) deleteOnFullPrimary(missedCount int) {
 }
 
 func TestFullPrimaryReclaimsTombstonesAfterMissedLiveRecord(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.deleteOnFullPrimary(10)
 	c.requireNoError(c.takeCheckpoint())
@@ -85,6 +88,7 @@ func TestFullPrimaryReclaimsTombstonesAfterMissedLiveRecord(t *testing.T) {
 
 // Each failed checkpoint counts the credit again, as a restart does.
 func TestTombstonesPayOnceForCopiesOfLiveRecords(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.deleteOnFullPrimary(0)
 	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
@@ -115,6 +119,7 @@ func (c *scriptedCluster) holdsRecord(node ring.NodeID, key catalog.Key) bool {
 }
 
 func TestTombstonesOfMissedRecordsLeaveEndOfReserve(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.requireNoError(c.takeCheckpoint())
@@ -130,6 +135,7 @@ func TestTombstonesOfMissedRecordsLeaveEndOfReserve(t *testing.T) {
 }
 
 func TestHandoffAtEndOfReserveAcceptsDeleteOfRecord(t *testing.T) {
+	t.Parallel()
 	const keyCount = 16
 	c := newScriptedCluster(t, swapMachine{})
 	for index := range keyCount {
@@ -146,6 +152,7 @@ func TestHandoffAtEndOfReserveAcceptsDeleteOfRecord(t *testing.T) {
 }
 
 func TestPrimaryWithLowHeadroomReclaimsMissedTombstones(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.requireNoError(c.takeCheckpoint())
@@ -165,6 +172,7 @@ func TestPrimaryWithLowHeadroomReclaimsMissedTombstones(t *testing.T) {
 }
 
 func TestReclamationOfTombstonesLeavesSpaceOfCompaction(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.deleteOnFullPrimary(0)
 	c.requireNoError(c.takeCheckpoint())
@@ -177,6 +185,7 @@ func TestReclamationOfTombstonesLeavesSpaceOfCompaction(t *testing.T) {
 
 // A checkpoint needs all tombstones that its partition has missed, although their reclamation would free them in turn.
 func TestPartitionWhoseTombstonesExceedHeadroom(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.requireNoError(c.takeCheckpoint())

@@ -26,6 +26,7 @@ func makeMapWithLoss() (*catalog.Map, ring.Placement) {
 }
 
 func TestActivationThatAnEarlierReleaseStoredOutsideTheListEndsNoLoss(t *testing.T) {
+	t.Parallel()
 	m, placement := makeMapWithLoss()
 	store := memstore.New(sched.System{}, memstore.Options{})
 	r := openLostReplica(t, m, placement.Current[0], store)
@@ -41,6 +42,7 @@ func TestActivationThatAnEarlierReleaseStoredOutsideTheListEndsNoLoss(t *testing
 }
 
 func TestActivationOutsideTheListEndsNoLossOfAnOldDisk(t *testing.T) {
+	t.Parallel()
 	m, placement := makeMapWithLoss()
 	old := newTestReplica(t)
 	RequireCode(t, old.promise(makeBallotHeader(1)), 0)
@@ -56,6 +58,7 @@ func TestActivationOutsideTheListEndsNoLossOfAnOldDisk(t *testing.T) {
 }
 
 func TestActivationOutsideTheListDoesNotUndoALaterSuspension(t *testing.T) {
+	t.Parallel()
 	m, placement := makeMapWithLoss()
 	r := openLostReplica(t, m, placement.Current[0], memstore.New(sched.System{}, memstore.Options{}))
 	restored := catalogtest.Apply(m, catalog.Delta{SkippedEpochs: []catalog.EpochRange{{After: m.Epoch, Before: m.Epoch + 1}}})
@@ -68,6 +71,7 @@ func TestActivationOutsideTheListDoesNotUndoALaterSuspension(t *testing.T) {
 }
 
 func TestRemovedDeviceMakesNoNewPromise(t *testing.T) {
+	t.Parallel()
 	r := newTestReplica(t)
 	RequireCode(t, r.promise(makeBallotHeader(1)), 0)
 	r.device.isRemoved.Store(true)

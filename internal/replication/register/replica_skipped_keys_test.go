@@ -144,6 +144,7 @@ func (c *scriptedCluster) requireCheckpointedValue(expected uint64) {
 }
 
 func TestCrashesWithOneNodeDownCostOnlyTheUndecidedKey(t *testing.T) {
+	t.Parallel()
 	runWithSkippedKey(t, func(c *scriptedCluster) {
 		for _, crashed := range [][]ring.NodeID{{4}, {5}} {
 			c.restartAfterCrash(crashed...)
@@ -160,6 +161,7 @@ func TestCrashesWithOneNodeDownCostOnlyTheUndecidedKey(t *testing.T) {
 
 // Nodes 2, 4 and 5 are a quorum without any record of the key.
 func TestVoterDoesNotVouchForASkippedKey(t *testing.T) {
+	t.Parallel()
 	runWithSkippedKey(t, func(c *scriptedCluster) {
 		c.pauseNodes(1)
 		c.requireOnlyFirstKeyUnavailable()
@@ -182,6 +184,7 @@ func TestVoterDoesNotVouchForASkippedKey(t *testing.T) {
 }
 
 func TestMoveWaitsForASkippedKey(t *testing.T) {
+	t.Parallel()
 	runWithSkippedKey(t, func(c *scriptedCluster) {
 		c.pauseNodes(1)
 		c.setPlacement(ring.List{1, 2, 3, 4, 5}, ring.List{6, 7, 8, 9, 10})
@@ -197,6 +200,7 @@ func TestMoveWaitsForASkippedKey(t *testing.T) {
 }
 
 func TestSkippedKeyIsRepairedAfterTheLossOfItsProposal(t *testing.T) {
+	t.Parallel()
 	runWithSkippedKey(t, func(c *scriptedCluster) {
 		c.RestartWithLoss(1, nil)
 		c.requireActive()
@@ -207,6 +211,7 @@ func TestSkippedKeyIsRepairedAfterTheLossOfItsProposal(t *testing.T) {
 }
 
 func TestRebuildEndsTheWaitForAKeyThatThreeVotersHaveLost(t *testing.T) {
+	t.Parallel()
 	runWithUndecidedKey(t, func(c *scriptedCluster, _ map[ring.NodeID]*memstore.Snapshot) {
 		for _, id := range []ring.NodeID{2, 1, 3} {
 			c.RestartWithLoss(id, nil)
@@ -226,6 +231,7 @@ func TestRebuildEndsTheWaitForAKeyThatThreeVotersHaveLost(t *testing.T) {
 
 // The Install makes node 2 complete through the checkpoint without the key. No change leads its later recovery to that key.
 func TestInterruptedRecoveryRemembersASkippedKey(t *testing.T) {
+	t.Parallel()
 	c, _ := newUndecidedCluster(t, true)
 	c.dropRequests("register.activate", 2)
 	c.RestartWithLoss(2, nil)
@@ -241,6 +247,7 @@ func TestInterruptedRecoveryRemembersASkippedKey(t *testing.T) {
 }
 
 func TestImageIsDistrustedUntilItsSkippedKeysAreDurable(t *testing.T) {
+	t.Parallel()
 	c, images := newUndecidedCluster(t, false)
 	c.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, request rpc.Message) (time.Duration, bool) {
 		if method.Name == "register.activate" && to == rpc.NodePeer(2) && reflect.ValueOf(request).Elem().FieldByName("SkippedKeys").Len() > 0 {
@@ -256,6 +263,7 @@ func TestImageIsDistrustedUntilItsSkippedKeysAreDurable(t *testing.T) {
 // Node 4 holds the deleted value 1. Node 3 is intact, and has reclaimed the tombstone. Node 1 keeps it, because the
 // proposal of an absent key is decidable.
 func TestRebuildDoesNotReviveAVoidRecordOfASkippedKey(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.dropRequests("register.accept", 3, 5)
 	c.writeValue(firstKey, 1)
@@ -312,6 +320,7 @@ func (c *scriptedCluster) replaceDisksSequentially(ids ...ring.NodeID) {
 }
 
 func TestStatusReportsAKeyThatThreeVotersHaveLost(t *testing.T) {
+	t.Parallel()
 	runWithUndecidedKey(t, func(c *scriptedCluster, _ map[ring.NodeID]*memstore.Snapshot) {
 		c.replaceDisksSequentially(2, 1, 5)
 		c.resumeNodes(3)
@@ -327,6 +336,7 @@ func TestStatusReportsAKeyThatThreeVotersHaveLost(t *testing.T) {
 }
 
 func TestStatusRequestsNoRebuildAfterALostKeyIsDecided(t *testing.T) {
+	t.Parallel()
 	runWithUndecidedKey(t, func(c *scriptedCluster, _ map[ring.NodeID]*memstore.Snapshot) {
 		c.replaceDisksSequentially(2, 4, 5)
 		c.resumeNodes(3)
@@ -337,6 +347,7 @@ func TestStatusRequestsNoRebuildAfterALostKeyIsDecided(t *testing.T) {
 
 // Nodes 4 and 5 have skipped the key, and only nodes 1 to 3 receive its record once it is decided.
 func TestStatusRequestsNoRebuildIfAnotherVoterHoldsTheLostKey(t *testing.T) {
+	t.Parallel()
 	runWithUndecidedKey(t, func(c *scriptedCluster, _ map[ring.NodeID]*memstore.Snapshot) {
 		c.replaceDisksSequentially(2, 4, 5)
 		c.dropRequests("register.accept", 4, 5)
@@ -385,6 +396,7 @@ func (c *scriptedCluster) requireUndecidableKey(expected bool) {
 }
 
 func TestStatusNamesAnUndecidedKey(t *testing.T) {
+	t.Parallel()
 	requireSuffix := func(c *scriptedCluster, expected string) {
 		c.t.Helper()
 		if message := c.describeUndecidedKeys(); !strings.HasSuffix(message, expected) {

@@ -90,6 +90,7 @@ func (r testReplica) requireVersion(expected version.Version) {
 }
 
 func TestPromiseIsStrictAndDurable(t *testing.T) {
+	t.Parallel()
 	r, request := newTestReplica(t), &prepareRequest{Header: makeBallotHeader(2)}
 	RequireCode(t, r.prepare(request, testPlacement), 0)
 	r = r.restartDevice()
@@ -99,6 +100,7 @@ func TestPromiseIsStrictAndDurable(t *testing.T) {
 }
 
 func TestVersionOfRecordNeverDecreases(t *testing.T) {
+	t.Parallel()
 	r := newTestReplica(t)
 	RequireCode(t, r.acceptVersion(makeVersion(1, 2)), 0)
 	RequireCode(t, r.acceptVersion(makeVersion(1, 1)), rpc.CodeConflict)
@@ -107,6 +109,7 @@ func TestVersionOfRecordNeverDecreases(t *testing.T) {
 }
 
 func TestSealSurvivesRestart(t *testing.T) {
+	t.Parallel()
 	r := newTestReplica(t)
 	RequireCode(t, r.seal(&checkpointRequest{makeBallotHeader(1), makeVersion(1, 5)}), 0)
 	r = r.restartDevice()
@@ -116,6 +119,7 @@ func TestSealSurvivesRestart(t *testing.T) {
 }
 
 func TestFloorRefusesProposalsCopiesAndInstalls(t *testing.T) {
+	t.Parallel()
 	r := newTestReplica(t)
 	RequireCode(t, r.raiseFloor(makeVersion(1, 5)), 0)
 	RequireCode(t, r.acceptVersion(makeVersion(1, 5)), rpc.CodeConflict)
@@ -126,6 +130,7 @@ func TestFloorRefusesProposalsCopiesAndInstalls(t *testing.T) {
 }
 
 func TestCommitNeedsPromiseAndIncarnationOfSeal(t *testing.T) {
+	t.Parallel()
 	r, request := newTestReplica(t), &checkpointRequest{makeBallotHeader(1), makeVersion(1, 5)}
 	RequireCode(t, r.promise(makeBallotHeader(2)), 0)
 	RequireCode(t, r.commitCheckpoint(request), rpc.CodeNotLeader)
@@ -134,6 +139,7 @@ func TestCommitNeedsPromiseAndIncarnationOfSeal(t *testing.T) {
 }
 
 func TestAdoptionNeedsMarkThatFloorClears(t *testing.T) {
+	t.Parallel()
 	r, request := newTestReplica(t), &checkpointRequest{makeBallotHeader(1), makeVersion(1, 5)}
 	RequireCode(t, r.seal(request), 0)
 	RequireCode(t, r.adoptCheckpoint(request), rpc.CodeConflict)
@@ -143,6 +149,7 @@ func TestAdoptionNeedsMarkThatFloorClears(t *testing.T) {
 }
 
 func TestOnlyActivatedIncarnationVotes(t *testing.T) {
+	t.Parallel()
 	r := newTestReplica(t).restartDevice().restartDevice()
 	RequireCode(t, r.activateIncarnation(2), rpc.CodeConflict)
 	RequireCode(t, r.acceptVersion(makeVersion(2, 1)), rpc.CodeRecovering)
@@ -152,6 +159,7 @@ func TestOnlyActivatedIncarnationVotes(t *testing.T) {
 }
 
 func TestAnnouncedIncarnationsSurviveRestart(t *testing.T) {
+	t.Parallel()
 	r := newTestReplica(t)
 	RequireCode(t, r.prepare(&prepareRequest{Header: makeBallotHeader(1), Incarnations: []deviceIncarnation{{2, 7}}}, testPlacement), 0)
 	RequireCode(t, r.activate(&prepareRequest{Header: header{Incarnation: 1}, Incarnations: []deviceIncarnation{{3, 8}}}, testPlacement), 0)
@@ -162,6 +170,7 @@ func TestAnnouncedIncarnationsSurviveRestart(t *testing.T) {
 }
 
 func TestSwitchIsRefusedUnderHigherPromise(t *testing.T) {
+	t.Parallel()
 	r := newTestReplica(t)
 	r.stageInstall(makeVersion(1, 5), nil)
 	RequireCode(t, r.promise(makeBallotHeader(2)), 0)
@@ -169,6 +178,7 @@ func TestSwitchIsRefusedUnderHigherPromise(t *testing.T) {
 }
 
 func TestSwitchReplacesOnlyRecordsThatItsCheckpointCovers(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		held, expected version.Version
 		source         []Entry
@@ -188,6 +198,7 @@ func TestSwitchReplacesOnlyRecordsThatItsCheckpointCovers(t *testing.T) {
 }
 
 func TestInstallTracksConcurrentProposals(t *testing.T) {
+	t.Parallel()
 	for sequence, expected := range map[uint64]rpc.Code{5: rpc.CodeConflict, 6: 0} {
 		r := newTestReplica(t)
 		RequireCode(t, r.acceptVersion(makeVersion(1, 1)), 0)
@@ -199,6 +210,7 @@ func TestInstallTracksConcurrentProposals(t *testing.T) {
 }
 
 func TestStagingAddsNoRecordBelowCheckpointOfCompleteReplica(t *testing.T) {
+	t.Parallel()
 	r := newTestReplica(t)
 	RequireCode(t, r.commitCheckpoint(&checkpointRequest{makeBallotHeader(1), makeVersion(1, 9)}), 0)
 	r.stageInstall(makeVersion(1, 5), makeEntries(makeVersion(1, 3)))
@@ -207,6 +219,7 @@ func TestStagingAddsNoRecordBelowCheckpointOfCompleteReplica(t *testing.T) {
 }
 
 func TestFormerHandoffStagesNoRecordInMemory(t *testing.T) {
+	t.Parallel()
 	r := newTestReplica(t)
 	RequireCode(t, r.raiseFloor(makeVersion(1, 5)), 0)
 	r.stageInstall(makeVersion(1, 5), makeEntries(makeVersion(1, 3)))
@@ -219,6 +232,7 @@ func TestFormerHandoffStagesNoRecordInMemory(t *testing.T) {
 
 // The simulation never preempts a task between its reads of the markers and of the records.
 func TestSnapshotIsReadAgainAfterMarkersChange(t *testing.T) {
+	t.Parallel()
 	r := newTestReplica(t)
 	snapshot, err := r.readSnapshot(func() error { return r.raiseFloor(makeVersion(1, 5)) })
 	if err != nil || snapshot.Floor != makeVersion(1, 5) {
@@ -228,6 +242,7 @@ func TestSnapshotIsReadAgainAfterMarkersChange(t *testing.T) {
 
 // The simulation never runs a probe between a batch becoming visible and its callback.
 func TestProbeIsRefusedBetweenSwitchAndItsMarkers(t *testing.T) {
+	t.Parallel()
 	var r testReplica
 	var probeErr error
 	r = openTestReplica(t, Disk{ID: 1, Incarnation: 1, IsNew: true, Store: memstore.New(sched.System{}, memstore.Options{
@@ -239,6 +254,7 @@ func TestProbeIsRefusedBetweenSwitchAndItsMarkers(t *testing.T) {
 }
 
 func TestPromiseOfSupersededIncarnationIsNotCounted(t *testing.T) {
+	t.Parallel()
 	counted, _ := countPromises(testPlacement, nil, quorum.Votes[*statusReply]{
 		{Device: 1, Reply: &statusReply{Incarnation: 1}},
 		{Device: 2, Reply: &statusReply{Incarnation: 1, Incarnations: []deviceIncarnation{{1, 2}}}},
@@ -249,6 +265,7 @@ func TestPromiseOfSupersededIncarnationIsNotCounted(t *testing.T) {
 }
 
 func TestReadRules(t *testing.T) {
+	t.Parallel()
 	evaluateReplies := func(first record.Markers, held version.Version) ([]view, error) {
 		record, _, err := inspectRecord(appendRecord(nil, makeEntries(held)[0].Record), false)
 		RequireCode(t, err, 0)
@@ -277,6 +294,7 @@ func TestReadRules(t *testing.T) {
 }
 
 func TestQueuedPredecessorIsRetained(t *testing.T) {
+	t.Parallel()
 	store := memstore.New(sched.System{}, memstore.Options{})
 	r := openTestReplica(t, Disk{ID: 1, Incarnation: 1, IsNew: true, Store: store})
 	RequireCode(t, r.acceptVersion(makeVersion(1, 1)), 0)
@@ -298,6 +316,7 @@ func TestQueuedPredecessorIsRetained(t *testing.T) {
 
 // Only a checkpoint removes skipped keys, and it needs the list of changes, which reports all of them.
 func TestSkippedKeysFitInOneReply(t *testing.T) {
+	t.Parallel()
 	const keysPerActivation = 3200
 	r, acknowledgedCount := newTestReplica(t), 0
 	for first := 0; first*catalog.MaxNameLength <= rpc.MaxFrameSize; first += keysPerActivation {

@@ -19,6 +19,7 @@ func (c *scriptedCluster) writeKeys(first, end int) {
 }
 
 func TestRecoveryProposesOnlyMissedChanges(t *testing.T) {
+	t.Parallel()
 	const heldCount, missedCount = 500, 10
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeKeys(0, heldCount)
@@ -34,6 +35,7 @@ func TestRecoveryProposesOnlyMissedChanges(t *testing.T) {
 }
 
 func TestNewBallotOfSameCoordinatorProposesNoSettledChange(t *testing.T) {
+	t.Parallel()
 	const keyCount = 100
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeKeys(0, keyCount)
@@ -49,6 +51,7 @@ func TestNewBallotOfSameCoordinatorProposesNoSettledChange(t *testing.T) {
 }
 
 func TestGatewayLearnsAllBallotsOfCoordinatorAtOnce(t *testing.T) {
+	t.Parallel()
 	const nodeCount, keyCount = 5, 100
 	c := &scriptedCluster{t: t, Cluster: registertest.NewCluster(registertest.Options{
 		Seed: 1, Machine: swapMachine{}, Catalog: catalogtest.Options{NodeCount: nodeCount, PartitionCount: 1024},
@@ -71,6 +74,7 @@ func TestGatewayLearnsAllBallotsOfCoordinatorAtOnce(t *testing.T) {
 }
 
 func TestReadRenewsRecentVersionForWrites(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.World.RunFor(time.Minute)

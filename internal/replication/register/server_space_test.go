@@ -11,6 +11,7 @@ import (
 )
 
 func TestFirstWriteSucceedsAfterSpaceIsFreed(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.requireCoordinator(1)
 	refused := c.beginWrite(secondKey)
@@ -36,6 +37,7 @@ func TestFirstWriteSucceedsAfterSpaceIsFreed(t *testing.T) {
 }
 
 func TestReadsResumeAfterRestartWithExhaustedReserve(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.writeValue(secondKey, 1)
@@ -58,6 +60,7 @@ func TestReadsResumeAfterRestartWithExhaustedReserve(t *testing.T) {
 }
 
 func TestReplicasThatRestartWithoutAnySpaceRecoverOnceItIsFreed(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	for id := ring.NodeID(1); id <= 5; id++ {

@@ -20,6 +20,7 @@ import (
 // TestRebuildSimulation exceeds the fault model, orders a rebuild, and injects faults during and after it. Each key may
 // then start from any earlier value, and must be linearizable from there.
 func TestRebuildSimulation(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 150, runRebuildSimulation, "write", "read", "omitted_voter", "finished_during_faults")
 }
 

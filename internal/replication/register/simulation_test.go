@@ -51,12 +51,16 @@ type simulation struct {
 }
 
 func TestSimulation(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 300, runSimulation,
 		"write", "read", "unknown", "checkpoint", "install", "recovery", "reproposal", "move", "fault.lose_disk",
 		"reclaimed-tombstone", "surplus-record", "verified_table")
 }
 
-func TestSimulationReplaysExactly(t *testing.T) { simtest.CheckReplay(t, 10, runSimulation) }
+func TestSimulationReplaysExactly(t *testing.T) {
+	t.Parallel()
+	simtest.CheckReplay(t, 10, runSimulation)
+}
 
 // newSimulation returns a cluster without clients or faults. The caller must Close it.
 func newSimulation(seed uint64) *simulation {

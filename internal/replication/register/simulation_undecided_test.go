@@ -19,6 +19,7 @@ import (
 )
 
 func TestUndecidedKeySimulation(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 32, runUndecidedKeySimulation, "fault.revert_disk", "fault.lose_disk", "read")
 }
 

@@ -14,6 +14,7 @@ func makeSpan(after, through uint64) versionSpan {
 }
 
 func TestSpanSetsMatchBitmaps(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 500 {
 		var sets [2]spanSet
@@ -39,6 +40,7 @@ func TestSpanSetsMatchBitmaps(t *testing.T) {
 }
 
 func TestAcceptedSpansAreBoundedAndKeepLongest(t *testing.T) {
+	t.Parallel()
 	r := &replica{}
 	r.recordAcceptedLocked([]versionSpan{makeSpan(0, 500), makeSpan(500, 1000)})
 	for index := range uint64(4 * maxAcceptedSpanCount) {
@@ -50,6 +52,7 @@ func TestAcceptedSpansAreBoundedAndKeepLongest(t *testing.T) {
 }
 
 func TestPagesWithoutObjectsAreBoundedAndOmitNoIndexRecord(t *testing.T) {
+	t.Parallel()
 	r, batch, indexKey := newTestReplica(t), &storage.Batch{}, catalog.MakeIndexKey(1, 0, "h")
 	for sequence := range uint64(maxOmittedChangeCount) {
 		batch.Set(makeChangeKey(r.partition, makeVersion(1, sequence+1)), appendChange(nil, testKey, &Record{}))

@@ -7,6 +7,7 @@ import (
 )
 
 func TestOnlyTombstoneThatNoDeleteOfARecordNeedsIsSpare(t *testing.T) {
+	t.Parallel()
 	earlier := makeVersion(1, 1)
 	for _, testCase := range []struct {
 		name              string

@@ -12,6 +12,7 @@ import (
 )
 
 func TestSearchFindsTheHighestUnknownBucketOfADisk(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	node, batch := c.Node(6), &storage.Batch{}
 	for index, buckets := range [][]catalog.BucketID{{1, 500, 700}, {1, 600, 900}, {800}} {

@@ -29,6 +29,7 @@ func (c *testCluster) pauseHalfOfDaemons() {
 }
 
 func TestSubstitutesRepairAndTakeCheckpoints(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(_ *testing.T, c *testCluster) {
 		c.pauseHalfOfDaemons()
 		c.putObjects(10)
@@ -44,6 +45,7 @@ func TestSubstitutesRepairAndTakeCheckpoints(t *testing.T) {
 }
 
 func TestSubstitutesFinishMovesAndDrains(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(_ *testing.T, c *testCluster) {
 		c.putObjects(4)
 		c.pauseHalfOfDaemons()
@@ -55,6 +57,7 @@ func TestSubstitutesFinishMovesAndDrains(t *testing.T) {
 }
 
 func TestSilentSubstituteIsReplaced(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	last := c.getNodeID(4)
 	c.pauseHalfOfDaemons()
@@ -68,6 +71,7 @@ func TestSilentSubstituteIsReplaced(t *testing.T) {
 }
 
 func TestNodeReportsSilentDaemonUntilItResumes(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	id := c.getNodeID(0)
 	waitForRoleCounts := func(silentCount, unservedCount int) {
@@ -93,6 +97,7 @@ func TestNodeReportsSilentDaemonUntilItResumes(t *testing.T) {
 
 // The resumed daemon holds an entry for the partition, which must not replace what its substitute has stored.
 func TestResumedDaemonKeepsTheFindingsOfItsSubstitute(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Cold)
 	owner, stopped := c.getNodeID(0), []ring.NodeID{c.getNodeID(6), c.getNodeID(7), c.getNodeID(12)}
 	for _, id := range stopped {
@@ -113,6 +118,7 @@ func TestResumedDaemonKeepsTheFindingsOfItsSubstitute(t *testing.T) {
 
 // The node owns no partition, so no report of its daemon would meet the replaced token.
 func TestDaemonWithoutPartitionsContinuesTheWorkOfItsSubstitute(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	id := c.getNodeID(2)
 	peer := c.NewPeer(makeDaemonPeer(id), nil)

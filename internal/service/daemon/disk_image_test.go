@@ -9,6 +9,7 @@ import (
 )
 
 func TestWriteThatAnImageLacksWaitsForDownHolderOfItsBlob(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	c.checkWriteThatAnImageLacks(func() {
 		if c.Node(c.getNodeID(0)).Server.Statistics().RecoveringCount == 0 {

@@ -14,6 +14,7 @@ import (
 )
 
 func TestCopiesOfDroppedBucketAreRepairedAndMoved(t *testing.T) {
+	t.Parallel()
 	for name, runDaemons := range map[string]func(c *testCluster){
 		"lost copy": func(c *testCluster) {
 			c.requestSurveys()
@@ -50,6 +51,7 @@ func TestCopiesOfDroppedBucketAreRepairedAndMoved(t *testing.T) {
 }
 
 func TestCorruptCopyOfDroppedBucketIsRepaired(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	c.putObjects(1)
 	c.waitForCheckpoint()

@@ -10,6 +10,7 @@ import (
 )
 
 func TestEarlierInspectionDoesNotClearLaterResult(t *testing.T) {
+	t.Parallel()
 	b := newBacklog(repair.Client{Environment: catalog.Environment{Runtime: sched.System{}}}, ring.Hot)
 	key, earlier := catalog.MakeObjectKey(1, "key"), b.makeAttempt(1)
 	b.recordHealth(0, key, repair.Misplaced, false, b.makeAttempt(1))
@@ -24,6 +25,7 @@ func TestEarlierInspectionDoesNotClearLaterResult(t *testing.T) {
 }
 
 func TestScanIsCanceledOnlyIfItReplacedNothing(t *testing.T) {
+	t.Parallel()
 	key := catalog.MakeObjectKey(1, "key")
 	requireScan := func(b *backlog) { b.requireScan(0, 1) }
 	recordKey := func(b *backlog) { b.recordHealth(0, key, repair.Degraded, false, b.makeAttempt(1)) }

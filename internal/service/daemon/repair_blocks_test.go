@@ -12,6 +12,7 @@ import (
 )
 
 func TestObjectWithoutAnIntactCopyIsRebuiltFromBlocks(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		contents := bytes.Repeat([]byte("contents"), 256<<10)
 		c.contents["key"] = contents

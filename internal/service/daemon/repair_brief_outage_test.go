@@ -10,6 +10,7 @@ import (
 )
 
 func TestMoveWaitsForRemovedHoldersThatAreBrieflyDown(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Cold)
 	c.putObjects(2)
 	settings := c.Map().Settings

@@ -27,6 +27,7 @@ func (c *testCluster) startTagWriters() {
 }
 
 func TestCheckpointFollowsRepairOfBusyKeys(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		const keyCount = 4
 		c.killDaemons()

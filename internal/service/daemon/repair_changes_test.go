@@ -20,6 +20,7 @@ func newClusterWithMissedWrites(t *testing.T) (c *testCluster, absent ring.NodeI
 }
 
 func TestMissedWritesNeedNoScanAfterDaemonRestarts(t *testing.T) {
+	t.Parallel()
 	c, absent := newClusterWithMissedWrites(t)
 	counts := c.countDaemonRequests()
 	c.restartDaemons()
@@ -33,6 +34,7 @@ func TestMissedWritesNeedNoScanAfterDaemonRestarts(t *testing.T) {
 }
 
 func TestMissedWritesSurviveFailureOfTheirHandoff(t *testing.T) {
+	t.Parallel()
 	c, _ := newClusterWithMissedWrites(t)
 	c.Kill(c.getNodeID(3))
 	c.waitForHealth(repair.Misplaced)
@@ -43,6 +45,7 @@ func TestMissedWritesSurviveFailureOfTheirHandoff(t *testing.T) {
 }
 
 func TestBacklogIsInspectedInBoundedPasses(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	c.killDaemons()
 	c.Kill(c.getNodeID(2))

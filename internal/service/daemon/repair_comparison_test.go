@@ -48,6 +48,7 @@ func (c *testCluster) requireComparisonWithin(timeout time.Duration, isRestored 
 }
 
 func TestComparisonRestoresRecordThatAnIndexHasLost(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.putObjects(3)
 		c.waitForCheckpoint()
@@ -79,6 +80,7 @@ func (c *testCluster) missComparisonSlot() (isRestored func() bool) {
 }
 
 func TestComparisonFollowsOutageInItsSlot(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	isRestored := c.missComparisonSlot()
 	c.SetDown(c.getNodeID(2), false)
@@ -86,6 +88,7 @@ func TestComparisonFollowsOutageInItsSlot(t *testing.T) {
 }
 
 func TestOverdueComparisonSurvivesRestartOfDaemon(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	isRestored := c.missComparisonSlot()
 	// After a survey with another cause, only the node knows that the comparison is due.
@@ -96,6 +99,7 @@ func TestOverdueComparisonSurvivesRestartOfDaemon(t *testing.T) {
 }
 
 func TestComparisonFollowsSlotWithoutDaemon(t *testing.T) {
+	t.Parallel()
 	for _, downtime := range []time.Duration{time.Second, time.Hour} {
 		c := newTestCluster(t, 1, ring.Hot)
 		c.putObjects(3)
@@ -110,6 +114,7 @@ func TestComparisonFollowsSlotWithoutDaemon(t *testing.T) {
 }
 
 func TestOverdueComparisonSurvivesLossOfItsNode(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	c.missComparisonSlot()
 	// After a survey with another cause, the time of the survey no longer shows that the comparison is due.
@@ -129,6 +134,7 @@ func TestOverdueComparisonSurvivesLossOfItsNode(t *testing.T) {
 }
 
 func TestComparisonIsReportedOnce(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	isRestored := c.missComparisonSlot()
 	c.SetDown(c.getNodeID(2), false)

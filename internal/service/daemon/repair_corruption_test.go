@@ -87,6 +87,7 @@ func TestIrreplaceableCorruptCopyIsRetriedWithBackoff(t *testing.T) {
 }
 
 func TestRepeatedCorruptionReportIsNotFirst(t *testing.T) {
+	t.Parallel()
 	var reports corruptionReports
 	now := time.Unix(1, 0)
 	for index := range 100 {

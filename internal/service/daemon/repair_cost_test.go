@@ -15,6 +15,7 @@ import (
 )
 
 func TestRequestCountsOfSmallMove(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Cold)
 	c.putObjects(4)
 	c.stopNode(c.getNodeID(11))
@@ -48,6 +49,7 @@ func TestRequestCountsOfSmallMove(t *testing.T) {
 }
 
 func TestDaemonCopiesPartitionOfSeveralPages(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	c.putObjects(repair.PageLength + 1)
 	c.waitForCheckpoint()
@@ -60,6 +62,7 @@ func TestDaemonCopiesPartitionOfSeveralPages(t *testing.T) {
 }
 
 func TestVerificationDoesNotStopTheCopying(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	c.limitDaemons()
 	c.putObjects(2)
@@ -80,6 +83,7 @@ func TestVerificationDoesNotStopTheCopying(t *testing.T) {
 }
 
 func TestCheckpointWaitsOneIntervalForExpectedMove(t *testing.T) {
+	t.Parallel()
 	m, partition := catalogtest.NewMap(catalogtest.Options{SpareNodeCount: 1, PartitionCount: 2}), ring.MakePartitionID(ring.Hot, 0)
 	state, now := &changedPartition{}, time.Unix(1, 0)
 	state.work.Partition = partition
@@ -95,6 +99,7 @@ func TestCheckpointWaitsOneIntervalForExpectedMove(t *testing.T) {
 }
 
 func TestCheckpointFollowsTheLastMoveAtOnce(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	m := *c.Map()
 	m.Settings.CheckpointInterval, m.Revision = time.Hour, m.Revision+1

@@ -64,6 +64,7 @@ func (c *testCluster) requireRedundancyAtReport(stopHolder func(*testCluster, ri
 }
 
 func TestDrainDoesNotCountCopiesOfFailedNode(t *testing.T) {
+	t.Parallel()
 	for name, stopHolder := range holderFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -80,6 +81,7 @@ func TestDrainDoesNotCountCopiesOfFailedNode(t *testing.T) {
 }
 
 func TestMoveDoesNotCountCopiesOfFailedNode(t *testing.T) {
+	t.Parallel()
 	for name, stopHolder := range holderFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -95,6 +97,7 @@ func TestMoveDoesNotCountCopiesOfFailedNode(t *testing.T) {
 }
 
 func TestDrainKeepsItsProgressAfterHarmlessFaults(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	c.putObjects(4)
 	c.removeDevice(1)
@@ -143,6 +146,7 @@ func (c *testCluster) removeHandoffCopies() {
 }
 
 func TestDrainDoesNotCountRemovedHandoffCopies(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.putObjects(4)
 		drained := c.getNodeID(1)

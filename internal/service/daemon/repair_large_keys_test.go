@@ -14,6 +14,7 @@ import (
 
 // One blob lacks a copy, and lies in the first part, which must still decide the health of the whole object.
 func TestObjectWithManyBlobsIsInspectedInParts(t *testing.T) {
+	t.Parallel()
 	const partCount, maxBlobCount = 4200, 4096
 	c := newTestCluster(t, 1, ring.Hot)
 	c.killDaemons()

@@ -10,6 +10,7 @@ import (
 )
 
 func TestFragmentThatIsLostAfterCommitIsRepaired(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Cold)
 	c.skipDeviceEvents()
 	isCommitted := false

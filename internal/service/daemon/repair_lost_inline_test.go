@@ -12,6 +12,7 @@ import (
 
 // The coordinator loses its disk before any voter knows that its last write was chosen.
 func TestLostInlineBlobCostsOnlyItsObject(t *testing.T) {
+	t.Parallel()
 	for name, restartedPositions := range map[string][]int{"active quorum": nil, "power loss": {1, 2, 3, 4}} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, 1, ring.Hot)

@@ -52,6 +52,7 @@ func (c *testCluster) dropRequests(methodName string) {
 }
 
 func TestMoveIsReportedOnlyWithFullRedundancy(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.putObjects(4)
 		c.waitForCheckpoint()
@@ -73,6 +74,7 @@ func TestMoveIsReportedOnlyWithFullRedundancy(t *testing.T) {
 }
 
 func TestDrainWaitsForCheckpointAndCopies(t *testing.T) {
+	t.Parallel()
 	for _, blockedMethod := range []string{"register.checkpoint", "blob.put_copies"} {
 		runForPolicies(t, func(t *testing.T, c *testCluster) {
 			c.putObjects(4)
@@ -93,6 +95,7 @@ func TestDrainWaitsForCheckpointAndCopies(t *testing.T) {
 }
 
 func TestLostObjectBlocksDrainButNotMove(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Cold)
 	c.putObjects(2)
 	c.waitForCheckpoint()
@@ -108,6 +111,7 @@ func TestLostObjectBlocksDrainButNotMove(t *testing.T) {
 }
 
 func TestUnavailableObjectBlocksMove(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Cold)
 	c.putObjects(2)
 	for position := 7; position < 12; position++ {
@@ -125,6 +129,7 @@ func TestUnavailableObjectBlocksMove(t *testing.T) {
 }
 
 func TestNodeServesOnlyItsOwnDaemon(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	other := c.NewClient(rpc.RoleDaemon)
 	if err := c.runTask(other.Process, repair.Client{
@@ -135,6 +140,7 @@ func TestNodeServesOnlyItsOwnDaemon(t *testing.T) {
 }
 
 func TestPartitionsAreSortedByMargin(t *testing.T) {
+	t.Parallel()
 	m := catalogtest.SetNodeDown(catalogtest.MarkLost(catalogtest.NewMap(catalogtest.Options{}), 1), 2, true)
 	placements := []ring.Placement{
 		{Partition: 2, Current: ring.List{3, 4, 5, 1, 2}},
@@ -151,6 +157,7 @@ func TestPartitionsAreSortedByMargin(t *testing.T) {
 
 // Until a checkpoint, a proposal that a minority holds can be chosen, and then needs the fragments on the old list.
 func TestDrainOfDeviceWithoutRecordsWaitsForCheckpoint(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Cold)
 	c.putObjects(2)
 	c.waitForCheckpoint()
@@ -168,6 +175,7 @@ func TestDrainOfDeviceWithoutRecordsWaitsForCheckpoint(t *testing.T) {
 }
 
 func TestMoveIsNotReportedBeforeNewPrimaryIsInstalled(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	c.putObjects(2)
 	c.waitForCheckpoint()
@@ -183,6 +191,7 @@ func TestMoveIsNotReportedBeforeNewPrimaryIsInstalled(t *testing.T) {
 
 // The removed device holds the only intact copy for its position, so it must outlast the repair.
 func TestDrainDoesNotCountCorruptCopy(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.putObjects(1)
 		objects, err := c.inspectObjects()
@@ -206,6 +215,7 @@ func TestDrainDoesNotCountCorruptCopy(t *testing.T) {
 }
 
 func TestDrainReadsOnlyTheReplacements(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.putObjects(4)
 		c.removeDevice(1)
@@ -231,6 +241,7 @@ func TestDrainReadsOnlyTheReplacements(t *testing.T) {
 
 // The daemon assumes that the primaries which it does not ask hold their copies, and the node must not.
 func TestMoveRestoresCopiesThatAnyPrimaryLacks(t *testing.T) {
+	t.Parallel()
 	for _, damagedPosition := range []int{0, 2} {
 		runForPolicies(t, func(t *testing.T, c *testCluster) {
 			c.putObjects(3)
@@ -252,6 +263,7 @@ func TestMoveRestoresCopiesThatAnyPrimaryLacks(t *testing.T) {
 }
 
 func TestMoveOfHandoffIsInspectedOnlyByTheNode(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.putObjects(2)
 		c.waitForCheckpoint()
@@ -267,6 +279,7 @@ func TestMoveOfHandoffIsInspectedOnlyByTheNode(t *testing.T) {
 
 // The key has a lost version and an open upload. The parts must move, although they cannot be listed at first.
 func TestLostVersionDoesNotExcuseUnlistedParts(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Cold)
 	c.putObjects(1)
 	c.corruptFirstObject(5)

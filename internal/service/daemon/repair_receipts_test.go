@@ -45,6 +45,7 @@ func (c *testCluster) computeGeneration() register.Generation {
 }
 
 func TestConfirmedWritesShareCheckpointsAndNeedNoSurvey(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.skipDeviceEvents()
 		counts := map[string]int{}
@@ -69,6 +70,7 @@ func TestConfirmedWritesShareCheckpointsAndNeedNoSurvey(t *testing.T) {
 }
 
 func TestUnconfirmedWritesAreRepairedBeforeTheirDeferredCheckpoint(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.skipDeviceEvents()
 		c.putObjectsWithout(c.policy.CopyCount()-1, 2)
@@ -79,6 +81,7 @@ func TestUnconfirmedWritesAreRepairedBeforeTheirDeferredCheckpoint(t *testing.T)
 }
 
 func TestConfirmedWriteDoesNotHideUnconfirmedWriteOfItsKey(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.killDaemons()
 		c.putObjectsWithout(c.policy.CopyCount()-1, 2)
@@ -92,6 +95,7 @@ func TestConfirmedWriteDoesNotHideUnconfirmedWriteOfItsKey(t *testing.T) {
 }
 
 func TestLossOfDataVoidsReceipts(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.killDaemons()
 		c.putObjects(2)
@@ -114,6 +118,7 @@ func TestLossOfDataVoidsReceipts(t *testing.T) {
 }
 
 func TestCheckpointRefusesReceiptsWhileSurveyKnowsLaterRevision(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Cold)
 	c.killDaemons()
 	c.putObjects(1)
@@ -140,6 +145,7 @@ type fixedMap struct {
 func (f fixedMap) Current() *catalog.Map { return f.m }
 
 func TestCheckpointIsNotDeferredWhilePrimaryLacksRecord(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.skipDeviceEvents()
 		c.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {

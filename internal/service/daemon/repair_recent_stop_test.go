@@ -11,6 +11,7 @@ import (
 )
 
 func TestRecentWriteWithTenFragmentsPermitsOnlyTwoStops(t *testing.T) {
+	t.Parallel()
 	c := newTestClusterWithNodes(t, 1, ring.Cold, 14)
 	list, hot := c.getPlacement().Current, c.Map().Rings[ring.Hot].Placement(0).Current
 	// These three leave the hot partition its quorum.

@@ -8,6 +8,7 @@ import (
 )
 
 func TestScansWaitOnlyForRecoveriesThatMakeProgress(t *testing.T) {
+	t.Parallel()
 	var progress recoveryProgress
 	now := time.Unix(1, 0)
 	for index, step := range []struct {

@@ -14,6 +14,7 @@ import (
 )
 
 func TestInspectionFollowsMultipartObjectThatWasReplacedAndCollected(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	c.killDaemons()
 	target, worst := c.makeTarget("multipart"), repair.Complete

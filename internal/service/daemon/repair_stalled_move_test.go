@@ -30,6 +30,7 @@ func (c *testCluster) waitForMargin(expected int) {
 }
 
 func TestEmptyDiskIsRefilledDuringStalledMove(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(_ *testing.T, c *testCluster) {
 		c.putObjects(4)
 		c.waitForCheckpoint()
@@ -42,6 +43,7 @@ func TestEmptyDiskIsRefilledDuringStalledMove(t *testing.T) {
 }
 
 func TestOutageIsRepairedDuringStalledMove(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(_ *testing.T, c *testCluster) {
 		c.putObjects(4)
 		c.waitForCheckpoint()
@@ -53,6 +55,7 @@ func TestOutageIsRepairedDuringStalledMove(t *testing.T) {
 }
 
 func TestStalledMoveFillsItsReachableDevices(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(_ *testing.T, c *testCluster) {
 		c.putObjects(4)
 		c.waitForCheckpoint()
@@ -62,6 +65,7 @@ func TestStalledMoveFillsItsReachableDevices(t *testing.T) {
 }
 
 func TestWritesDuringStalledMoveAreRepaired(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(_ *testing.T, c *testCluster) {
 		c.dropRequests("redundancy.finish_moves")
 		c.Publisher.Publish(catalogtest.StartReplacement(c.Map(), c.partition, 1, spareDevice))

@@ -24,6 +24,7 @@ func (c *testCluster) deleteFirstCopy() {
 }
 
 func TestSurveyRepairsCopyThatVanishedWithoutEvent(t *testing.T) {
+	t.Parallel()
 	causes := map[string]func(c *testCluster){
 		"period": func(c *testCluster) { c.surveys[c.policy][0].SurveyedAt -= controlapi.SurveyInterval.Milliseconds() },
 		"verify": func(c *testCluster) {
@@ -55,6 +56,7 @@ func TestSurveyRepairsCopyThatVanishedWithoutEvent(t *testing.T) {
 }
 
 func TestPeriodicSurveysAreSpreadOverTheInterval(t *testing.T) {
+	t.Parallel()
 	const partitionCount = 64
 	m, start := catalogtest.NewMap(catalogtest.Options{PartitionCount: partitionCount}), time.UnixMilli(1_800_000_000_000)
 	for expected := 0; expected <= partitionCount; expected += 16 {
@@ -71,6 +73,7 @@ func TestPeriodicSurveysAreSpreadOverTheInterval(t *testing.T) {
 }
 
 func TestLossIsUnconfirmedWhileNoDaemonRuns(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	c.putObjects(3)
 	c.waitForCheckpoint()
@@ -83,6 +86,7 @@ func TestLossIsUnconfirmedWhileNoDaemonRuns(t *testing.T) {
 }
 
 func TestLostCountOutlivesTheNodeThatCountedIt(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Cold)
 	c.putObjects(2)
 	c.waitForCheckpoint()
@@ -99,6 +103,7 @@ func TestLostCountOutlivesTheNodeThatCountedIt(t *testing.T) {
 }
 
 func TestVerifiedMoveIsReportedAsEvidenceOnlyIfComplete(t *testing.T) {
+	t.Parallel()
 	for _, corruptCount := range []int{0, 5} {
 		c := newTestCluster(t, 1, ring.Cold)
 		c.putObjects(2)
@@ -113,6 +118,7 @@ func TestVerifiedMoveIsReportedAsEvidenceOnlyIfComplete(t *testing.T) {
 }
 
 func TestWritesAreInspectedAtOnceAfterDeviceEvent(t *testing.T) {
+	t.Parallel()
 	c := newTestClusterWithNodes(t, 1, ring.Cold, ring.Cold.CopyCount())
 	c.Publisher.Publish(catalogtest.ChangeSettings(c.Map(), "checkpoint-interval=1000h"))
 	id := c.getNodeID(11)
@@ -130,6 +136,7 @@ func (c *testCluster) hasInspectedWrites(position int) bool {
 
 // The loss of a handoff leaves the survey current, but may cost a recent write a copy.
 func TestEveryPrimaryAwaitsCheckpointAfterLossOfHandoff(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	c.killDaemons()
 	isInspected := func() []bool {
@@ -150,6 +157,7 @@ func TestEveryPrimaryAwaitsCheckpointAfterLossOfHandoff(t *testing.T) {
 }
 
 func TestPageOfEarlierScanDoesNotAdvanceSurvey(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	b := newBacklog(repair.Client{Environment: c.gateway.Environment}, ring.Hot)
 	b.setSurveyDigest(c.partition, 1)
@@ -163,6 +171,7 @@ func TestPageOfEarlierScanDoesNotAdvanceSurvey(t *testing.T) {
 
 // The node that has stored the count may have been a superseded process, so its absence does not show a repair.
 func TestRecordedCountFallsOnlyThroughRepair(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	c.putObjects(3)
 	c.waitForCheckpoint()

@@ -20,6 +20,7 @@ import (
 )
 
 func TestCostFollowsChanges(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.putObjects(20)
 		c.World.RunFor(c.Map().Settings.GetCheckpointDeferral())
@@ -42,6 +43,7 @@ func TestCostFollowsChanges(t *testing.T) {
 }
 
 func TestWritesDuringOutageReturnToPrimary(t *testing.T) {
+	t.Parallel()
 	for _, restartsDaemons := range []bool{false, true} {
 		runForPolicies(t, func(t *testing.T, c *testCluster) {
 			// The last cold position does not vote, so checkpoints continue without it.
@@ -62,6 +64,7 @@ func TestWritesDuringOutageReturnToPrimary(t *testing.T) {
 }
 
 func TestStatisticsCountDegradedWrites(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Cold)
 	stopped := []ring.NodeID{c.getNodeID(6), c.getNodeID(7), c.getNodeID(12)}
 	for _, id := range stopped {
@@ -88,6 +91,7 @@ func (c *testCluster) stopTwoPrimaries() {
 }
 
 func TestShortOutageIsCountedAndSecondOutageIsRepaired(t *testing.T) {
+	t.Parallel()
 	for policy := range ring.Policy(ring.PolicyCount) {
 		t.Run(policy.String(), func(t *testing.T) {
 			// Two failed nodes must leave a distinct node for each fragment.
@@ -100,6 +104,7 @@ func TestShortOutageIsCountedAndSecondOutageIsRepaired(t *testing.T) {
 }
 
 func TestObjectsThatWaitForPrimaryAreRarelyRetried(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.putObjects(4)
 		c.waitForCheckpoint()
@@ -119,6 +124,7 @@ func TestObjectsThatWaitForPrimaryAreRarelyRetried(t *testing.T) {
 }
 
 func TestSecondColdOutageIsRepairedOntoTheOnlyHandoff(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Cold)
 	c.stopTwoPrimaries()
 	c.waitUntil("every object has 11 fragments", func() bool {
@@ -131,6 +137,7 @@ func TestSecondColdOutageIsRepairedOntoTheOnlyHandoff(t *testing.T) {
 }
 
 func TestLongOutageIsRepairedOntoHandoffs(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.putObjects(10)
 		c.waitForCheckpoint()
@@ -147,6 +154,7 @@ func TestLongOutageIsRepairedOntoHandoffs(t *testing.T) {
 }
 
 func TestRetriesDoNotRepeatTheWorkOfMove(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.limitDaemons()
 		c.putObjects(4)
@@ -167,6 +175,7 @@ func TestRetriesDoNotRepeatTheWorkOfMove(t *testing.T) {
 }
 
 func TestMoveCopiesFragmentsFromHandoffs(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Cold)
 	c.limitDaemons()
 	c.stopNode(c.getNodeID(11))
@@ -181,6 +190,7 @@ func TestMoveCopiesFragmentsFromHandoffs(t *testing.T) {
 }
 
 func TestEmptyDiskIsRefilledAcrossDaemonRestart(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		c.putObjects(repair.PageLength + 10)
 		c.waitForCheckpoint()
@@ -201,6 +211,7 @@ func TestEmptyDiskIsRefilledAcrossDaemonRestart(t *testing.T) {
 }
 
 func TestPartsAreRepaired(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(t *testing.T, c *testCluster) {
 		for _, name := range []string{"open", "completed"} {
 			c.requireSuccess(func() error {
@@ -254,6 +265,7 @@ func (c *testCluster) corruptCopy(inspected repair.Object, holder ring.NodeID, p
 }
 
 func TestCorruptCopyIsRebuiltOnceRead(t *testing.T) {
+	t.Parallel()
 	runForPolicies(t, func(_ *testing.T, c *testCluster) {
 		c.putObjects(2)
 		c.waitForCheckpoint()
@@ -265,6 +277,7 @@ func TestCorruptCopyIsRebuiltOnceRead(t *testing.T) {
 }
 
 func TestBacklogScansForKeysThatDidNotFit(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	b := newBacklog(repair.Client{Environment: c.gateway.Environment}, ring.Hot)
 	const keyCount = maxBacklogSize / catalog.MaxNameLength
@@ -280,6 +293,7 @@ func TestBacklogScansForKeysThatDidNotFit(t *testing.T) {
 }
 
 func TestRedundancyReturnsAfterRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -324,6 +338,7 @@ func TestRedundancyReturnsAfterRandomFaults(t *testing.T) {
 
 // The save of a killed daemon can arrive after its successor's load. Nobody would correct that count.
 func TestNodeRefusesProgressOfEarlierDaemon(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	process := c.World.NewProcess()
 	environment, _ := sim.NewEnvironment(process, c.Network, c.Publisher, rpc.Peer{Role: rpc.RoleDaemon, ID: 1}, nil)

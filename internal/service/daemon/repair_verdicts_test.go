@@ -41,6 +41,7 @@ func (c *testCluster) canStop(positions ...int) (canStop bool) {
 
 // No evidence covers a copy on a handoff, and repair may reach the partition long after that has lost its disk.
 func TestCopyOnHandoffPermitsNoStopOnceItsPrimaryIsUp(t *testing.T) {
+	t.Parallel()
 	c := newTestClusterWithNodes(t, 1, ring.Cold, 14)
 	// These four leave the hot partition its quorum.
 	hot := c.Map().Rings[ring.Hot].Placement(0).Current
@@ -71,6 +72,7 @@ func TestCopyOnHandoffPermitsNoStopOnceItsPrimaryIsUp(t *testing.T) {
 
 // The resumed daemon counts one degraded object as before, but its substitute has replaced that count by 0.
 func TestResumedDaemonStoresItsCountBeforeCheckpoint(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Cold)
 	owner := c.getNodeID(0)
 	putDegradedObject := func() {

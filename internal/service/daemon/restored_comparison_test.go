@@ -8,6 +8,7 @@ import (
 )
 
 func TestOverdueComparisonSurvivesRestoreOfControllers(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Hot)
 	c.putObjects(3)
 	c.waitForCheckpoint()

@@ -13,6 +13,7 @@ import (
 )
 
 func TestUndecidedKeyDoesNotStopTheRepairOfItsPartition(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, ring.Cold)
 	c.putObjects(3)
 	c.waitForCheckpoint()

@@ -11,6 +11,7 @@ import (
 )
 
 func TestOnlyAJoinThatMovesFarMoreThanItsShareNeedsApproval(t *testing.T) {
+	t.Parallel()
 	const nodeCount = 60
 	for _, testCase := range []struct {
 		zoneCount int

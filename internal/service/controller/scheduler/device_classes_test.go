@@ -35,6 +35,7 @@ func newClassifiedDriver(t *testing.T, flashCount int) *statetest.Driver {
 }
 
 func TestPoliciesMoveToTheirClasses(t *testing.T) {
+	t.Parallel()
 	d := newClassifiedDriver(t, 5)
 	d.ChangeMembership(separateClasses, 0)
 	d.Restart()
@@ -57,11 +58,13 @@ func TestPoliciesMoveToTheirClasses(t *testing.T) {
 }
 
 func TestClassWithTooFewNodesIsRefused(t *testing.T) {
+	t.Parallel()
 	newClassifiedDriver(t, 4).ChangeMembership(separateClasses, rpc.CodeConflict)
 	newClassifiedDriver(t, 9).ChangeMembership(separateClasses, rpc.CodeConflict)
 }
 
 func TestMaxOutPercentAppliesToEachClass(t *testing.T) {
+	t.Parallel()
 	d := newClassifiedDriver(t, 7)
 	d.ChangeMembership(separateClasses, 0)
 	d.FinishMoves()

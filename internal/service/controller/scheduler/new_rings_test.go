@@ -39,6 +39,7 @@ func applyNextEpoch(t *testing.T, input scheduler.Input) *catalog.Map {
 }
 
 func TestNewRingWaitsForReportsAfterARestore(t *testing.T) {
+	t.Parallel()
 	input := makeRestoredInput(t)
 	input.UnreportedDevices = []ring.DeviceID{1, 12}
 	if applyNextEpoch(t, input).HasRing(ring.Cold) {
@@ -51,6 +52,7 @@ func TestNewRingWaitsForReportsAfterARestore(t *testing.T) {
 }
 
 func TestReplacementRingMovesOnlyAfterARebuildOrder(t *testing.T) {
+	t.Parallel()
 	input := makeRestoredInput(t)
 	input.HasRinglessReplicas = true
 	m := applyNextEpoch(t, input)

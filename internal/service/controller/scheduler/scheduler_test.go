@@ -26,6 +26,7 @@ func requireJointCount(t *testing.T, d *statetest.Driver, expected int) {
 }
 
 func TestAddedNodeMatchesPreview(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 11, 64)
 	addNode(d, 12)
 	preview, err := scheduler.Preview(d.Map(), 64)
@@ -50,6 +51,7 @@ func TestAddedNodeMatchesPreview(t *testing.T) {
 }
 
 func TestLowestMarginMovesFirst(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 11, 64, "move-limit=4")
 	d.ChangeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{{Node: "node-1"}, {Node: "node-2"}}}, 0)
 	d.AdvanceTime(0, 3)
@@ -64,6 +66,7 @@ func TestLowestMarginMovesFirst(t *testing.T) {
 }
 
 func TestAbort(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 8, 32)
 	initial := d.Map()
 	requireInitialLists := func() {
@@ -129,6 +132,7 @@ func checkEpoch(t *testing.T, d *statetest.Driver, areMovesFinished bool) {
 }
 
 func TestRandomChangesConverge(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random, nodeCount := rand.New(rand.NewPCG(seed, 0)), 8+int(seed)%8
@@ -179,6 +183,7 @@ func TestRandomChangesConverge(t *testing.T) {
 }
 
 func TestOnlyHealthyPartitionsStartGradually(t *testing.T) {
+	t.Parallel()
 	const startCountPerEpoch = 48
 	d := statetest.NewDriver(t, 11, 1024, "device-move-limit=1024")
 	d.ChangeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{{Node: "node-1"}}}, 0)
@@ -194,6 +199,7 @@ func TestOnlyHealthyPartitionsStartGradually(t *testing.T) {
 }
 
 func TestMovesOffLateRemovedNodeAreNotLimitedLikeHealthyOnes(t *testing.T) {
+	t.Parallel()
 	const partitionCount = 256
 	d := statetest.NewDriver(t, 8, partitionCount)
 	d.ChangeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{{Node: "node-1"}}}, 0)
