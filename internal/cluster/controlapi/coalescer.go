@@ -3,6 +3,8 @@ package controlapi
 import (
 	"sync"
 	"time"
+
+	"ringstore/internal/base/sched"
 )
 
 // Coalescer lets concurrent callers share one execution of a function. Unlike singleflight, a caller
@@ -12,11 +14,17 @@ type Coalescer struct {
 	execute     func() error
 
 	// executionMutex is held during an execution, and guards startedAt.
-	executionMutex sync.Mutex
+	executionMutex sched.SlowMutex
 	startedAt      time.Time
 
 	mutex sync.Mutex
-	next  func() error
+	next  *execution
+}
+
+type execution struct {
+	// done is closed once err is set.
+	done chan struct{}
+	err  error
 }
 
 // NewCoalescer returns a Coalescer whose executions do not overlap and start at least minInterval apart.
@@ -27,12 +35,18 @@ func NewCoalescer(minInterval time.Duration, execute func() error) *Coalescer {
 // Run returns the result of the next execution.
 func (c *Coalescer) Run() error {
 	c.mutex.Lock()
-	if c.next == nil {
-		c.next = sync.OnceValue(c.executeNext)
+	isFirstCaller := c.next == nil
+	if isFirstCaller {
+		c.next = &execution{done: make(chan struct{})}
 	}
 	next := c.next
 	c.mutex.Unlock()
-	return next()
+	if isFirstCaller {
+		next.err = c.executeNext()
+		close(next.done)
+	}
+	<-next.done
+	return next.err
 }
 
 func (c *Coalescer) executeNext() error {

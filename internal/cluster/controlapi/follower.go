@@ -1,6 +1,7 @@
 package controlapi
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -31,6 +32,8 @@ type FollowerConfig struct {
 	// leave it empty.
 	StateDirectory string
 	Logger         *slog.Logger
+	// Runtime defaults to sched.System.
+	Runtime sched.Runtime
 }
 
 // Follower implements catalog.Source by following the controllers. Create it, give ResolveAddress
@@ -41,8 +44,7 @@ type Follower struct {
 	history    History
 	lease      CatalogLease
 	bucketAges bucketAges
-	// runtime is replaced in tests.
-	runtime sched.Runtime
+	runtime    sched.Runtime
 
 	published atomic.Pointer[publication]
 	clock     atomic.Pointer[clockSample]
@@ -103,7 +105,7 @@ func NewFollower(config FollowerConfig) (*Follower, error) {
 		f.storedClusterTime = loadClusterTime(config.StateDirectory, m.Fingerprint())
 	}
 	f.published.Store(&publication{m, make(chan struct{})})
-	f.runtime, f.discard.confirmed = sched.System{}, make(chan struct{})
+	f.runtime, f.discard.confirmed = cmp.Or[sched.Runtime](config.Runtime, sched.System{}), make(chan struct{})
 	now := f.runtime.BootNow()
 	f.clock.Store(&clockSample{clusterTime: time.UnixMilli(0), referenceTime: time.Now(), advancedAt: now, receivedAt: now})
 	f.bucketAges.recordLastBucket(m.FindLastBucketID(), now)
@@ -115,7 +117,7 @@ func NewFollower(config FollowerConfig) (*Follower, error) {
 // Start waits until a leader answers and the cluster is initialized, catches up with every committed
 // change, and then follows in the background until Close. ctx bounds only the wait.
 func (f *Follower) Start(ctx context.Context, transport rpc.Transport) error {
-	f.client = NewDirectoryClient(sched.System{}, transport, f.config.Directory)
+	f.client = NewDirectoryClient(f.runtime, transport, f.config.Directory)
 	warningDelay, startedAt := 5*time.Second, time.Now()
 	var timer attemptTimer
 	for retryCount := 0; ; retryCount++ {

@@ -50,6 +50,7 @@ func TestMain(m *testing.M) {
 // testCluster is a Raft group on loopback ports. Its nodes are followers without storage.
 type testCluster struct {
 	t         testing.TB
+	host      testHost
 	authority *pki.Authority
 	directory string
 	addresses []string
@@ -77,14 +78,14 @@ func startCluster(t testing.TB, controllerCount int, configure func(*Options)) *
 	testutil.RequireNoError(t, err)
 	c := &testCluster{
 		t: t, authority: authority, directory: t.TempDir(), logger: slog.New(slog.DiscardHandler), configure: configure,
-		stops: map[uint32]func(){},
+		stops: map[uint32]func(){}, host: getHost(t),
 	}
 	if testing.Verbose() {
 		c.logger = slog.Default().With("test", t.Name())
 	}
 	var listeners []net.Listener
 	for range controllerCount {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := c.host.listen("127.0.0.1:0")
 		testutil.RequireNoError(t, err)
 		listeners, c.addresses = append(listeners, listener), append(c.addresses, listener.Addr().String())
 	}
@@ -118,6 +119,7 @@ func (c *testCluster) makeOptions(id uint32) Options {
 	options := Options{
 		Credentials: c.issueCredentials(peer), ControllerAddresses: c.addresses, DataDirectory: c.getDirectory(peer),
 		AllowEmpty: true, Logger: c.logger.With("id", id), nodeTransport: &c.nodes,
+		dialer: c.host.getDialer(), readBootClock: c.host.getRuntime().BootNow,
 	}
 	c.configure(&options)
 	return options
@@ -141,7 +143,7 @@ func (c *testCluster) runController(id uint32, listener net.Listener) {
 func (c *testCluster) startControllers(ids ...uint32) {
 	for _, id := range ids {
 		testutil.WaitUntil(c.t, testTimeout, "the port was free", func() bool {
-			listener, err := net.Listen("tcp", c.addresses[id-1])
+			listener, err := c.host.listen(c.addresses[id-1])
 			if err == nil {
 				c.runController(id, listener)
 			}
@@ -168,12 +170,13 @@ func (c *testCluster) newEndpoint(peer rpc.Peer) *rpc.Endpoint {
 	endpoint := rpc.NewEndpoint(c.issueCredentials(peer), func(peer rpc.Peer) (string, bool) {
 		return controlapi.ResolveController(addresses, peer)
 	})
+	endpoint.SetDialer(c.host.getDialer())
 	c.t.Cleanup(endpoint.Close)
 	return endpoint
 }
 
 func (c *testCluster) newClient(peer rpc.Peer) *controlapi.Client {
-	return controlapi.NewClient(sched.System{}, c.newEndpoint(peer), len(c.addresses)).WithTimeout(testTimeout)
+	return controlapi.NewClient(c.host.getRuntime(), c.newEndpoint(peer), len(c.addresses)).WithTimeout(testTimeout)
 }
 
 func (c *testCluster) startFollower(peer rpc.Peer) *controlapi.Follower {
@@ -182,7 +185,7 @@ func (c *testCluster) startFollower(peer rpc.Peer) *controlapi.Follower {
 
 func (c *testCluster) startFollowerOnEndpoint(endpoint *rpc.Endpoint) *controlapi.Follower {
 	peer := endpoint.Peer()
-	config := controlapi.FollowerConfig{ControllerAddresses: c.addresses, Logger: c.logger}
+	config := controlapi.FollowerConfig{ControllerAddresses: c.addresses, Logger: c.logger, Runtime: c.host.getRuntime()}
 	if peer.Role == rpc.RoleNode {
 		config.StateDirectory = c.getDirectory(peer)
 	}

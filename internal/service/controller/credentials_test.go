@@ -140,7 +140,10 @@ func TestEmptyControllersServeOnlyAHolderOfTheAuthority(t *testing.T) {
 
 // Each confirmation of the leader takes longer than the attempts within identityCheckTimeout.
 func TestCredentialsAreIssuedWithSlowDisks(t *testing.T) {
-	t.Parallel()
+	runInVirtualTime(t, testCredentialsAreIssuedWithSlowDisks)
+}
+
+func testCredentialsAreIssuedWithSlowDisks(t *testing.T) {
 	var syncDuration atomic.Int64
 	c := startIssuingCluster(t)
 	c.stopControllers(c.listByRole()...)

@@ -136,11 +136,12 @@ func TestTransferRequiresADiskOfTwiceTheSpeed(t *testing.T) {
 	})
 }
 
-// This test runs alone, because no election on its disks can finish, and a stall of the process would start one.
+// No election on these disks can finish, and in real time a stall of the process would start one.
 func TestSlowLeaderWithSlowFollower(t *testing.T) {
-	if testing.Short() {
-		t.Skip("with the race detector, a stall can exceed the election timeout")
-	}
+	runInVirtualTime(t, testSlowLeaderWithSlowFollower)
+}
+
+func testSlowLeaderWithSlowFollower(t *testing.T) {
 	var syncDurations [4]atomic.Int64
 	var hasTransferred atomic.Bool
 	c := startCluster(t, 3, func(options *Options) {

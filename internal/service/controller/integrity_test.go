@@ -94,7 +94,9 @@ func TestFlippedBitInLogIsNeverServed(t *testing.T) {
 
 // startWaitingFollower returns at once a follower that polls for as long as the controllers refuse it.
 func (c *testCluster) startWaitingFollower(peer rpc.Peer) *controlapi.Follower {
-	config := controlapi.FollowerConfig{ControllerAddresses: c.addresses, StateDirectory: c.getDirectory(peer), Logger: c.logger}
+	config := controlapi.FollowerConfig{
+		ControllerAddresses: c.addresses, StateDirectory: c.getDirectory(peer), Logger: c.logger, Runtime: c.host.getRuntime(),
+	}
 	follower, endpoint := testutil.MustSucceed(controlapi.NewFollower(config)), c.newEndpoint(peer)
 	c.t.Cleanup(follower.Close)
 	// The caller checks the catalog of the follower.

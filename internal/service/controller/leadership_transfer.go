@@ -76,8 +76,8 @@ func (c *controller) readWallClock() time.Time {
 	return time.Now()
 }
 
-func (e peerEntry) isSynchronized(median int64) bool {
-	skew := e.estimateWallClock() - median
+func (e peerEntry) isSynchronized(median int64, bootTime time.Time) bool {
+	skew := e.estimateWallClock(bootTime) - median
 	return max(skew, -skew) <= maxLeaderClockSkew.Milliseconds()
 }
 
@@ -87,7 +87,7 @@ func (c *controller) listSynchronizedControllers() (ids []uint32) {
 	c.peers.mutex.Lock()
 	defer c.peers.mutex.Unlock()
 	for id, entry := range c.peers.entries {
-		if slices.Contains(voterIDs, id) && entry.isSynchronized(median) {
+		if slices.Contains(voterIDs, id) && entry.isSynchronized(median, c.options.readBootClock()) {
 			ids = append(ids, id)
 		}
 	}

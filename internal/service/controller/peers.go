@@ -31,12 +31,12 @@ type peerEntry struct {
 	isReachable bool
 }
 
-func (e peerEntry) estimateWallClock() int64 {
-	return e.reply.WallClock + sched.System{}.BootNow().Sub(e.receivedAt).Milliseconds()
+func (e peerEntry) estimateWallClock(bootTime time.Time) int64 {
+	return e.reply.WallClock + bootTime.Sub(e.receivedAt).Milliseconds()
 }
 
 // record notes a probe, whose reply is nil if it failed, and reports whether reachability changed.
-func (p *peerTable) record(id uint32, reply *probeReply) bool {
+func (p *peerTable) record(id uint32, reply *probeReply, bootTime time.Time) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.entries == nil {
@@ -44,7 +44,7 @@ func (p *peerTable) record(id uint32, reply *probeReply) bool {
 	}
 	previous, found := p.entries[id]
 	if reply != nil {
-		p.entries[id] = peerEntry{*reply, sched.System{}.BootNow(), true}
+		p.entries[id] = peerEntry{*reply, bootTime, true}
 	} else if found {
 		p.entries[id] = peerEntry{previous.reply, previous.receivedAt, false}
 	}
@@ -60,7 +60,7 @@ func (c *controller) getMedianTime() int64 {
 	wallClocks := make([]int64, 0, len(c.peers.entries))
 	for id, entry := range c.peers.entries {
 		if slices.Contains(voterIDs, id) {
-			wallClocks = append(wallClocks, entry.estimateWallClock())
+			wallClocks = append(wallClocks, entry.estimateWallClock(c.options.readBootClock()))
 		}
 	}
 	median, _ := monitor.GetMedianTime(wallClocks, len(voterIDs))
@@ -93,7 +93,7 @@ func (c *controller) describeControllers() (controllers []controlapi.ControllerS
 		controllers = append(controllers, controlapi.ControllerStatus{
 			ID: id, Address: set.FindAddress(id), IsReachable: entry.isReachable,
 			IsVoter:      entry.isReachable && entry.reply.IsAdmitted && !isForeign && slices.Contains(voterIDs, id),
-			HasClockSkew: entry.isReachable && median != 0 && !entry.isSynchronized(median), IsForeign: isForeign,
+			HasClockSkew: entry.isReachable && median != 0 && !entry.isSynchronized(median, c.options.readBootClock()), IsForeign: isForeign,
 		})
 	}
 	return controllers
@@ -154,7 +154,7 @@ func (c *controller) probePeers() (map[uint32]*probeReply, error) {
 			results[index] = reply
 		}
 		failures[index] = err
-		if c.peers.record(id, results[index]) {
+		if c.peers.record(id, results[index], c.options.readBootClock()) {
 			c.logger.Warn("the reachability of a controller changed",
 				"address", set.FindAddress(id), "is_reachable", results[index] != nil, "error", err)
 		}
@@ -199,7 +199,7 @@ func (c *controller) watchPeers(ctx context.Context) error {
 		if err := c.updateDirectory(peers); err != nil {
 			return err
 		}
-		c.peers.record(c.id, own)
+		c.peers.record(c.id, own, c.options.readBootClock())
 		c.isBlank.Store(!hasState(own) && !slices.ContainsFunc(slices.Collect(maps.Values(peers)), hasState))
 		members, err := selectGroupMembers(own, peers)
 		if err != nil {

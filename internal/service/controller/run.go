@@ -106,6 +106,7 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 	options := c.options
 	c.endpoint = rpc.NewEndpoint(options.Credentials, c.resolveAddress)
 	defer c.endpoint.Close()
+	c.endpoint.SetDialer(options.dialer)
 	c.endpoint.SetRevocationCheck(func(peer rpc.Peer) bool { return c.machine.getMap().IsRevoked(peer) })
 	c.endpoint.SetNonceLookup(func(peer rpc.Peer) (uint64, bool) { return c.machine.getMap().FindNonce(peer) })
 	c.endpoint.SetClusterVersions(options.supportedVersion, func() rpc.ClusterVersion { return c.machine.getMap().ClusterVersion })
@@ -219,6 +220,8 @@ type Options struct {
 	stallTimeout time.Duration
 	// syncFile, if set, replaces os.File.Sync for the Raft log.
 	syncFile func(*os.File) error
+	// dialer, if set, replaces TCP.
+	dialer rpc.Dialer
 	// nodeTransport, if set, replaces the endpoint for the requests to nodes.
 	nodeTransport rpc.Transport
 	// supportedVersion defaults to rpc.SupportedClusterVersion.

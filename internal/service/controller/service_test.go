@@ -201,7 +201,10 @@ func TestEpochWaitsForPermit(t *testing.T) {
 }
 
 func TestRestoreAdoptsNewestCatalog(t *testing.T) {
-	t.Parallel()
+	runInVirtualTime(t, testRestoreAdoptsNewestCatalog)
+}
+
+func testRestoreAdoptsNewestCatalog(t *testing.T) {
 	c := startCluster(t, 3, useShortTimeouts)
 	c.initialize(5, 16)
 	backup, err := c.admin.Backup()

@@ -412,8 +412,9 @@ func TestStatusNamesDownWitnessesUntilChangesSucceed(t *testing.T) {
 	requireCount(0)
 }
 
-func TestForkOutlastsTheLeader(t *testing.T) {
-	t.Parallel()
+func TestForkOutlastsTheLeader(t *testing.T) { runInVirtualTime(t, testForkOutlastsTheLeader) }
+
+func testForkOutlastsTheLeader(t *testing.T) {
 	c := rollbackCases[1].startCluster(t)
 	witness := c.startWaitingFollower(rpc.NodePeer(1))
 	footage := witness.Current().FindBucketByName("footage")

@@ -64,6 +64,7 @@ type Endpoint struct {
 	self        Peer
 	credentials Credentials
 	resolve     Resolver
+	dialer      Dialer
 	limits      limits
 	load        *loadsignal.Monitor
 	// serveJoin, isRevoked and findNonce may be nil.
@@ -110,7 +111,7 @@ func NewEndpoint(credentials Credentials, resolve Resolver) *Endpoint {
 
 func newEndpoint(credentials Credentials, resolve Resolver, limits limits) *Endpoint {
 	e := &Endpoint{
-		self: credentials.Peer(), credentials: credentials, resolve: resolve, limits: limits,
+		self: credentials.Peer(), credentials: credentials, resolve: resolve, dialer: dialTCP, limits: limits,
 		connections: map[*connection]struct{}{}, refusalLog: rate.Sometimes{Interval: time.Second},
 		firstDials: make(handshakeLimiter, maxDialCount), redials: make(handshakeLimiter, maxDialCount),
 		accepts: make(handshakeLimiter, maxAcceptCount),

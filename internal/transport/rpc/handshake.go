@@ -87,6 +87,21 @@ func runHandshake(ctx context.Context, s *socket, exchange func() error) error {
 	return nil
 }
 
+// Dialer opens a connection that implements syscall.Conn.
+type Dialer func(ctx context.Context, address string) (net.Conn, error)
+
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// SetDialer replaces TCP for a test, unless dialer is nil. It is called before the first request.
+func (e *Endpoint) SetDialer(dialer Dialer) {
+	if dialer != nil {
+		e.dialer = dialer
+	}
+}
+
 // dial returns an authenticated socket on which peer has accepted the lane.
 func (e *Endpoint) dial(ctx context.Context, peer Peer, requested lane) (*socket, error) {
 	address, found := e.resolve(peer)
@@ -95,8 +110,7 @@ func (e *Endpoint) dial(ctx context.Context, peer Peer, requested lane) (*socket
 	}
 	dialCounter.Inc()
 	startedAt := getInstant()
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+	conn, err := e.dialer(ctx, address)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/atomicfile"
+	"ringstore/internal/base/sched"
 	"ringstore/internal/base/storageerr"
 
 	"github.com/hashicorp/raft"
@@ -55,7 +56,7 @@ type logFile struct {
 	startWrite func() (finishWrite func())
 
 	// writeMutex orders changes, and precedes mutex.
-	writeMutex sync.Mutex
+	writeMutex sched.SlowMutex
 	// mutex guards the fields below. Only a holder of writeMutex changes logContents.
 	mutex sync.RWMutex
 	logContents

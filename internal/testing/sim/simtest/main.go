@@ -15,7 +15,10 @@ func RunDeterministicTests(m *testing.M) {
 			panic(err)
 		}
 		// The live heap of a simulation is a few MiB, so the default would collect several times per seed.
-		debug.SetGCPercent(600)
+		// The race detector multiplies the memory of the heap, and its own work dominates.
+		if getSlowdown() == 1 {
+			debug.SetGCPercent(600)
+		}
 	}
 	m.Run()
 }
