@@ -127,8 +127,9 @@ func (c *testCluster) activateMinClusterVersion(follower *controlapi.Follower) *
 	return testutil.MustSucceed(follower.WaitUntil(ctx, func(m *catalog.Map) bool { return m.ClusterVersion >= rpc.MinClusterVersion }))
 }
 
-func TestRestoredOrderEndsBeforeADeviceStarts(t *testing.T) {
-	t.Parallel()
+func TestRestoredOrderEndsBeforeADeviceStarts(t *testing.T) { runInVirtualTime(t, testRestoredOrderEndsBeforeADeviceStarts) }
+
+func testRestoredOrderEndsBeforeADeviceStarts(t *testing.T) {
 	c := startWithRestoredOrder(t)
 	follower := c.startFollower(rpc.NodePeer(1))
 	if order := follower.Current().RebuildOrders[0]; order.IsFinished {

@@ -136,8 +136,9 @@ func TestDirectoryFromBeforeRestoreCannotLead(t *testing.T) {
 	c.requireRule()
 }
 
-func TestRestoreNeedsNodesThatTheBackupListsAsDown(t *testing.T) {
-	t.Parallel()
+func TestRestoreNeedsNodesThatTheBackupListsAsDown(t *testing.T) { runInVirtualTime(t, testRestoreNeedsNodesThatTheBackupListsAsDown) }
+
+func testRestoreNeedsNodesThatTheBackupListsAsDown(t *testing.T) {
 	c := startCluster(t, 1, useShortTimeouts)
 	c.initialize(5, 16)
 	backup := testutil.MustSucceed(c.admin.Backup())
@@ -153,8 +154,9 @@ func TestRestoreNeedsNodesThatTheBackupListsAsDown(t *testing.T) {
 }
 
 // Cluster time that went back would stamp the trash with the time of the backup.
-func TestRestoreKeepsTheClusterTimeOfTheNodes(t *testing.T) {
-	t.Parallel()
+func TestRestoreKeepsTheClusterTimeOfTheNodes(t *testing.T) { runInVirtualTime(t, testRestoreKeepsTheClusterTimeOfTheNodes) }
+
+func testRestoreKeepsTheClusterTimeOfTheNodes(t *testing.T) {
 	c := startCluster(t, 1, useShortTimeouts)
 	c.initialize(5, 16)
 	nodes := c.startNodes(5)

@@ -100,8 +100,9 @@ func TestNodeKeepsCatalogThatRestoreOmitted(t *testing.T) {
 	}
 }
 
-func TestRestoreSkipsTheRandomIDsOfALeader(t *testing.T) {
-	t.Parallel()
+func TestRestoreSkipsTheRandomIDsOfALeader(t *testing.T) { runInVirtualTime(t, testRestoreSkipsTheRandomIDsOfALeader) }
+
+func testRestoreSkipsTheRandomIDsOfALeader(t *testing.T) {
 	c := startCluster(t, 1, useShortTimeouts)
 	c.initialize(5, 16)
 	// This state has the ID counters of a backup of c.

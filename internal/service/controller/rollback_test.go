@@ -177,8 +177,9 @@ func TestRestartedNodeShowsARollbackOfClusterTime(t *testing.T) {
 	c.requireStoredTimeIsShown(c.rollBackClusterTime())
 }
 
-func TestRestoreKeepsTheStoredClusterTime(t *testing.T) {
-	t.Parallel()
+func TestRestoreKeepsTheStoredClusterTime(t *testing.T) { runInVirtualTime(t, testRestoreKeepsTheStoredClusterTime) }
+
+func testRestoreKeepsTheStoredClusterTime(t *testing.T) {
 	c := startCluster(t, 1, keepWholeLog)
 	c.initialize(5, 16, "node-down-after=1h")
 	backup := testutil.MustSucceed(c.admin.Backup())

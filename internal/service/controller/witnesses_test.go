@@ -356,8 +356,9 @@ func TestRunningWitnessOverridesARolledBackMajority(t *testing.T) {
 	c.waitForStatus("the fork was found", func(status *controlapi.Status) bool { return status.ForkEvidence != "" })
 }
 
-func TestForcedRestoreEndsTheWaitForLostWitnesses(t *testing.T) {
-	t.Parallel()
+func TestForcedRestoreEndsTheWaitForLostWitnesses(t *testing.T) { runInVirtualTime(t, testForcedRestoreEndsTheWaitForLostWitnesses) }
+
+func testForcedRestoreEndsTheWaitForLostWitnesses(t *testing.T) {
 	c := startCluster(t, 1, useShortTimeouts)
 	c.initialize(9, 16, "node-down-after=1h")
 	for _, node := range c.startNodes(9)[5:] {

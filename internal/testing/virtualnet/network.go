@@ -3,21 +3,26 @@
 package virtualnet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
-	"net/netip"
+	"strconv"
 	"sync"
 	"syscall"
 )
 
-const backlogLength = 1024
+const (
+	backlogLength = 1024
+	// firstPort is invalid in TCP, so code that dials the real network by mistake fails before it sends anything.
+	firstPort = 100_000
+)
 
 // Network belongs to one bubble. Its zero value has no listeners.
 type Network struct {
 	mutex     sync.Mutex
 	listeners map[string]*listener
-	lastPort  uint16
+	portCount int
 }
 
 type listener struct {
@@ -29,15 +34,17 @@ type listener struct {
 
 // Listen takes an IP address and port. It selects a port that has never been selected if that is 0.
 func (n *Network) Listen(address string) (net.Listener, error) {
-	parsed, err := netip.ParseAddrPort(address)
-	if err != nil {
+	host, portText, splitErr := net.SplitHostPort(address)
+	port, portErr := strconv.Atoi(portText)
+	if err := cmp.Or(splitErr, portErr); err != nil {
 		return nil, err
 	}
+	parsed := &net.TCPAddr{IP: net.ParseIP(host), Port: port}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if parsed.Port() == 0 {
-		n.lastPort++
-		parsed = netip.AddrPortFrom(parsed.Addr(), n.lastPort)
+	if port == 0 {
+		parsed.Port = firstPort + n.portCount
+		n.portCount++
 	}
 	if n.listeners[parsed.String()] != nil {
 		return nil, fmt.Errorf("listen on address=%v: %w", parsed, syscall.EADDRINUSE)
@@ -45,7 +52,7 @@ func (n *Network) Listen(address string) (net.Listener, error) {
 	if n.listeners == nil {
 		n.listeners = map[string]*listener{}
 	}
-	l := &listener{n, net.TCPAddrFromAddrPort(parsed), make(chan net.Conn, backlogLength)}
+	l := &listener{n, parsed, make(chan net.Conn, backlogLength)}
 	n.listeners[parsed.String()] = l
 	return l, nil
 }
