@@ -3,17 +3,14 @@
 package sim
 
 import (
-	"fmt"
-	"iter"
 	"math/rand/v2"
-	"runtime/debug"
 	"time"
 )
 
 // StartTime is the virtual time at which every World begins.
 var StartTime = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// World owns the clock, the random source and all tasks. It is not safe for concurrent use.
+// World owns the clock, the random source and all tasks. It is not safe for concurrent use, nor in a testing/synctest bubble.
 type World struct {
 	Seed   uint64
 	Random *rand.Rand
@@ -31,18 +28,6 @@ type World struct {
 	running    *task
 	isClosed   bool
 }
-
-// task is a reusable coroutine.
-type task struct {
-	body    func()
-	process *Process
-	resume  func() (struct{}, bool)
-	stop    func()
-	yield   func(struct{}) bool
-}
-
-// worldClosed is the panic value that unwinds blocked tasks in Close.
-type worldClosed struct{}
 
 // NewWorld returns a World whose schedule is determined by seed. The caller must Close it.
 func NewWorld(seed uint64) *World {
@@ -112,62 +97,3 @@ func (w *World) RunFor(duration time.Duration) { w.RunUntil(duration, func() boo
 // SkipTime advances the clock without running any event, as if all processes were paused for duration.
 // It is called between runs.
 func (w *World) SkipTime(duration time.Duration) { w.elapsed += duration }
-
-// Close ends all tasks.
-func (w *World) Close() {
-	w.isClosed = true
-	for _, t := range w.tasks {
-		w.running = t
-		t.stop()
-	}
-}
-
-func (w *World) startTask(process *Process, body func()) {
-	var t *task
-	if last := len(w.idleTasks) - 1; last >= 0 {
-		t, w.idleTasks = w.idleTasks[last], w.idleTasks[:last]
-	} else {
-		t = &task{}
-		t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) { w.runTaskLoop(t, yield) })
-		w.tasks = append(w.tasks, t)
-	}
-	t.process, t.body = process, body
-	w.resumeTask(t)
-}
-
-func (w *World) runTaskLoop(t *task, yield func(struct{}) bool) {
-	defer func() {
-		// Deferred calls of an unwinding task may fail on state that other tasks have left half changed.
-		if value := recover(); value != nil && !w.isClosed {
-			// iter.Pull passes on the value without the stack of the coroutine.
-			panic(fmt.Sprintf("%v\n%s", value, debug.Stack()))
-		}
-	}()
-	t.yield = yield
-	for {
-		t.body()
-		t.body, w.idleTasks = nil, append(w.idleTasks, t)
-		if !yield(struct{}{}) {
-			return
-		}
-	}
-}
-
-func (w *World) resumeTask(t *task) {
-	w.running = t
-	t.resume()
-	w.running = nil
-}
-
-func (w *World) getRunningTask() *task {
-	if w.running == nil {
-		panic("sim: blocking call outside a task")
-	}
-	return w.running
-}
-
-func (t *task) suspend() {
-	if !t.yield(struct{}{}) {
-		panic(worldClosed{})
-	}
-}

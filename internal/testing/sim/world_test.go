@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -62,5 +63,33 @@ func TestCallOutcomes(t *testing.T) {
 		if isSuspected := transport.IsSuspected(rpc.NodePeer(2)); rpc.GetCode(err) != step.expected || isSuspected != (err != nil) {
 			t.Errorf("%s: err=%v suspected=%v, expected code=%d", step.name, err, isSuspected, step.expected)
 		}
+	}
+}
+
+func TestClosedWorldUnwindsItsTasksAndPassesOnTheirCoroutines(t *testing.T) {
+	const taskCount = 100
+	var goroutineCounts []int
+	for range 3 {
+		world, unwoundCount := sim.NewWorld(1), 0
+		process := world.NewProcess()
+		for range taskCount {
+			process.Go(func() {
+				defer func() { unwoundCount++ }()
+				defer process.Sleep(time.Hour)
+				process.Sleep(time.Hour)
+				t.Error("a task has continued after Close")
+			})
+		}
+		world.RunFor(time.Second)
+		world.Close()
+		// These events must not resume coroutines that now belong to no World.
+		world.RunFor(2 * time.Hour)
+		if unwoundCount != taskCount {
+			t.Errorf("unwound_count=%d, expected %d", unwoundCount, taskCount)
+		}
+		goroutineCounts = append(goroutineCounts, runtime.NumGoroutine())
+	}
+	if goroutineCounts[0] < taskCount || goroutineCounts[2] >= goroutineCounts[0]+taskCount {
+		t.Errorf("goroutine_counts=%v, expected the same %d coroutines in each World", goroutineCounts, taskCount)
 	}
 }
