@@ -127,7 +127,9 @@ func (c *testCluster) activateMinClusterVersion(follower *controlapi.Follower) *
 	return testutil.MustSucceed(follower.WaitUntil(ctx, func(m *catalog.Map) bool { return m.ClusterVersion >= rpc.MinClusterVersion }))
 }
 
-func TestRestoredOrderEndsBeforeADeviceStarts(t *testing.T) { runInVirtualTime(t, testRestoredOrderEndsBeforeADeviceStarts) }
+func TestRestoredOrderEndsBeforeADeviceStarts(t *testing.T) {
+	runInVirtualTime(t, testRestoredOrderEndsBeforeADeviceStarts)
+}
 
 func testRestoredOrderEndsBeforeADeviceStarts(t *testing.T) {
 	c := startWithRestoredOrder(t)

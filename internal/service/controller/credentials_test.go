@@ -83,7 +83,9 @@ func TestTokenEndsWithTheRevocationOfItsCreator(t *testing.T) {
 	requireCode(t, c.joinAsAdministrator(created), rpc.CodeForbidden)
 }
 
-func TestRevokedAdministratorCannotRestore(t *testing.T) { runInVirtualTime(t, testRevokedAdministratorCannotRestore) }
+func TestRevokedAdministratorCannotRestore(t *testing.T) {
+	runInVirtualTime(t, testRevokedAdministratorCannotRestore)
+}
 
 func testRevokedAdministratorCannotRestore(t *testing.T) {
 	c, revoked := startCluster(t, 1, useShortTimeouts), pki.NewIdentity(rpc.RoleAdmin)

@@ -136,7 +136,9 @@ func TestDirectoryFromBeforeRestoreCannotLead(t *testing.T) {
 	c.requireRule()
 }
 
-func TestRestoreNeedsNodesThatTheBackupListsAsDown(t *testing.T) { runInVirtualTime(t, testRestoreNeedsNodesThatTheBackupListsAsDown) }
+func TestRestoreNeedsNodesThatTheBackupListsAsDown(t *testing.T) {
+	runInVirtualTime(t, testRestoreNeedsNodesThatTheBackupListsAsDown)
+}
 
 func testRestoreNeedsNodesThatTheBackupListsAsDown(t *testing.T) {
 	c := startCluster(t, 1, useShortTimeouts)
@@ -154,7 +156,9 @@ func testRestoreNeedsNodesThatTheBackupListsAsDown(t *testing.T) {
 }
 
 // Cluster time that went back would stamp the trash with the time of the backup.
-func TestRestoreKeepsTheClusterTimeOfTheNodes(t *testing.T) { runInVirtualTime(t, testRestoreKeepsTheClusterTimeOfTheNodes) }
+func TestRestoreKeepsTheClusterTimeOfTheNodes(t *testing.T) {
+	runInVirtualTime(t, testRestoreKeepsTheClusterTimeOfTheNodes)
+}
 
 func testRestoreKeepsTheClusterTimeOfTheNodes(t *testing.T) {
 	c := startCluster(t, 1, useShortTimeouts)

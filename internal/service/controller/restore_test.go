@@ -100,7 +100,9 @@ func TestNodeKeepsCatalogThatRestoreOmitted(t *testing.T) {
 	}
 }
 
-func TestRestoreSkipsTheRandomIDsOfALeader(t *testing.T) { runInVirtualTime(t, testRestoreSkipsTheRandomIDsOfALeader) }
+func TestRestoreSkipsTheRandomIDsOfALeader(t *testing.T) {
+	runInVirtualTime(t, testRestoreSkipsTheRandomIDsOfALeader)
+}
 
 func testRestoreSkipsTheRandomIDsOfALeader(t *testing.T) {
 	c := startCluster(t, 1, useShortTimeouts)

@@ -177,7 +177,9 @@ func TestRestartedNodeShowsARollbackOfClusterTime(t *testing.T) {
 	c.requireStoredTimeIsShown(c.rollBackClusterTime())
 }
 
-func TestRestoreKeepsTheStoredClusterTime(t *testing.T) { runInVirtualTime(t, testRestoreKeepsTheStoredClusterTime) }
+func TestRestoreKeepsTheStoredClusterTime(t *testing.T) {
+	runInVirtualTime(t, testRestoreKeepsTheStoredClusterTime)
+}
 
 func testRestoreKeepsTheStoredClusterTime(t *testing.T) {
 	c := startCluster(t, 1, keepWholeLog)

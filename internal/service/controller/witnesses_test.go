@@ -356,7 +356,9 @@ func TestRunningWitnessOverridesARolledBackMajority(t *testing.T) {
 	c.waitForStatus("the fork was found", func(status *controlapi.Status) bool { return status.ForkEvidence != "" })
 }
 
-func TestForcedRestoreEndsTheWaitForLostWitnesses(t *testing.T) { runInVirtualTime(t, testForcedRestoreEndsTheWaitForLostWitnesses) }
+func TestForcedRestoreEndsTheWaitForLostWitnesses(t *testing.T) {
+	runInVirtualTime(t, testForcedRestoreEndsTheWaitForLostWitnesses)
+}
 
 func testForcedRestoreEndsTheWaitForLostWitnesses(t *testing.T) {
 	c := startCluster(t, 1, useShortTimeouts)
