@@ -87,6 +87,7 @@ func TestObserverReadsButChangesNothing(t *testing.T) {
 	}
 	h.runCommand("locate hot key"+flag, 1, "is read-only, and may not read the copies")
 	h.runCommand("verify"+flag, 1, "is read-only, and may not read the copies")
+	h.runCommand("trace"+flag, 1, "is read-only, and may not follow the requests")
 	h.runCommand("credentials revoke "+joined.Identity, 0, "Revoked")
 	h.runCommand("tenant list"+flag, 1, "revoked")
 }

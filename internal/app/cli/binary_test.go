@@ -23,7 +23,7 @@ func TestBinary(t *testing.T) {
 	executable := devclustertest.BuildExecutable(t)
 	for name, test := range map[string]func(*shell){
 		"usage": testUsage, "dev": testDev, "deployment": testDeployment, "membership": testMembership, "renewal": testRenewal,
-		"recovery":      testRecovery,
+		"recovery": testRecovery, "trace": testTrace,
 		"metrics_token": testMetricsToken, "client_renewal": testClientRenewal,
 		"administration": testAdministration, "copies": testCopies, "verify": testVerify, "console": testConsole,
 		"concurrent_changes": testConcurrentChanges, "dry_runs": testDryRuns, "import_differences": testImportDifferences,

@@ -63,6 +63,8 @@ func newRootCommand() *cobra.Command {
 	addSection("Inspection:",
 		newStatusCommand(),
 		newConsoleCommand(),
+		newTopCommand(),
+		newTraceCommand(),
 		newLocateCommand(),
 		newVerifyCommand(),
 	)

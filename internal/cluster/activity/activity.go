@@ -44,7 +44,8 @@ func RegisterHandlers(mux *rpc.Mux, collect func() *Report) {
 	})
 }
 
-func listUpNodes(m *catalog.Map) (peers []rpc.Peer) {
+// ListUpNodes returns the nodes that are not marked down.
+func ListUpNodes(m *catalog.Map) (peers []rpc.Peer) {
 	for node := range m.AllNodes() {
 		if !node.IsDown {
 			peers = append(peers, rpc.NodePeer(node.ID))
@@ -58,7 +59,7 @@ func FetchReports(environment catalog.Environment) (reports map[rpc.Peer]*Report
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	reports, deadline := map[rpc.Peer]*Report{}, time.Now().Add(callTimeout)
-	peers := listUpNodes(environment.Maps.Current())
+	peers := ListUpNodes(environment.Maps.Current())
 	for _, peer := range peers {
 		calls.Add(1)
 		reportMethod.Send(environment.Transport, peer, &rpc.Empty{}, deadline, func(report *Report, err error) {
@@ -84,7 +85,7 @@ func ForwardTraffic(ctx context.Context, environment catalog.Environment, getTra
 		}
 		increase.AddIncrease(&previous, &current)
 		previous = current
-		for _, peer := range listUpNodes(environment.Maps.Current()) {
+		for _, peer := range ListUpNodes(environment.Maps.Current()) {
 			if !environment.Transport.IsSuspected(peer) {
 				// A failed call may have been counted, so it is not repeated.
 				forwardMethod.Send(environment.Transport, peer, increase, time.Now().Add(callTimeout), func(*rpc.Empty, error) {})

@@ -1,6 +1,10 @@
 package activity
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
 
 // LatencyBounds holds the upper bounds of a Histogram's buckets in seconds, from 125 µs to 65 s.
 var LatencyBounds = prometheus.ExponentialBuckets(0.000125, 2, bucketCount-1)
@@ -15,6 +19,12 @@ func (t *Traffic) AddIncrease(previous, current *Traffic) {
 	t.ServerErrorCount += current.ServerErrorCount - previous.ServerErrorCount
 	t.ReceivedBytes += current.ReceivedBytes - previous.ReceivedBytes
 	t.SentBytes += current.SentBytes - previous.SentBytes
+}
+
+// AddSample counts one request.
+func (h *Histogram) AddSample(seconds float64) {
+	bucket, _ := slices.BinarySearch(LatencyBounds, seconds)
+	h[bucket]++
 }
 
 // CountRequests returns the sum of all buckets.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/trace"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -43,8 +44,12 @@ func callUntil[Request, Reply rpc.Message](
 		err   error
 	}
 	signal, peer := environment.Runtime.NewSignal(), environment.Maps.Current().DevicePeer(route.Device)
-	method.Send(environment.Transport, peer, request, deadline, func(reply Reply, err error) {
-		result.reply, result.err = reply, err
+	call := trace.Process.BeginCall(method.Name, route.Device, route.Partition, false)
+	defer call.RecordWait()
+	call.Send(environment.Transport, peer, &method.Descriptor, request, deadline, func(reply rpc.Message, err error) {
+		call.Finish(err)
+		result.reply, _ = reply.(Reply)
+		result.err = err
 		signal.Notify()
 	})
 	for !signal.Wait(environment.Runtime.Now().Add(checkInterval)) {

@@ -8,6 +8,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/cluster/trace"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -50,6 +51,7 @@ type pendingRequest[Reply any] struct {
 	isCounted bool
 	peer      rpc.Peer
 	sentAt    time.Time
+	call      *trace.Call
 	reply     Reply
 	err       error
 }
@@ -93,11 +95,15 @@ type Fanout[Request, Reply rpc.Message] struct {
 	IsUnusable func(Reply) bool
 	// OnError, if set, sees every error from the transport, also after the task has moved on. It must not block.
 	OnError func(device ring.DeviceID, err error)
+	// IsProposal means that the requests are those of a coordinator, so their trace belongs to no single S3 request.
+	IsProposal bool
 
 	signal                               sched.Signal
 	startedAt, lastSentAt, hedgeDeadline time.Time
 	hedgeDelay                           time.Duration
 	sentCount                            int
+	// partition is that of a Round.
+	partition ring.PartitionID
 	// unreplacedCount counts the late requests that no further request has followed.
 	unreplacedCount int
 
@@ -208,7 +214,7 @@ func (f *Fanout[Request, Reply]) Send(index int, m *catalog.Map, device ring.Dev
 			f.finishRequest(index, reply, err)
 		}
 	}
-	f.Environment.Transport.Send(slot.peer, &f.Method.Descriptor, request, f.Deadline, slot.finish)
+	slot.call.Send(f.Environment.Transport, slot.peer, &f.Method.Descriptor, request, f.Deadline, slot.finish)
 }
 
 func (f *Fanout[Request, Reply]) reportError(index int, err error) {
@@ -238,6 +244,7 @@ func (f *Fanout[Request, Reply]) beginRequest(index int, device ring.DeviceID, n
 	defer f.mutex.Unlock()
 	slot := f.getSlotLocked(index)
 	slot.pendingRequest = pendingRequest[Reply]{device: device, state: Pending, sentAt: now}
+	slot.call = trace.Process.BeginCall(f.Method.Name, device, f.partition, f.IsProposal)
 	f.unconfirmedCount++
 	f.sentCount++
 	if f.isLateAtOnce(device) {
@@ -258,6 +265,7 @@ func (f *Fanout[Request, Reply]) finishRequest(index int, message rpc.Message, e
 	isUsable := err == nil && (f.IsUnusable == nil || !f.IsUnusable(reply))
 	f.mutex.Lock()
 	request := &f.requests[index]
+	request.call.Finish(err)
 	if request.isCounted {
 		f.SlowRequests.add(request.device, -1)
 	}
@@ -309,6 +317,7 @@ func (f *Fanout[Request, Reply]) Wait(requiredCount int, deadline time.Time) {
 		f.mutex.Unlock()
 		isNotified := f.signal.Wait(wakeAt)
 		f.mutex.Lock()
+		f.traceWaitLocked(isNotified || f.hasWorkLocked())
 		hasExpired = !isNotified && !isHedging
 		if !isNotified && isHedging {
 			f.expireHedgeDeadlineLocked()

@@ -91,7 +91,7 @@ func (r *Round[Request, Reply]) initializeOnce() {
 	if r.votes == nil {
 		r.votes = r.inlineVotes[:0]
 	}
-	r.devices = r.Targets
+	r.devices, r.partition = r.Targets, r.placement.Partition
 	if r.Targets == nil {
 		r.devices = r.placement.Voters()
 	}

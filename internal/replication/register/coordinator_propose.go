@@ -39,7 +39,7 @@ func (c *coordinator) newAcceptRound(request acceptRequest) (a *acceptRound) {
 	} else {
 		a = &acceptRound{Round: newBallotRound(c, acceptMethod, nil), addressed: make([]acceptRequest, 0, len(c.placement.Primaries()))}
 		a.Hedge, a.SlowRequests, a.OnError, a.Check = &s.writeHedge, &s.slowAccepts, s.recordRefusal, a.checkAccesses
-		a.HedgesEarly = true
+		a.HedgesEarly, a.IsProposal = true, true
 	}
 	a.coordinator, a.request = c, request
 	return a

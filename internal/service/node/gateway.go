@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"time"
 
 	"ringstore/internal/base/telemetry"
@@ -17,6 +18,7 @@ import (
 	"ringstore/internal/cluster/member"
 	"ringstore/internal/cluster/metering"
 	"ringstore/internal/cluster/ratelimit"
+	"ringstore/internal/cluster/trace"
 	"ringstore/internal/cluster/vault"
 	"ringstore/internal/domain/client"
 	"ringstore/internal/domain/importer"
@@ -79,6 +81,8 @@ func runConnectedGateway(ctx context.Context, connection *member.Connection, set
 	checkReadiness := func() error { return cmp.Or(connection.CheckAccepted(), c.keys.CheckCurrentKey()) }
 	telemetry.SetReadinessCheck(ctx, checkReadiness)
 	go activity.ForwardTraffic(ctx, connection.Environment, s3.SumTraffic)
+	hostName, _ := os.Hostname() // The address alone also names the gateway.
+	go trace.Process.ForwardBatches(ctx, connection.Environment, fmt.Sprintf("gateway %s %s", hostName, settings.S3Address))
 	return c.serveS3(ctx, settings.S3, func() bool { return checkReadiness() == nil })
 }
 

@@ -12,6 +12,7 @@ import (
 	"ringstore/internal/cluster/activity"
 	"ringstore/internal/cluster/keyring"
 	"ringstore/internal/cluster/member"
+	"ringstore/internal/cluster/trace"
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/repair"
 	"ringstore/internal/replication/register"
@@ -50,6 +51,7 @@ type monitor struct {
 
 func (m monitor) start(ctx context.Context, mux *rpc.Mux) (stop func()) {
 	activity.RegisterHandlers(mux, m.reportActivity)
+	trace.Process.RegisterHandlers(mux)
 	telemetry.SetReadinessCheck(ctx, m.checkReadiness)
 	return telemetry.RegisterSource(m.collectMetrics)
 }

@@ -17,6 +17,7 @@ import (
 
 	"ringstore/internal/base/checksum"
 	"ringstore/internal/cluster/activity"
+	"ringstore/internal/cluster/trace"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/service/s3/sigv4"
@@ -48,7 +49,9 @@ func (r *bodyReader) Read(destination []byte) (byteCount int, err error) {
 		return 0, r.err
 	}
 	r.permit.BeginClientCall()
+	wait := trace.Process.BeginWait()
 	byteCount, err = r.source.Read(r.request.pacer.LimitChunk(destination))
+	wait.End(trace.PhaseBody)
 	r.permit.EndClientCall(byteCount)
 	r.err = r.request.waitForBandwidth(byteCount)
 	if r.err != nil {

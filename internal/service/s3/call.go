@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"ringstore/internal/cluster/trace"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/admission"
 	"ringstore/internal/service/s3/http1"
@@ -21,6 +22,10 @@ type call struct {
 	response  response
 	// hasOnlyLogChanges means that the request has applied the other site's changes of log objects, and no others.
 	hasOnlyLogChanges bool
+	// socketWait precedes request.startedAt.
+	socketWait time.Duration
+	// timeline is nil unless requests are traced.
+	timeline *trace.Timeline
 }
 
 // callPool holds zero calls. Nothing refers to a call once serve has returned.
@@ -54,6 +59,8 @@ func (c *call) answer() {
 	if c.answerHealthCheck() {
 		return
 	}
+	c.socketWait = c.request.exchange.MeasureSocketWait(c.request.startedAt)
+	c.timeline = trace.Process.StartRequest(c.request.startedAt, c.socketWait)
 	switch err := c.run(); {
 	case err == nil:
 		c.recordResult(resultOK)

@@ -23,7 +23,7 @@ var (
 		Name: "ringstore_s3_requests_total", Help: "S3 requests by operation and result: OK, Aborted or an S3 error code.",
 	}, []string{"operation", "result"})
 	requestDuration = promauto.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "ringstore_s3_request_duration_seconds", Help: "Time from a request's headers to the end of its response.",
+		Name: "ringstore_s3_request_duration_seconds", Help: "Time from the kernel's receipt of a request to the end of its response.",
 		Buckets: activity.LatencyBounds,
 	}, []string{"operation"})
 	serverErrorCounter = promauto.NewCounter(prometheus.CounterOpts{
@@ -69,7 +69,7 @@ func (c *call) recordResult(result string) {
 		_ = c.request.route() // It only names the operation of a request that has failed authentication.
 	}
 	metrics, duration := getOperationMetrics(c.request.operation), time.Since(c.request.startedAt)
-	metrics.durations.Observe(duration.Seconds())
+	metrics.durations.Observe((c.socketWait + duration).Seconds())
 	if result == resultOK {
 		metrics.successes.Inc()
 	} else {
@@ -83,6 +83,9 @@ func (c *call) recordResult(result string) {
 	}
 	if c.response.sentBytes > 0 {
 		sentByteCounter.Add(float64(c.response.sentBytes))
+	}
+	if c.timeline != nil {
+		c.finishTrace(metrics.name, result)
 	}
 	if c.handler.meter != nil {
 		c.meterRequest(metrics.name)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"ringstore/internal/cluster/trace"
 	"ringstore/internal/service/s3/access"
 	"ringstore/internal/service/s3/sigv4"
 )
@@ -64,7 +65,9 @@ func (c *call) chargeOwner() error {
 	}
 	// A deferred charge can follow the acquisition of slots, and the wait for tokens uses no node.
 	resumeSlots := c.permit.SuspendSlots()
+	wait := trace.Process.BeginWait()
 	pacer, isAdmitted := c.handler.rateLimiter.AdmitRequest(owner, bucket, c.requester.tenant() == access.Anonymous)
+	wait.End(trace.PhaseRateLimit)
 	if !isAdmitted {
 		c.permit.RecordRateRefusal()
 		return errRateExceeded
@@ -92,5 +95,6 @@ func (r *request) waitForBandwidth(byteCount int) error {
 		return nil
 	}
 	defer r.exchange.RecordServerDelay()
+	defer trace.Process.BeginWait().End(trace.PhaseRateLimit)
 	return r.pacer.WaitForBytes(byteCount, r.checkConnection)
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"ringstore/internal/cluster/trace"
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/accesslog"
@@ -110,7 +111,9 @@ func (r *response) writeBody(data []byte) (total int, err error) {
 			return total, err
 		}
 		r.permit.BeginClientCall()
+		wait := trace.Process.BeginWait()
 		byteCount, err := r.exchange.Write(chunk)
+		wait.End(trace.PhaseResponse)
 		r.permit.EndClientCall(byteCount)
 		total, r.sentBytes = total+byteCount, r.sentBytes+int64(byteCount)
 		if err != nil || total == len(data) {

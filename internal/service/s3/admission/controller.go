@@ -14,6 +14,7 @@ import (
 
 	"ringstore/internal/base/telemetry"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/trace"
 )
 
 const (
@@ -198,6 +199,7 @@ func (c *Controller) waitAndUnlock(exhausted *pool, entry *claim, now time.Time)
 	exhausted.enqueue(entry, now)
 	c.startTimerLocked()
 	c.mutex.Unlock()
+	defer trace.Process.BeginWait().End(trace.PhaseAdmission)
 	return <-entry.decided
 }
 

@@ -28,6 +28,15 @@ func (s *socket) readWithTimestamp(descriptor uintptr, destination []byte) (int,
 	return byteCount, err
 }
 
+// MeasureSocketWait returns how long the head had been received when the handler started at startedAt, or 0 if that is unknown.
+// It precedes the first Read.
+func (e *Exchange) MeasureSocketWait(startedAt time.Time) time.Duration {
+	if e.connection.socket.timestamp == 0 {
+		return 0
+	}
+	return max(time.Duration(startedAt.UnixNano()-e.connection.socket.timestamp), 0)
+}
+
 // MeasureReceipts returns the exact durations since the kernel received the end of the head of a write, and the last byte of it that
 // has been read. Both are 0 if either is unknown. sinceHead is also 0 if the request may have waited behind others at its client.
 // It must not run concurrently with Read.
