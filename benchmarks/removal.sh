@@ -31,9 +31,6 @@ start_stages() {
 # finish_stage LABEL OBJECT_COUNT ACTION REASON COUNT waits for COUNT actions, and prints the CPU time per object since the last stage.
 finish_stage() {
 	local cpu time cost
-	if [[ -n ${PROFILE_DIRECTORY:-} ]]; then
-		curl --silent --output "$PROFILE_DIRECTORY/$1.pprof" "http://$(get_process_field node-1 metrics_address)/debug/pprof/profile?seconds=15" &
-	fi
 	wait_until 900 has_actions "${@:3}"
 	cpu=$(read_cpu_microseconds) time=$(get_time)
 	cost=$(jq --null-input "($cpu - $stage_cpu - $idle_rate * ($time - $stage_time)) / $2 | round")
