@@ -10,11 +10,17 @@ var removalGroups = []mutationGroup{
 		{"batch-restricts-retries", "replication/register", "attemptBatch", "attempt.recordOutcome(w, outcome.reply, outcome.err)", ""},
 	}},
 	{[]string{"internal/domain/removal"}, []mutation{
+		{"stored-evidence-omits-anchors", "domain/removal", "addToTrashValue", " && c.Owner.Kind() != catalog.KindAnchor", ""},
+		{"stored-evidence-omits-surplus", "domain/removal", "addToTrashValue", "c.reason == ReasonGarbage", "c.reason != ReasonOrphan"},
+		{"stored-evidence-awaits-rebuild", "domain/removal", "isExclusionFinal", " || !order.IsFinished", ""},
 		{"batch-checks-permit", "domain/removal", "executeBatch", "r.checkCommit(permit)", "error(nil)"},
 		{"batch-repeats-dependent-refusal", "domain/object", "advanceRun", "case hasPaged && b.isRefused:",
 			"case hasPaged && isPagingRefusal(b.err):"},
 	}},
 	{[]string{"test/simulation"}, []mutation{
+		{"stored-evidence-ends-with-rebuild", "domain/removal", "isExclusionFinal", "order.Epoch > excludedBy.Ballot.Epoch", "false"},
+		{"stored-evidence-ends-with-restore", "domain/removal", "isEvidenceCurrent", "stored.lineageID == m.Lineage.ID && ", ""},
+		{"stored-evidence-awaits-confirmation", "domain/removal", "isEvidenceCurrent", "m.FindBucket(owner.Bucket()).Unconfirmed == nil && ", ""},
 		{"batch-has-intent-for-each-key", "replication/register", "proposeIntents", "c.proposeAll(proposals, options)",
 			"c.proposeAll(proposals[:min(len(proposals), 1)], options)"},
 	}},

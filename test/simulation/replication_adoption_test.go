@@ -118,6 +118,8 @@ func TestFailbackKeepsExpiredVersionThatTheFormerPrimaryHasRetagged(t *testing.T
 	s.setClassTag(0, id, "scratch")
 	s.waitForSite(1)
 	s.failOver()
+	// The delivery of the queued edit would race with the run, and could import the version first.
+	s.site.s.dropRequests("stream.append")
 	s.setClassTag(0, id, "keep")
 	s.expireScratchVersions()
 	if counts := s.adoptVersions(); counts.Imported != 1 {

@@ -108,6 +108,7 @@ func (i *inspection) collectEvidence(names []blob.Name) {
 	if i.request.Plan.Job == JobGarbage {
 		i.findExcludedBlobs(i.selectCandidates(findingUnknown))
 	}
+	i.applyStoredEvidence(i.selectCandidates(findingUnknown))
 	i.classifyCandidates(i.selectCandidates(findingUnknown))
 	i.confirmSurplus(i.selectCandidates(findingNeedsConfirmation))
 }

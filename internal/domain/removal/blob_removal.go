@@ -222,7 +222,7 @@ func (i *inspection) commitRemoval(permit controlapi.Permit, candidates []*candi
 
 // buildRemoval is the only function that moves a blob to the trash or frees its bytes.
 func (i *inspection) buildRemoval(batch *storage.Batch, candidates []*candidate) []Entry {
-	var trashed [trashQueueCount][]blob.Name
+	var trashed [trashQueueCount]trashValue
 	var finishedBucket catalog.BucketID
 	entries, now := make([]Entry, 0, len(candidates)), i.Maps.ClusterTime().UnixMilli()
 	for _, c := range candidates {
@@ -244,15 +244,13 @@ func (i *inspection) buildRemoval(batch *storage.Batch, candidates []*candidate)
 			if c.reason == ReasonSurplus {
 				i.device.Disk.Blobs.RecordSurplusRemoval(i.placement.Partition)
 			}
-			queue := i.selectTrashQueue(c)
-			trashed[queue], entries = append(trashed[queue], c.Name), append(entries, i.makeEntry(c, ActionTrashed))
+			i.addToTrashValue(&trashed[i.selectTrashQueue(c)], c)
+			entries = append(entries, i.makeEntry(c, ActionTrashed))
 		}
 	}
-	for queue, names := range trashed {
-		if len(names) > 0 {
-			batch.Set(trashQueue(queue).makeKey(now, i.Runtime.Uint64()), jobs.EncodeValue(&Target{
-				Device: i.device.ID, Partition: i.placement.Partition, Blobs: names,
-			}))
+	for queue := range trashQueueCount {
+		if len(trashed[queue].Blobs) > 0 {
+			batch.Set(queue.makeKey(now, i.Runtime.Uint64()), i.encodeTrashValue(&trashed[queue]))
 		}
 	}
 	return entries

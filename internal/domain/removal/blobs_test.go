@@ -40,7 +40,7 @@ func TestReplacedBlobsPassThroughTheTrashAndTombstonesAreReclaimed(t *testing.T)
 		c.restartNode(c.getNodeID(1))
 		c.changeSettings("trash-retention=1m")
 		c.waitForInventory(c.makeInventory(7, 0, 7))
-		requireEqual(c, "has_raised_fence_of_absent_key", counts["register.raise_fence"] > 0, true)
+		requireEqual(c, "raised_fence_count of the absent key", counts["register.raise_fence"], 0)
 		for _, action := range []removal.Action{removal.ActionTrashed, removal.ActionRemoved} {
 			entries := slices.DeleteFunc(c.queryLog(action, removal.ReasonGarbage), func(entry removal.Entry) bool {
 				return entry.Version.IsZero() || entry.LeaseToken == 0 || entry.Epoch != c.Map().Epoch

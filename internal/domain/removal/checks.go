@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/version"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -134,6 +135,19 @@ func FindOwnFragment(placement ring.Placement, device ring.DeviceID) int {
 
 // isGarbage holds only for a chosen record that excludes the blob. An absent key proves nothing.
 func isGarbage(verdict object.Verdict) bool { return verdict == object.Garbage }
+
+// isExclusionFinal reports whether no rebuild of partition can have replaced the chosen record of version excludedBy with an older one.
+func isExclusionFinal(m *catalog.Map, partition ring.PartitionID, excludedBy version.Version) bool {
+	return !slices.ContainsFunc(m.RebuildOrders, func(order *catalog.RebuildOrder) bool {
+		return order.Partition == partition && (order.Epoch > excludedBy.Ballot.Epoch || !order.IsFinished)
+	})
+}
+
+// isEvidenceCurrent is false after a restore of the catalog, which may have lost a RebuildOrder or a move, and until an
+// administrator has confirmed that restore for the bucket of owner.
+func isEvidenceCurrent(m *catalog.Map, partition ring.PartitionID, owner catalog.Key, stored storedEvidence) bool {
+	return stored.lineageID == m.Lineage.ID && m.FindBucket(owner.Bucket()).Unconfirmed == nil && isExclusionFinal(m, partition, stored.excludedBy)
+}
 
 // isBucketFinished judges by ID, so a bucket that reuses the name is not affected.
 func isBucketFinished(m *catalog.Map, owner catalog.Key) bool {

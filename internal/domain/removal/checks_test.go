@@ -6,6 +6,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/replication/blob"
+	"ringstore/internal/replication/version"
 )
 
 func TestBucketThatCanBecomeActiveAgainIsNotFinished(t *testing.T) {
@@ -30,5 +31,14 @@ func TestIncompleteScanDoesNotProvePurge(t *testing.T) {
 	t.Parallel()
 	if IsPartitionPurged(false, false) {
 		t.Error("isPartitionPurged() = true with is_scan_complete=false")
+	}
+}
+
+func TestEvidenceFromAnUnfinishedRebuildIsNotFinal(t *testing.T) {
+	for _, isFinished := range []bool{false, true} {
+		m := &catalog.Map{RebuildOrders: []*catalog.RebuildOrder{{Partition: 1, Epoch: 5, IsFinished: isFinished}}}
+		if actual := isExclusionFinal(m, 1, version.Version{Ballot: version.Ballot{Epoch: 5}}); actual != isFinished {
+			t.Errorf("isExclusionFinal() = %v with is_finished=%v", actual, isFinished)
+		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-func TestTrashingAsksOneReplicaAndFreeingAsksAQuorum(t *testing.T) {
+func TestTrashingAsksOneReplicaAndFreeingWithoutTheNodesPlanAsksAQuorum(t *testing.T) {
 	runForPolicies(t, func(c *testCluster) {
 		c.changeSettings("trash-retention=0s")
 		c.putObjects(2)

@@ -55,6 +55,8 @@ type PendingPlan struct {
 	Finish func(served *Outcome) error
 	// abandoned holds trashed blobs that a chosen record has shown as abandoned.
 	abandoned map[blob.ID]bool
+	// evidence holds that of the trash entries, for JobTrash.
+	evidence map[blob.Name]storedEvidence
 	// disk is that of the Planner, or nil.
 	disk *jobs.Disk
 }

@@ -32,9 +32,10 @@ type removal struct {
 	m *catalog.Map
 	// clusterTime was read before m, which therefore has all of its time gaps.
 	clusterTime time.Time
-	// retired, abandoned and prepared are those of the PendingPlan.
+	// retired, abandoned, evidence and prepared are those of the PendingPlan.
 	retired   map[blob.ID]struct{}
 	abandoned map[blob.ID]bool
+	evidence  map[blob.Name]storedEvidence
 	prepared  []*Transition
 	// confirmed holds those of prepared that may commit.
 	confirmed map[transitionID]confirmedTransition
@@ -75,7 +76,7 @@ func (s *Server) handleRemove(caller rpc.Peer, request *Request) (*Result, error
 	isPending := pending != nil && pending.ID == request.Plan.ID
 	r.workDeadline = s.Runtime.Now().Add(jobs.WorkTimeout)
 	if isPending {
-		r.retired, r.abandoned, r.prepared = pending.Retired, pending.abandoned, pending.Transitions
+		r.retired, r.abandoned, r.evidence, r.prepared = pending.Retired, pending.abandoned, pending.evidence, pending.Transitions
 	}
 	if err = executors[request.Plan.Job](r); err == nil && isPending {
 		j.pending.Store(nil)

@@ -6,8 +6,8 @@
 //  2. Permit: a quorum of the controllers confirms the ring epoch, the daemon's lease and the budget.
 //  3. Commit: atomically with a check that the permit is live and no newer epoch is known.
 //
-// A blob passes all three twice: into the trash, and out of it. Package candidates proposes
-// what to remove. checks.go holds the safety checks.
+// A blob passes all three twice: into the trash, and out of it. For garbage, the second evidence is the stored first one.
+// Package candidates proposes what to remove. checks.go holds the safety checks.
 package removal
 
 import (

@@ -40,6 +40,8 @@ func (q trashQueue) makeKey(trashedAt int64, suffix uint64) []byte {
 		suffix)
 }
 
+func parseTrashedAt(key []byte) int64 { return int64(binary.BigEndian.Uint64(key[len(key)-16:])) }
+
 // getTrashRetention is called only under the lock of JobTrash.
 func (d *device) getTrashRetention(m *catalog.Map, queue trashQueue) time.Duration {
 	if queue == abandonedQueue {
@@ -64,7 +66,7 @@ type trashPlanner struct {
 }
 
 type trashEntry struct {
-	Target
+	trashValue
 	key []byte
 }
 
@@ -111,7 +113,7 @@ func (p *trashPlanner) readWindow(m *catalog.Map) error {
 	err := p.iterateEntries(m, retention, func(key, value []byte) (bool, error) {
 		p.cursor = append(bytes.Clone(key), 0)
 		entry := trashEntry{key: p.cursor[:len(key)]}
-		if err := jobs.DecodeValue(value, &entry.Target); err != nil {
+		if err := jobs.DecodeValue(value, &entry.trashValue); err != nil {
 			return false, err
 		}
 		p.window, size = append(p.window, entry), size+len(key)+len(value)
@@ -126,7 +128,7 @@ func (p *trashPlanner) FillPlan(m *catalog.Map, plan *PendingPlan) (err error) {
 		err = p.readWindow(m)
 	}
 	var planned []trashEntry
-	plan.abandoned = map[blob.ID]bool{}
+	plan.abandoned, plan.evidence = map[blob.ID]bool{}, map[blob.Name]storedEvidence{}
 	for nameCount := 0; len(p.window) > 0 && nameCount < PlanSize && len(plan.Targets) < PlanTargetCount; p.window = p.window[1:] {
 		entry := p.window[0]
 		if placement, found := m.FindPlacement(entry.Partition); !found || placement.IsJoint() {
@@ -137,6 +139,7 @@ func (p *trashPlanner) FillPlan(m *catalog.Map, plan *PendingPlan) (err error) {
 		}
 		target := &plan.Targets[len(plan.Targets)-1]
 		target.Blobs, planned, nameCount = append(target.Blobs, entry.Blobs...), append(planned, entry), nameCount+len(entry.Blobs)
+		entry.addEvidence(plan.evidence, p.queue)
 		for index := 0; p.queue == abandonedQueue && index < len(entry.Blobs); index++ {
 			plan.abandoned[entry.Blobs[index].ID] = true
 		}

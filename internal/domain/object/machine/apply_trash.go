@@ -104,22 +104,18 @@ func (u *update) emptyTrash() error {
 	cutoff := u.getClock().GetTrashCutoff(u.bucket.ID)
 	for index := range u.value.Trash {
 		if version := &u.value.Trash[index]; version.TrashedAt <= cutoff {
-			u.retireUpload(version.Upload)
-			u.retireAnchors(&version.Attributes)
-			if version.Blob.IsAnchored {
-				u.retireBlob(version.Blob)
-			}
+			u.retireVersion(version)
 		}
 	}
 	hasAnchors := func(ref PageRef) bool { return ref.Newest <= cutoff && ref.ColdClassByteCount > 0 }
 	if u.bucket.Policy == ring.Hot && slices.ContainsFunc(u.value.TrashPages, hasAnchors) {
 		u.retired = append(u.retired, RetiredAnchorsID)
 	}
+	u.retiresUnlisted = u.retiresUnlisted || slices.ContainsFunc(u.value.TrashPages, func(ref PageRef) bool { return ref.Newest <= cutoff })
 	if !u.value.DropExpiredTrash(cutoff) && !u.value.HasOnlyObsoleteMark(u.bucket) {
 		return NewError(CodePreconditionFailed, "key=%v has no trash older than trash_retention=%v, or a circuit breaker is tripped",
 			u.input.Key, u.input.Map.Settings.TrashRetention)
 	}
-	u.retiresUnlisted = true
 	return nil
 }
 

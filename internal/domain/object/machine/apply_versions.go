@@ -94,14 +94,19 @@ func (u *update) releaseDescriptor(version *Descriptor, bypassGovernance bool) e
 		return err
 	}
 	if u.command.Remove == nil && !u.command.isMirrored() {
-		u.retireBlob(version.Blob)
-		u.retireUpload(version.Upload)
-		u.retireAnchors(&version.Attributes)
-		u.retiresUnlisted = u.retiresUnlisted || version.PartCount > 0
+		u.retireVersion(version)
 	} else {
 		u.addToTrash(*version)
 	}
 	return nil
+}
+
+// retireVersion names the blobs of a version that leaves the record.
+func (u *update) retireVersion(version *Descriptor) {
+	u.retireBlob(version.Blob)
+	u.retireUpload(version.Upload)
+	u.retireAnchors(&version.Attributes)
+	u.retiresUnlisted = u.retiresUnlisted || version.PartCount > 0
 }
 
 // removeVersion is the only function that drops a version.
