@@ -14,6 +14,7 @@ has_actions() {
 }
 
 # read_cpu_microseconds prints the CPU time of all nodes, daemons and controllers.
+# shellcheck disable=SC2016 # awk expands these.
 read_cpu_microseconds() {
 	query_cluster '.processes[] | "/proc/\(.pid)/stat"' |
 		xargs awk -v rate="$(getconf CLK_TCK)" '{ sum += $14 + $15 } END { printf "%.0f\n", sum * 1e6 / rate }'
