@@ -28,10 +28,12 @@ var requiredBatchCounters = strings.Fields(`batch.node.shared_keys batch.node.sh
 
 // The other simulations seldom have two removals that are due together.
 func TestSimulationWithBatches(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, batchSeedCount, runBatchSimulation, requiredBatchCounters...)
 }
 
 func TestSimulationWithBatchesReplaysExactly(t *testing.T) {
+	t.Parallel()
 	simtest.CheckReplay(t, 2, runBatchSimulation)
 }
 

@@ -18,6 +18,7 @@ func newClusterAtMinVersion(world *sim.World) *cluster {
 
 // An upgraded cluster keeps its previous cluster version until every process supports the next.
 func TestSimulationAtMinClusterVersion(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, defaultSeedCount, func(seed uint64) (map[string]int, error) {
 		world := sim.NewWorld(seed)
 		defer world.Close()
@@ -32,6 +33,7 @@ func TestSimulationAtMinClusterVersion(t *testing.T) {
 
 // The activation lies between two faults, so paused and disconnected processes learn of it late.
 func TestSimulationWithActivation(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, defaultSeedCount/2, func(seed uint64) (map[string]int, error) {
 		world := sim.NewWorld(seed)
 		defer world.Close()

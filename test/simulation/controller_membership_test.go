@@ -173,5 +173,6 @@ func simulateControllerMembership(seed uint64) (map[string]int, error) {
 }
 
 func TestControllerMembershipSimulation(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 64, simulateControllerMembership, "addition", "move", "removal", "refused_move", "refused_removal", "node_search")
 }

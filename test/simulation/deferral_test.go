@@ -11,6 +11,7 @@ const deferralSeedCount = 32
 
 // The retentions of drawOptions limit every deferral to 250 ms, which is less than most of its checkpoint intervals.
 func TestSimulationWithDeferredCheckpoints(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, deferralSeedCount, func(seed uint64) (map[string]int, error) {
 		world := sim.NewWorld(seed)
 		defer world.Close()

@@ -17,6 +17,7 @@ const flashNodeCount = 6
 var policyClasses = [ring.PolicyCount]string{ring.Hot: "ssd", ring.Cold: "hdd"}
 
 func TestDeviceClassSimulation(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 12, runDeviceClassSimulation, "fault.limit_policy", "fault.reclassify_node", "placement.limited", "object.transition")
 }
 

@@ -23,6 +23,7 @@ const (
 )
 
 func TestDiskImages(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, defaultImageSeedCount, runDiskImages, "policy.hot", "policy.cold",
 		"image.recognized", "image.unrecognized", "recovery.awaited_device", "loss.declared", "loss.declared_while_running")
 }

@@ -21,6 +21,7 @@ import (
 )
 
 func TestEncryptedSimulation(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 48, runEncryptedSimulation, strings.Fields(`
 		policy.hot policy.cold encryption.cluster_key encryption.customer_key encryption.customer_part operation.get operation.copy
 		operation.complete put.small put.buffered put.streamed put.multi_extent object.paging ring.move repair.lost_copy repair.corrupt_copy
@@ -28,6 +29,7 @@ func TestEncryptedSimulation(t *testing.T) {
 }
 
 func TestEncryptedSimulationReplaysExactly(t *testing.T) {
+	t.Parallel()
 	simtest.CheckReplay(t, 4, runEncryptedSimulation)
 }
 

@@ -22,10 +22,12 @@ var requiredEventCounters = strings.Fields(`
 	outcome.PreconditionFailed outcome.ServiceUnavailable bucket.deleted ring.move`)
 
 func TestSimulationWithEvents(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 48, runEventSimulation, requiredEventCounters...)
 }
 
 func TestSimulationWithEventsReplaysExactly(t *testing.T) {
+	t.Parallel()
 	simtest.CheckReplay(t, 2, runEventSimulation)
 }
 

@@ -25,6 +25,7 @@ func (c *controllers) startFirstBarrier() {
 
 // The first barrier runs during the faults, and processes begin to serve clients at different times.
 func TestSimulationWithFirstBarrier(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, defaultSeedCount/4, func(seed uint64) (map[string]int, error) {
 		world := sim.NewWorld(seed)
 		defer world.Close()

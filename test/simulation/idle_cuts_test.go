@@ -21,6 +21,7 @@ const idleCutSeedCount = 48
 // Under the workload of TestSimulation, a later write soon supersedes whatever a coordinator has left behind. Here no client
 // writes while a coordinator is cut off, and an operator withdraws the removals, restores the trash and reads every key.
 func TestSimulationWithCutsOfIdlePartitions(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, idleCutSeedCount, runIdleCut, "cut.during_purge", "cut.during_expiry", "cut.two_nodes", "cut.voter_down")
 }
 

@@ -24,10 +24,12 @@ import (
 const importTimeout = 5 * time.Minute
 
 func TestSimulationWithImport(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 24, runImportSimulation, "import.deleted", "import.repeated", "import.skipped", "request.import.run_batch")
 }
 
 func TestSimulationWithImportReplaysExactly(t *testing.T) {
+	t.Parallel()
 	simtest.CheckReplay(t, 1, runImportSimulation)
 }
 

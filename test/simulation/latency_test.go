@@ -152,6 +152,7 @@ func (r *latencyRun) cutLinks(isInbound bool) {
 }
 
 func TestFaultOfOneNodeCausesNoLastingWait(t *testing.T) {
+	t.Parallel()
 	// maxIncrease is two round trips, and far below a hedge delay.
 	const maxIncrease, maxOnsetLatency = 2 * time.Millisecond, 600 * time.Millisecond
 	const handoverTimeout = 5 * time.Second
@@ -219,6 +220,7 @@ func TestFaultOfOneNodeCausesNoLastingWait(t *testing.T) {
 }
 
 func TestKilledAndPausedNodesKeepTailLatency(t *testing.T) {
+	t.Parallel()
 	const maxLatency, maxRatio = 600 * time.Millisecond, 1.5
 	for _, policy := range []ring.Policy{ring.Hot, ring.Cold} {
 		t.Run(fmt.Sprint(policy), func(t *testing.T) {

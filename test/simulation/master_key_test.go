@@ -50,6 +50,7 @@ func (l *leader) fetchMasterKey(caller rpc.Peer, _ *rpc.Empty) (*controlapi.Enco
 }
 
 func TestEncryptedOperator(t *testing.T) {
+	t.Parallel()
 	restoreAfterRotation := func(o *operator) bool { return o.controllers.rotateMasterKey() && o.restoreControllers() }
 	simtest.RunSeeds(t, 12, func(seed uint64) (map[string]int, error) {
 		return runOperatorWith(seed, (*cluster).enableEncryption, []procedure{

@@ -31,6 +31,7 @@ const singleVersionKey = "single"
 // After a restore of any earlier backup without the nodes' catalogs, no version disappears or returns without a new command,
 // and each DELETE takes effect.
 func TestSimulationWithOldBackups(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 25, runOldBackupSimulation, outdatedStates...)
 }
 

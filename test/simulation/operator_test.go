@@ -68,6 +68,7 @@ func listEnabledProcedures() []procedure {
 }
 
 func TestOperator(t *testing.T) {
+	t.Parallel()
 	required := []string{"verdict.safe"}
 	for _, p := range listEnabledProcedures() {
 		required = append(required, "procedure."+p.name)
@@ -81,7 +82,10 @@ func TestOperator(t *testing.T) {
 	simtest.RunSeeds(t, defaultOperatorSeedCount, runOperator, required...)
 }
 
-func TestOperatorReplaysExactly(t *testing.T) { simtest.CheckReplay(t, 4, runOperator) }
+func TestOperatorReplaysExactly(t *testing.T) {
+	t.Parallel()
+	simtest.CheckReplay(t, 4, runOperator)
+}
 
 // operator knows only what the commands print. Its methods run the World, unless they say otherwise.
 type operator struct {

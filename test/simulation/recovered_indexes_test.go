@@ -16,6 +16,7 @@ const defaultRecoveredIndexSeedCount = 24
 
 // TestRecoveredIndexes adds the result of storage.RecoverIndex to the random faults.
 func TestRecoveredIndexes(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, defaultRecoveredIndexSeedCount, runRecoveredIndexes, "policy.hot", "policy.cold",
 		"fault.recover_index", "recovered.copy", "recovered.deleted_copy", "recovered.trashed_copy")
 }

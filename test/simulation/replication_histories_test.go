@@ -12,6 +12,7 @@ import (
 )
 
 func TestSimulationWithDivergedHistories(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 8, runHistorySimulation, "site.deleted", "site.failover")
 }
 

@@ -15,6 +15,7 @@ import (
 )
 
 func TestSimulationWithLocksAndUnreadableVersions(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 12, runProtectionSimulation, "protection.hold", "protection.retention", "protection.completed", "protection.reported")
 }
 

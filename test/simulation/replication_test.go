@@ -25,10 +25,12 @@ import (
 )
 
 func TestSimulationWithReplication(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 16, runReplicationSimulation, "site.deleted", "site.repeated", "site.failover", "request.import.apply_changes")
 }
 
 func TestSimulationWithReplicationReplaysExactly(t *testing.T) {
+	t.Parallel()
 	simtest.CheckReplay(t, 1, runReplicationSimulation)
 }
 

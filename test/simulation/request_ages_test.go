@@ -27,6 +27,7 @@ func (timedOperation) StartWork() func(time.Duration) { return func(time.Duratio
 
 // The model requires that an overtaken write has no effect, also after an attempt with an unknown outcome.
 func TestSimulationWithRequestAges(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 64, func(seed uint64) (map[string]int, error) {
 		world := sim.NewWorld(seed)
 		defer world.Close()

@@ -34,10 +34,14 @@ var requiredCounters = strings.Fields(`
 	removal.orphan_copy removal.expired_version removal.purged_version`)
 
 func TestSimulation(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, defaultSeedCount, runSimulation, requiredCounters...)
 }
 
-func TestSimulationReplaysExactly(t *testing.T) { simtest.CheckReplay(t, 12, runSimulation) }
+func TestSimulationReplaysExactly(t *testing.T) {
+	t.Parallel()
+	simtest.CheckReplay(t, 12, runSimulation)
+}
 
 func drawOptions(world *sim.World) clusterOptions {
 	options := clusterOptions{

@@ -16,6 +16,7 @@ import (
 // A site loses power under the workload. Then the usual faults and changes of zones follow, and a site is
 // lost again. The cluster must do without it whatever `status` has promised for the resulting layout.
 func TestSimulationWithSites(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 24, runSiteLoss, "policy.hot", "policy.cold", "site.readable", "site.writable", "site.read_only", "fault.set_zone")
 }
 

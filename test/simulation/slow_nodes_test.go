@@ -15,11 +15,13 @@ import (
 
 // Load decides nothing about safety or convergence, so every check of TestSimulation holds whatever the nodes shed and state.
 func TestSimulationWithSlowNodes(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 128, runSlowNodeSimulation, "load.slow_cpu", "load.slow_disk", "load.false_statement", "load.shedding_node",
 		"load.shedding_device", "request.transport.state_load", "fault.crash_node", "ring.move", "repair.lost_copy", "removal.surplus_copy")
 }
 
 func TestSimulationWithSlowNodesReplaysExactly(t *testing.T) {
+	t.Parallel()
 	simtest.CheckReplay(t, 3, runSlowNodeSimulation)
 }
 
@@ -107,6 +109,7 @@ func (r *latencyRun) delayMessages(node rpc.Peer, delay time.Duration) (undo fun
 }
 
 func TestSlowNodeIsNamedAndAvoided(t *testing.T) {
+	t.Parallel()
 	const maxRatio, maxLatency, maxNamingTime = 1.5, 2 * time.Second, 14 * time.Second
 	for cause, testCase := range map[string]struct {
 		policy ring.Policy
@@ -172,6 +175,7 @@ func (h *host) stealProcessor() {
 }
 
 func TestGeneralSlowdownDemotesNobody(t *testing.T) {
+	t.Parallel()
 	for name, impair := range map[string]func(*host){
 		"cpu":  (*host).stealProcessor,
 		"disk": func(h *host) { h.store.SetCommitDelay(100 * time.Millisecond) },

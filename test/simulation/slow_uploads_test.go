@@ -10,6 +10,7 @@ import (
 
 // The faults hit the holders of a blob between its upload and its commit.
 func TestSimulationWithSlowUploads(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 64, func(seed uint64) (map[string]int, error) {
 		world := sim.NewWorld(seed)
 		defer world.Close()

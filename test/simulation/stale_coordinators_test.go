@@ -11,6 +11,7 @@ import (
 
 // A node misses changes of the buckets that return meanwhile. It keeps its catalog lease, and so proposes without a confirmation.
 func TestSimulationWithStaleCoordinators(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 24, func(seed uint64) (map[string]int, error) {
 		world := sim.NewWorld(seed)
 		defer world.Close()

@@ -16,12 +16,14 @@ import (
 )
 
 func TestStorageClassSimulation(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 24, runStorageClassSimulation, strings.Fields(`
 		anchor.referenced anchor.released object.transition object.paging operation.copy operation.complete put.streamed put.multi_extent
 		ring.move repair.lost_copy fault.pause_for_days fault.pause_node encryption.cluster_key removal.expired_version`)...)
 }
 
 func TestStorageClassSimulationReplaysExactly(t *testing.T) {
+	t.Parallel()
 	simtest.CheckReplay(t, 2, runStorageClassSimulation)
 }
 

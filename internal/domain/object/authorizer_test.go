@@ -27,6 +27,7 @@ func (a aclAuthorizer) AuthorizeVersion(attributes *Attributes) error {
 }
 
 func TestEditDoesNotApplyToUnauthorizedVersion(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		grantee := f.target
 		grantee.Authorizer = aclAuthorizer{onPermit: func() { f.putObject([]byte("private")) }}
@@ -45,6 +46,7 @@ func TestEditDoesNotApplyToUnauthorizedVersion(t *testing.T) {
 
 // The command skips the gateway's check, as one does that races with the upload of the part.
 func TestMachineKeepsPart(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		uploadID := f.createUpload(checksum.None)
 		stored := f.uploadPart(uploadID, 1, []byte("original"))

@@ -32,6 +32,7 @@ func (f *fixture) requireUndecided() {
 }
 
 func TestObsoleteProposalBlocksNoRecoveryOfAnIntactVoter(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.blockKeyWithObsoleteProposal()
 		voters := f.listVoters()
@@ -46,6 +47,7 @@ func TestObsoleteProposalBlocksNoRecoveryOfAnIntactVoter(t *testing.T) {
 
 // The empty voter would complete a quorum that lacks the chosen record.
 func TestEmptyVoterRecoversWithoutAnUndecidedKey(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		expected, down := f.blockKeyWithObsoleteProposal()
 		voters := f.listVoters()

@@ -17,6 +17,7 @@ func (f *machineFixture) stepClusterTime(now time.Time) {
 }
 
 func TestClockErrorShortensNoLockOrAge(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		// referenceError applies during the write, and step follows it.
 		referenceError, step time.Duration
@@ -50,6 +51,7 @@ func TestClockErrorShortensNoLockOrAge(t *testing.T) {
 }
 
 func TestStepToClocksThatAreAheadShortensNoLock(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t, setLock(LockConfiguration{}))
 	put := makePut(1)
 	put.Version.Attributes.Lock.Retention = Retention{Mode: Compliance, RetainUntil: f.input.ClusterTime.Add(30 * day).UnixMilli()}
@@ -63,6 +65,7 @@ func TestStepToClocksThatAreAheadShortensNoLock(t *testing.T) {
 }
 
 func TestTrashRetentionExcludesStepsAndStaleClusterTime(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t, setRule(lifecycle.Rule{ExpirationDays: 1}))
 	selected := f.putVersion(1)
 	f.advanceTime(2 * day)
@@ -78,6 +81,7 @@ func TestTrashRetentionExcludesStepsAndStaleClusterTime(t *testing.T) {
 }
 
 func TestMachineChecksWhatBreakersCount(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t, setRule(lifecycle.Rule{ExpirationDays: 1}))
 	selected := f.putVersion(1)
 	dueAt := f.input.ClusterTime.Add(36 * time.Hour).UnixMilli()
@@ -93,6 +97,7 @@ func TestMachineChecksWhatBreakersCount(t *testing.T) {
 }
 
 func TestCoordinatorWithoutControllersShortensNoLockOrAge(t *testing.T) {
+	t.Parallel()
 	const partitionDuration = 10 * day
 	for _, step := range []time.Duration{0, 5 * day, 40 * day} {
 		t.Run("step="+step.String(), func(t *testing.T) {
@@ -126,6 +131,7 @@ func TestCoordinatorWithoutControllersShortensNoLockOrAge(t *testing.T) {
 }
 
 func TestClocksThatGoBackProlongNoPermit(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t, setRule(lifecycle.Rule{ExpirationDays: 1}))
 	selected := f.putVersion(1)
 	f.advanceTime(2 * day)

@@ -42,6 +42,7 @@ func (f *fixture) replaceWithRinglessGateway(canFetch bool) {
 }
 
 func TestGatewayWithoutTheColdRingResolvesNoColdClassAsStandard(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.replaceWithRinglessGateway(false)
 		_, err := f.gateway.DiscoverStorageClass(f.target, "STANDARD")
@@ -57,6 +58,7 @@ func TestGatewayWithoutTheColdRingResolvesNoColdClassAsStandard(t *testing.T) {
 }
 
 func TestPartsOfAColdClassFetchTheColdRing(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		upload, err := f.gateway.CreateUpload(CreateUploadInput{Target: f.target, Attributes: Attributes{StorageClass: lifecycle.GlacierIR}})
 		checkCode(t, err, "")

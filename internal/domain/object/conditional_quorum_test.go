@@ -21,6 +21,7 @@ func (c *unconfirmedWriteCounter) Abandon(write register.Write) {
 }
 
 func TestOnlyConditionalWritesNeedSecondPrimary(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		// The blob is not inline, so the gateway abandons the refused write.
 		input := PutInput{Target: f.target, Payload: makePayload(f.makeData(1 << 20)), Conditions: WriteConditions{IfMatch: "*", IsExplicit: true}}

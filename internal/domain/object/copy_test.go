@@ -40,6 +40,7 @@ func (f *fixture) copyWithDelayedCall(methodName string, id VersionID, modify fu
 }
 
 func TestSelfCopyKeepsConcurrentWrite(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		for _, id := range []VersionID{"", NullVersion} {
 			for _, size := range []int{100, maxBufferedSize + 1} {
@@ -68,6 +69,7 @@ func TestSelfCopyKeepsConcurrentWrite(t *testing.T) {
 }
 
 func TestSelfCopyKeepsConcurrentWriteOfTheNullVersion(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		for _, id := range []VersionID{"", NullVersion} {
 			for _, size := range []int{100, maxBufferedSize + 1} {
@@ -85,6 +87,7 @@ func TestSelfCopyKeepsConcurrentWriteOfTheNullVersion(t *testing.T) {
 }
 
 func TestSelfCopyKeepsClientConditions(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.putObject(f.makeData(100))
 		etag := f.checkHead("", "").ETag
@@ -103,6 +106,7 @@ func TestSelfCopyKeepsClientConditions(t *testing.T) {
 }
 
 func TestSelfCopyKeepsChangeWithEqualETag(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.putObject(f.makeData(100))
 		checkCode(t, f.copyOntoSource("", func() { testutil.MustSucceed(f.gateway.PutTags(f.target, "", []Tag{{Key: "newer"}})) }), "")
@@ -120,6 +124,7 @@ func (f *fixture) putPagedSource(data []byte) VersionID {
 }
 
 func TestSelfCopyKeepsConcurrentDeleteOfAPagedVersion(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{100, maxBufferedSize + 1} {
 		runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 			sourceID := f.putPagedSource(f.makeData(size))
@@ -131,6 +136,7 @@ func TestSelfCopyKeepsConcurrentDeleteOfAPagedVersion(t *testing.T) {
 }
 
 func TestSelfCopyFollowsChangesOfPages(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{100, maxBufferedSize + 1} {
 		runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 			data := f.makeData(size)
@@ -149,6 +155,7 @@ func TestSelfCopyFollowsChangesOfPages(t *testing.T) {
 }
 
 func TestSelfCopyKeepsDeleteDuringItsTransfer(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		sourceID := f.putPagedSource(f.makeData(maxBufferedSize + 1))
 		checkCode(t, f.copyWithDelayedCall("blob.put", sourceID, func() {}), "")

@@ -50,6 +50,7 @@ func (f *fixture) makeDeletions(versions []Info) []Deletion {
 }
 
 func TestDeleteManySharesUpdatesAndWritesNoPage(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		const versionCount = 1000
 		versions := f.putVersions(versionCount, 200)
@@ -77,6 +78,7 @@ func TestDeleteManySharesUpdatesAndWritesNoPage(t *testing.T) {
 }
 
 func TestCanceledDeleteManyKeepsPagedVersions(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		versions := f.putVersions(40, 0)
 		deletions := f.makeDeletions(versions)
@@ -99,6 +101,7 @@ func (revokedAuthorizer) Authorize(*catalog.Map) (catalog.Access, error) {
 }
 
 func TestDeleteManyChecksEachVersion(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.updateBucket(setLock(LockConfiguration{}))
 		f.deleteVersion("")
@@ -124,6 +127,7 @@ func TestDeleteManyChecksEachVersion(t *testing.T) {
 }
 
 func TestVersionsAreDeletedOnFullDevices(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		versions, upload := f.putVersions(150, 2000), f.createUpload(0)
 		for _, node := range f.cluster.Nodes {
@@ -144,6 +148,7 @@ func TestVersionsAreDeletedOnFullDevices(t *testing.T) {
 }
 
 func TestMachineRefusesSpillOverChangedPage(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t, setVersioning(VersioningEnabled))
 	for id := range byte(4) {
 		f.putVersion(id + 1)

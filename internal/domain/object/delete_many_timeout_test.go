@@ -19,6 +19,7 @@ func (a slowRefusalAuthorizer) Authorize(*catalog.Map) (catalog.Access, error) {
 }
 
 func TestDeleteManyEndsWhileKeysAreUnavailable(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		runtime, template := f.gateway.runtime, f.makeDeletions(f.putVersions(1, 0))[0].Input
 		deletions := make([]Deletion, 1000)

@@ -79,6 +79,7 @@ func (f *fixture) putParts(sizes ...int) (contents []byte) {
 }
 
 func TestPausedDownloadHoldsOneSegmentAndResumesItsVersion(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.gateway.LowerSizeLimits(1, maxBufferedSize)
 		for _, key := range []*encryption.Key{nil, {1}} {
@@ -94,6 +95,7 @@ func TestPausedDownloadHoldsOneSegmentAndResumesItsVersion(t *testing.T) {
 }
 
 func TestCopyReadsAheadOfItsUpload(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.ColdBucket, func(f *fixture) {
 		for _, key := range []*encryption.Key{nil, {1}} {
 			f.target.Encryption.CustomerKey = key

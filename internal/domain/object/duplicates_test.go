@@ -28,6 +28,7 @@ func (f *fixture) checkVersionIDs(expected []Info) {
 }
 
 func TestDeleteRemovesDoubledVersion(t *testing.T) {
+	t.Parallel()
 	// promoteFirstDescriptor needs descriptors of which one fills a promotion.
 	promoteFirstDescriptor := func(f *fixture) {
 		for range machine.KeptVersionCount {

@@ -61,6 +61,7 @@ func (f *fixture) checkEncryptedContents(data []byte) {
 }
 
 func TestEncryptedVersionsRoundTrip(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		keyring := f.enableEncryption()
 		for _, size := range []int{0, 100, encryption.ChunkSize, encryption.ChunkSize + 1, machine.MaxSmallBlobSize + 1, 8 << 20, 8<<20 + 1} {
@@ -82,6 +83,7 @@ func TestEncryptedVersionsRoundTrip(t *testing.T) {
 }
 
 func TestEveryEncryptedPartHasItsOwnKey(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		const partSize = 100_001
 		f.gateway.LowerSizeLimits(partSize, maxBufferedSize)
@@ -118,6 +120,7 @@ func TestEveryEncryptedPartHasItsOwnKey(t *testing.T) {
 }
 
 func TestUploadWithChecksumRequiresCustomerKey(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		key := &encryption.Key{1}
 		f.target.Encryption.CustomerKey = key
@@ -142,6 +145,7 @@ func TestUploadWithChecksumRequiresCustomerKey(t *testing.T) {
 }
 
 func TestCopyOntoItselfChangesTheEncryption(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		data := f.makeData(copyChunkSize + 100)
 		f.putObject(data)
@@ -158,6 +162,7 @@ func TestCopyOntoItselfChangesTheEncryption(t *testing.T) {
 }
 
 func TestMissingOrWrongKeyFailsAndChangesNothing(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		keyring, data := f.enableEncryption(), f.makeData(100)
 		checkPutCode := func(request Encryption, expected Code) {

@@ -22,6 +22,7 @@ func (f *machineFixture) expireWithDueTime(s machine.Selector, dueAt time.Time) 
 }
 
 func TestVersionIsDueWhenItBecomesRemovable(t *testing.T) {
+	t.Parallel()
 	t.Run("delete marker", func(t *testing.T) {
 		f := newMachineFixture(t, setLock(LockConfiguration{}), setRule(lifecycle.Rule{NoncurrentDays: 10, ExpiredObjectDeleteMarker: true}))
 		version := f.putVersion(1)
@@ -50,6 +51,7 @@ func TestVersionIsDueWhenItBecomesRemovable(t *testing.T) {
 }
 
 func TestExpiryStagesArePlannedAndVerified(t *testing.T) {
+	t.Parallel()
 	allStages := []ExpiryStage{StageAddMarker, StageRemoveHiddenVersion, StageRemoveMarker}
 	for steps, expected := range map[string][]ExpiryStage{
 		"put":                    {0},
@@ -90,6 +92,7 @@ func TestExpiryStagesArePlannedAndVerified(t *testing.T) {
 }
 
 func TestExpiryInSuspendedBucketKeepsNoncurrentNullVersion(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		nullContents := f.makeData(100)
 		f.putObject(nullContents)

@@ -21,6 +21,7 @@ func (f *fixture) setDevicesFull(isFull bool) {
 }
 
 func TestDeleteMarkerHidesVersionOnFullDevices(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.putVersions(1, 0)
 		f.setDevicesFull(true)
@@ -35,6 +36,7 @@ func TestDeleteMarkerHidesVersionOnFullDevices(t *testing.T) {
 }
 
 func TestDeleteWaitsForIndexCompactionOfFullDevices(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		setCompacting := func(isCompacting bool) {
 			for _, node := range f.cluster.Nodes {
@@ -74,6 +76,7 @@ func (f *fixture) putDueVersions(count int) {
 }
 
 func TestExpiryOfManyVersionsOnFullDevices(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.putDueVersions(100)
 		f.setDevicesFull(true)
@@ -85,6 +88,7 @@ func TestExpiryOfManyVersionsOnFullDevices(t *testing.T) {
 }
 
 func TestTrashPagesLeaveEndOfReserve(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.putDueVersions(30)
 		for _, node := range f.cluster.Nodes {
@@ -96,6 +100,7 @@ func TestTrashPagesLeaveEndOfReserve(t *testing.T) {
 }
 
 func TestExpiryOfManyVersionsAtEndOfReserve(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.putDueVersions(30)
 		for _, node := range f.cluster.Nodes {
@@ -107,6 +112,7 @@ func TestExpiryOfManyVersionsAtEndOfReserve(t *testing.T) {
 }
 
 func TestDeleteIsNotRefusedWithAPutOnFullDevices(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.putObject(f.makeData(100))
 		f.setDevicesFull(true)
@@ -128,6 +134,7 @@ func TestDeleteIsNotRefusedWithAPutOnFullDevices(t *testing.T) {
 
 // The null version stays in the record, also if pages hold newer and older versions.
 func TestDeleteOfNullVersionBetweenPagesOnFullDevices(t *testing.T) {
+	t.Parallel()
 	puts := strings.Repeat("put ", 2*machine.SpillVersionCount)
 	for _, id := range []VersionID{"", NullVersion} {
 		for _, isRestored := range []bool{false, true} {
@@ -150,6 +157,7 @@ func TestDeleteOfNullVersionBetweenPagesOnFullDevices(t *testing.T) {
 }
 
 func TestOnlyStepsOfADeletionNeedNoIndexSpace(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t, setVersioning(VersioningEnabled), setLock(LockConfiguration{}))
 	uploadID, retention := catalog.UploadID{1}, Retention{Mode: Governance, RetainUntil: f.input.ClusterTime.Add(day).UnixMilli()}
 	makeLockEdit := func(lock Lock) machine.Command {
@@ -184,6 +192,7 @@ func TestOnlyStepsOfADeletionNeedNoIndexSpace(t *testing.T) {
 }
 
 func TestDeleteOfANoncurrentNullVersionNeedsNoSpace(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t)
 	f.putVersion(1)
 	f.updateBucket(setVersioning(VersioningEnabled))

@@ -8,6 +8,7 @@ import (
 )
 
 func TestReadWithoutAPrimaryAfterDeletesHaveUsedTheReserve(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.putObject(f.makeData(100))
 		expected := testutil.MustSucceed(f.readAsClient())

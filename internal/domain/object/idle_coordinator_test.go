@@ -9,6 +9,7 @@ import (
 )
 
 func TestWriteThroughLongReplacedCoordinatorSucceeds(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.putObject(f.makeData(100))
 		voters := f.listVoters()
@@ -26,6 +27,7 @@ func TestWriteThroughLongReplacedCoordinatorSucceeds(t *testing.T) {
 }
 
 func TestReplyFromBeforePauseGivesNoRecentVersion(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		client, hasPaused, observeCount := f.cluster.NewClient(rpc.RoleGateway), false, 0
 		gateway := NewService(client.Environment, client.Records, client.Blobs)
@@ -51,6 +53,7 @@ func TestReplyFromBeforePauseGivesNoRecentVersion(t *testing.T) {
 }
 
 func TestCoordinatorConfirmsItsBallotAfterSuspension(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.putObject(f.makeData(100))
 		measurePut := func() (requestCount int) {

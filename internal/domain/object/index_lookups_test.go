@@ -28,6 +28,7 @@ func (f *fixture) countLookups(operation func()) (counts lookupCounts) {
 }
 
 func TestIndexLookupsOfSmallRequests(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		for _, node := range f.cluster.Nodes {
 			node.Store.EnableFormat5()

@@ -24,6 +24,7 @@ func (r delayedRecords) Commit(write register.Write, change register.Change) ([]
 }
 
 func TestSmallPutReplacesReplicasLostBeforeItsAnswer(t *testing.T) {
+	t.Parallel()
 	for _, expected := range []Code{"", CodeServiceUnavailable} {
 		runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 			f.cluster.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
@@ -44,6 +45,7 @@ func TestSmallPutReplacesReplicasLostBeforeItsAnswer(t *testing.T) {
 
 // The coordinator stops after all primaries have accepted the record, so the retry finds the write applied.
 func TestRetriedSmallPutReplacesReplicaOfItsCoordinator(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.deleteVersion("")
 		coordinator := f.cluster.Node(ring.NodeID(f.locateKey().Current[0]))
@@ -80,6 +82,7 @@ func TestRetriedSmallPutReplacesReplicaOfItsCoordinator(t *testing.T) {
 
 // One proposal omits the blobs that its later updates replace.
 func TestSlowSmallPutsThatReplaceEachOtherSucceed(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.gateway.records = delayedRecords{f.gateway.records, func() { f.runtime.Sleep(time.Second) }}
 		sched.ForEach(f.runtime, 8, 8, func(int) { f.putObject(f.makeData(100)) })
@@ -87,6 +90,7 @@ func TestSlowSmallPutsThatReplaceEachOtherSucceed(t *testing.T) {
 }
 
 func TestConfirmationOfSmallPutDoesNotWaitForPausedNode(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.putObject(f.makeData(100))
 		f.cluster.Node(ring.NodeID(f.locateKey().Current[2])).Process.Pause()
@@ -103,6 +107,7 @@ func TestConfirmationOfSmallPutDoesNotWaitForPausedNode(t *testing.T) {
 }
 
 func TestSlowSmallPutsThatReplaceNullVersionOfPagedKeySucceed(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.updateBucket(setVersioning(VersioningEnabled))
 		f.spillExistingVersions()
@@ -122,6 +127,7 @@ func (f *fixture) spillExistingVersions() {
 }
 
 func TestSlowSmallPutNeedsReplicasAfterItsVersionIsPaged(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.updateBucket(setVersioning(VersioningEnabled))
 		records := f.gateway.records

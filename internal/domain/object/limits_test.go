@@ -15,6 +15,7 @@ import (
 )
 
 func TestPageLimitsBelongToOneTenant(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.updateBucket(setVersioning(VersioningEnabled))
 		oldest := f.putObject(nil).VersionID

@@ -16,6 +16,7 @@ func loseConfiguration(bucket *catalog.Bucket) {
 }
 
 func TestVersionIDsOverrideLostVersioning(t *testing.T) {
+	t.Parallel()
 	for name, makeCommand := range map[string]func(*machineFixture, machine.Selector) machine.Command{
 		"put": func(*machineFixture, machine.Selector) machine.Command { return machine.Command{Put: makePut(3)} },
 		"delete": func(*machineFixture, machine.Selector) machine.Command {
@@ -45,6 +46,7 @@ func TestVersionIDsOverrideLostVersioning(t *testing.T) {
 }
 
 func TestEarlierCatalogOverridesLostVersioning(t *testing.T) {
+	t.Parallel()
 	for _, command := range []machine.Command{{Put: makePut(2)}, {Delete: &machine.DeleteCommand{}}} {
 		for _, hadVersioning := range []bool{false, true} {
 			f := newMachineFixture(t)
@@ -58,6 +60,7 @@ func TestEarlierCatalogOverridesLostVersioning(t *testing.T) {
 }
 
 func TestVersionIDsOverrideUnconfirmedSuspension(t *testing.T) {
+	t.Parallel()
 	for name, command := range map[string]machine.Command{"put": {Put: makePut(3)}, "delete": {Delete: &machine.DeleteCommand{}}} {
 		for isUnconfirmed, expectedCount := range map[bool]int{true: 3, false: 2} {
 			f := newMachineFixture(t)
@@ -88,6 +91,7 @@ func TestCopyReservesVersionIDDespiteLostVersioning(t *testing.T) {
 }
 
 func TestLockedVersionOverridesLostObjectLock(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t, setLock(LockConfiguration{}))
 	unlocked, put := f.putVersion(1), makePut(2)
 	put.Version.Attributes = f.makeRetention()
@@ -114,6 +118,7 @@ func TestImportedVersionIDsOutlastLostImport(t *testing.T) {
 }
 
 func TestUnconfirmedBucketExpiresNothingAndKeepsItsTrash(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t, setRule(lifecycle.Rule{ExpirationDays: 1}))
 	setUnconfirmed := func(orders *catalog.UnconfirmedOrders) {
 		f.updateBucket(func(bucket *catalog.Bucket) { bucket.Unconfirmed = orders })

@@ -123,6 +123,7 @@ func checkEqual[T comparable](t testing.TB, name string, actual, expected T) {
 }
 
 func TestMachineOverwriteAndDelete(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t)
 	f.putVersion(1)
 	f.putVersion(2)
@@ -139,6 +140,7 @@ func TestMachineOverwriteAndDelete(t *testing.T) {
 }
 
 func TestMachineConditions(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t)
 	etag := makePut(1).Version.FormatETag()
 	for _, step := range []struct {
@@ -162,6 +164,7 @@ func TestMachineConditions(t *testing.T) {
 }
 
 func TestMachineBoundsIssuerClock(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t)
 	limit := f.input.ReferenceTime.Add(machine.MaxClockOffset).UnixMicro()
 	checkEqual(t, "timestamp", f.applyCommand(machine.Command{Put: makePut(1), LocalTime: limit + day.Microseconds()}, "").Timestamp, limit)
@@ -169,6 +172,7 @@ func TestMachineBoundsIssuerClock(t *testing.T) {
 }
 
 func TestMachineChecksCallerAndCommand(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t)
 	objectKey, partKey := f.input.Key, catalog.MakePartKey(f.input.Key, catalog.UploadID{1}, 1)
 	checkRejected := func(role rpc.Role, key catalog.Key, c machine.Command, expected rpc.Code) {
@@ -197,6 +201,7 @@ func TestMachineChecksCallerAndCommand(t *testing.T) {
 }
 
 func TestMachineRefusesClientsOfInactiveBucket(t *testing.T) {
+	t.Parallel()
 	for state, expected := range map[catalog.BucketState]Code{
 		catalog.BucketDeleting: CodeSlowDown, catalog.BucketDeleted: CodeNoSuchBucket, catalog.BucketPurging: CodeNoSuchBucket,
 	} {
@@ -205,6 +210,7 @@ func TestMachineRefusesClientsOfInactiveBucket(t *testing.T) {
 }
 
 func TestMachineReevaluatesExpiry(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		name     string
 		change   func(*machineFixture, *Permit)
@@ -239,6 +245,7 @@ func TestMachineReevaluatesExpiry(t *testing.T) {
 }
 
 func TestMachineKeepsTrashForRetention(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t, setRule(lifecycle.Rule{ExpirationDays: 1}))
 	selected := f.putVersion(1)
 	f.advanceTime(2 * day)
@@ -257,6 +264,7 @@ func TestMachineKeepsTrashForRetention(t *testing.T) {
 }
 
 func TestMachinePurgeNeedsOrderAndGracePeriod(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t, setVersioning(VersioningEnabled))
 	older, current := f.putVersion(1), f.putVersion(2)
 	f.applyCommand(f.makeRemoval(PurgeVersion, older), CodePreconditionFailed)
@@ -272,6 +280,7 @@ func TestMachinePurgeNeedsOrderAndGracePeriod(t *testing.T) {
 }
 
 func TestMachineLockStopsEveryRemoval(t *testing.T) {
+	t.Parallel()
 	for name, mode := range map[string]RetentionMode{"governance": Governance, "compliance": Compliance, "legal hold": NoRetention} {
 		t.Run(name, func(t *testing.T) {
 			f := newMachineFixture(t, setLock(LockConfiguration{DefaultMode: mode, DefaultDays: 10}), setRule(lifecycle.Rule{NoncurrentDays: 1}))
@@ -300,6 +309,7 @@ func TestMachineLockStopsEveryRemoval(t *testing.T) {
 }
 
 func TestMachineRefusesSpillOfChangedVersion(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t, setLock(LockConfiguration{}))
 	oldest := f.putVersion(1)
 	f.putVersion(2)

@@ -19,6 +19,7 @@ func (f *fixture) emptyTrashAfterRetention() {
 }
 
 func TestRestoreRemovesMarkerOlderThanTrashRetention(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct{ beforeRetention, afterRetention, expected string }{
 		{"enable put expire", "expire-noncurrent", "0"},
 		{"enable put put expire", "expire-all", "1 0"},
@@ -49,6 +50,7 @@ func TestRestoreRemovesMarkerOlderThanTrashRetention(t *testing.T) {
 }
 
 func TestRestoreReportsOldMarkerThatARuleWouldAddAgain(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.runSteps("enable put expire", new([]VersionID))
 		f.emptyTrashAfterRetention()
@@ -63,6 +65,7 @@ func TestRestoreReportsOldMarkerThatARuleWouldAddAgain(t *testing.T) {
 }
 
 func TestRestoreReportsMarkerOfUnknownOrigin(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.stateMachine.omitsMarkerOrigins = true
 		f.runSteps("enable put expire", new([]VersionID))
@@ -75,6 +78,7 @@ func TestRestoreReportsMarkerOfUnknownOrigin(t *testing.T) {
 }
 
 func TestRestoreDoesNotExposeThePredecessorOfADroppedNullVersion(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.expireWithStaggeredRetention("enable put suspend put")
 		testutil.MustSucceed(f.node.Restore(f.key, false, RestoreCondition{}))
@@ -83,6 +87,7 @@ func TestRestoreDoesNotExposeThePredecessorOfADroppedNullVersion(t *testing.T) {
 }
 
 func TestRepeatedRestoreDoesNotExposeThePredecessorOfADroppedVersion(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.runSteps("enable put expire put expire", new([]VersionID))
 		// Version 1 and the entry of its marker have left the trash, while the entry of the marker that hid version 0 stays.
@@ -103,6 +108,7 @@ func TestRepeatedRestoreDoesNotExposeThePredecessorOfADroppedVersion(t *testing.
 
 // Release b0d198e could give NoncurrentSince the timestamp of a marker that had hidden another version.
 func TestEntryOfMarkerOfUnknownOriginIsNotRetained(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.stateMachine.omitsMarkerOrigins = true
 		f.expireWithStaggeredRetention("enable put")

@@ -8,6 +8,7 @@ import (
 )
 
 func TestMemoryEstimatesCoverPooledBuffers(t *testing.T) {
+	t.Parallel()
 	measureBuffer := func(size int) int64 {
 		pooled := buffer.Get(size)
 		defer pooled.Release()

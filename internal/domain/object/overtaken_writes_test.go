@@ -30,6 +30,7 @@ func (f *fixture) startOvertakenPut(data, current []byte) (finishPut func() (Put
 }
 
 func TestOvertakenPutPrecedesNextOverwrite(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		overtaken, next := f.makeData(100), f.makeData(100)
 		finishPut := f.startOvertakenPut(overtaken, f.makeData(100))
@@ -66,6 +67,7 @@ func TestTwoOvertakenPutsPrecedeOneOverwrite(t *testing.T) {
 
 // A noncurrent version would become current after the deletion of the next one.
 func TestOvertakenPutAddsNoVersion(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.updateBucket(setVersioning(VersioningEnabled))
 		finishPut := f.startOvertakenPut(f.makeData(100), f.makeData(100))
@@ -92,6 +94,7 @@ func (r delayedReader) Read(destination []byte) (int, error) {
 
 // The overwrites begin before the change. The first makes the waiting write repeat its attempt under the new configuration.
 func TestOvertakenPutAddsNoVersionAfterVersioningIsEnabled(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		finishPut := f.startOvertakenPut(f.makeData(100), f.makeData(100))
 		for _, delay := range []time.Duration{time.Second, 2 * time.Second} {
@@ -110,6 +113,7 @@ func TestOvertakenPutAddsNoVersionAfterVersioningIsEnabled(t *testing.T) {
 
 // A key with one write per second has a gap of 3 s in 5% of the cases.
 func TestOvertakenPutWaitsForLateOverwrite(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(_ *testing.T, f *fixture) {
 		next := f.makeData(100)
 		finishPut := f.startOvertakenPut(f.makeData(100), f.makeData(100))
@@ -121,6 +125,7 @@ func TestOvertakenPutWaitsForLateOverwrite(t *testing.T) {
 }
 
 func TestOvertakenPutPrecedesNoOtherWrite(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		current := f.makeData(100)
 		etag := f.putObject(current).ETag

@@ -13,6 +13,7 @@ import (
 
 // Each round leaves a page with one version, as the deletion of all its other versions does.
 func TestSparseVersionPagesAreMerged(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.updateBucket(setVersioning(VersioningEnabled))
 		var expected []VersionID
@@ -34,6 +35,7 @@ func TestSparseVersionPagesAreMerged(t *testing.T) {
 // Each round leaves a page with one upload, as a spill does after conflicts. The first maxPageCount rounds
 // do not merge, and so fill the key as release b0d198e did.
 func TestSparseUploadPagesAreMerged(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		input := CreateUploadInput{Target: f.target}
 		var expected []string
@@ -64,6 +66,7 @@ func (f *fixture) openRequest() *objectRequest {
 }
 
 func TestUnreadablePagesDoNotBlockASpill(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.updateBucket(setVersioning(VersioningEnabled))
 		for round := range machine.KeptVersionCount + mergePageCount + 1 {
@@ -94,6 +97,7 @@ func makeLargestTags() (tags []Tag) {
 
 // A second task deletes every tenth version meanwhile, which conflicts with the splits.
 func TestEditedPagesAreSplit(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.updateBucket(setVersioning(VersioningEnabled))
 		var edited, deleted []VersionID
@@ -127,6 +131,7 @@ func TestEditedPagesAreSplit(t *testing.T) {
 }
 
 func TestFullKeyAcceptsOnlyEditsThatAddNoBytes(t *testing.T) {
+	t.Parallel()
 	versions := []machine.Descriptor{{Attributes: Attributes{Tags: makeLargestTags()[:1]}}}
 	lock := Lock{LegalHold: LegalHoldOn, Retention: Retention{Mode: Compliance, RetainUntil: 1 << 42}}
 	checkCode(t, checkEditAddsNoBytes(versions, &machine.EditCommand{SetsRetention: true, Attributes: Attributes{Lock: lock}}), "")

@@ -10,6 +10,7 @@ import (
 
 // TestStepShortensNoRetentionOfVersionFromTheFuture has the same steps for a version in the record.
 func TestStepShortensNoRetentionOfPagedVersion(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t, setLock(LockConfiguration{}))
 	f.advanceTime(40 * day)
 	for id := range byte(3) {
@@ -41,6 +42,7 @@ func TestStepShortensNoRetentionOfPagedVersion(t *testing.T) {
 }
 
 func TestReplacementPageStoresStartOfRetention(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.updateBucket(setLock(LockConfiguration{}))
 		f.putVersions(machine.SpillVersionCount+2, 1)

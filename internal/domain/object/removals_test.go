@@ -44,6 +44,7 @@ func (f *fixture) listTrash() []TrashedVersion {
 }
 
 func TestExpiredMultipartObjectIsRestored(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.updateBucket(setRule(lifecycle.Rule{ExpirationDays: 1, AbortUploadDays: 1}))
 		data, id := f.makeData(MinPartSize+1), f.createUpload(checksum.CRC32)
@@ -72,6 +73,7 @@ func TestExpiredMultipartObjectIsRestored(t *testing.T) {
 }
 
 func TestPurgeRestoreAndEmptyTrash(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		const versionCount = 200
 		f.updateBucket(setVersioning(VersioningEnabled))
@@ -103,6 +105,7 @@ func TestPurgeRestoreAndEmptyTrash(t *testing.T) {
 }
 
 func TestNoncurrentExpiryKeepsNewestVersions(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.updateBucket(setLock(LockConfiguration{}))
 		f.updateBucket(setRule(lifecycle.Rule{NoncurrentDays: 1, NewerNoncurrentVersions: 20}))
@@ -128,6 +131,7 @@ func TestNoncurrentExpiryKeepsNewestVersions(t *testing.T) {
 }
 
 func TestOpenUploadKeepsItsParts(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		id := f.createUpload(checksum.None)
 		f.uploadPart(id, 1, []byte("replaced"))
@@ -142,6 +146,7 @@ func TestOpenUploadKeepsItsParts(t *testing.T) {
 }
 
 func TestBlobOfRefusedWriteNeedsFence(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		payload := makePayload(f.makeData(maxBufferedSize + 1))
 		payload.MD5 = []byte("wrong")
@@ -169,6 +174,7 @@ func TestBlobOfRefusedWriteNeedsFence(t *testing.T) {
 }
 
 func TestUnreadableMetadataReferencesEverything(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		missing := blob.Ref{ID: blob.ID{1}, Size: 100}
 		for _, value := range []machine.Value{
@@ -187,6 +193,7 @@ func TestUnreadableMetadataReferencesEverything(t *testing.T) {
 }
 
 func TestUploadRemovalsStateTheSizeOfTheirParts(t *testing.T) {
+	t.Parallel()
 	for _, orderRemoval := range []func(*catalog.Bucket){setRule(lifecycle.Rule{AbortUploadDays: 1}), setState(catalog.BucketPurging)} {
 		runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 			const partSize = 7
@@ -219,6 +226,7 @@ func TestUploadRemovalsStateTheSizeOfTheirParts(t *testing.T) {
 
 // A new version with an old time would be reclaimed at once, which fences the uploads to all absent keys of its partition.
 func TestRaisedFenceRenewsTombstone(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.putObject(f.makeData(100))
 		f.deleteVersion("")

@@ -46,6 +46,7 @@ func (f *machineFixture) eraseRemovalCauses() {
 }
 
 func TestDeleteOutweighsRemovalOfUnknownCause(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t, setVersioning(VersioningEnabled), func(bucket *catalog.Bucket) {
 		bucket.Import = &catalog.Import{Run: importRun, Link: &catalog.Link{IsPrimary: true}}
 	})
@@ -61,6 +62,7 @@ func TestDeleteOutweighsRemovalOfUnknownCause(t *testing.T) {
 }
 
 func TestMirroredDeletionNeedsLivePermit(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t, setVersioning(VersioningEnabled))
 	selected := f.putVersion(1)
 	f.updateBucket(func(bucket *catalog.Bucket) { bucket.Import = &catalog.Import{Run: importRun, Link: &catalog.Link{}} })
@@ -93,6 +95,7 @@ func TestMirroredDeletionOfNullVersionIgnoresDates(t *testing.T) {
 }
 
 func TestMirroredDeletionProvesClientDelete(t *testing.T) {
+	t.Parallel()
 	link := &catalog.Link{}
 	f := newMachineFixture(t, setVersioning(VersioningEnabled), func(bucket *catalog.Bucket) {
 		bucket.Import = &catalog.Import{Run: importRun, Link: link}

@@ -33,6 +33,7 @@ func (a expiringAuthorizer) CheckExpired() error {
 
 // A gateway with almost no processor time misses the deadlines of most calls. Here each step of a PUT succeeds shortly before its timeout.
 func TestSlowStepsOfPutEndWithinClientTimeout(t *testing.T) {
+	t.Parallel()
 	stallDurations := map[string]time.Duration{
 		"register.probe": 18 * time.Second, "register.observe": 18 * time.Second, "blob.put": 13 * time.Second, "blob.inventory": 13 * time.Second,
 	}

@@ -11,6 +11,7 @@ import (
 
 // A condition on the size succeeds for an absent key, so the client's DELETE is acknowledged.
 func TestRestoreRespectsConditionalDeleteOfTrashedKey(t *testing.T) {
+	t.Parallel()
 	for _, steps := range []string{"put purge", "enable put purge", "enable put suspend purge", "enable suspend put purge"} {
 		t.Run(steps, func(t *testing.T) {
 			runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
@@ -27,6 +28,7 @@ func TestRestoreRespectsConditionalDeleteOfTrashedKey(t *testing.T) {
 
 // The replaced null version 0 stays in the trash, so the record keeps its DeletedRanges.
 func TestRestoreIgnoresDeleteThatWasUndone(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct{ deletion, laterSteps, expected string }{
 		{"delete:3", "purge", "3 2 1"},
 		{"delete:2", "purge", "3 2 1"},
@@ -50,6 +52,7 @@ func TestRestoreIgnoresDeleteThatWasUndone(t *testing.T) {
 }
 
 func TestRestoreIgnoresMergedDeletesThatWereUndone(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		const versionCount = machine.MaxDeletedRangeCount + 6
 		var ids []VersionID
@@ -65,6 +68,7 @@ func TestRestoreIgnoresMergedDeletesThatWereUndone(t *testing.T) {
 
 // A client deletes the oldest and the current version. A rule keeps all noncurrent versions in the trash, 100 of them in a page.
 func TestRestoreKeepsDeleteThatWasNotUndone(t *testing.T) {
+	t.Parallel()
 	for _, noncurrentCount := range []int{2, 100} {
 		runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 			var ids []VersionID

@@ -124,6 +124,7 @@ func (f *fixture) describeContents() string {
 }
 
 func TestRestoreIsInverseOfRemoval(t *testing.T) {
+	t.Parallel()
 	for _, writes := range []string{
 		"put",
 		"enable put put put delete",
@@ -154,6 +155,7 @@ func TestRestoreIsInverseOfRemoval(t *testing.T) {
 }
 
 func TestLaterClientWriteWinsOverRestore(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct{ steps, expected, expectedAfterUndelete string }{
 		{"put expire put", "1", "1"},
 		{"put expire delete", "", "0"},
@@ -191,6 +193,7 @@ func TestLaterClientWriteWinsOverRestore(t *testing.T) {
 }
 
 func TestRestoreLeavesWhatRuleWouldExpireAgain(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.runSteps("enable put put put put purge", new([]VersionID))
 		f.runtime.Sleep(2 * lifecycleDay)
@@ -206,6 +209,7 @@ func TestRestoreLeavesWhatRuleWouldExpireAgain(t *testing.T) {
 }
 
 func TestRestoreOfSeveralPagesIsOneUpdateAndCopiesNoObject(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		const versionCount = 80
 		f.updateBucket(setVersioning(VersioningEnabled))
@@ -239,6 +243,7 @@ func TestRestoreOfSeveralPagesIsOneUpdateAndCopiesNoObject(t *testing.T) {
 }
 
 func TestMachineRefusesRestoreOfChangedKey(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		change   func(*machineFixture)
 		expected Code
@@ -264,6 +269,7 @@ func TestMachineRefusesRestoreOfChangedKey(t *testing.T) {
 }
 
 func TestDeletedRangesCoverEveryDeletion(t *testing.T) {
+	t.Parallel()
 	var value machine.Value
 	var timestamps []int64
 	for index := range int64(3 * machine.MaxDeletedRangeCount) {
@@ -280,6 +286,7 @@ func TestDeletedRangesCoverEveryDeletion(t *testing.T) {
 
 // NextVersionIdMarker gives clients the internal ID of a null version.
 func TestRestoreRespectsDeleteOfNullVersionByInternalID(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.runSteps("put enable put", new([]VersionID))
 		nullVersion := f.readDescriptors()[1]
@@ -292,6 +299,7 @@ func TestRestoreRespectsDeleteOfNullVersionByInternalID(t *testing.T) {
 }
 
 func TestDueCurrentVersionDoesNotBlockRestoreOfOlderVersions(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.runSteps("enable put put put purge", new([]VersionID))
 		f.runtime.Sleep(2 * lifecycleDay)
@@ -304,6 +312,7 @@ func TestDueCurrentVersionDoesNotBlockRestoreOfOlderVersions(t *testing.T) {
 }
 
 func TestAddedMarkerEntryIsRetainedWithHiddenVersion(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t, setRule(lifecycle.Rule{ExpirationDays: 1, NoncurrentDays: 1}))
 	f.updateBucket(setVersioning(VersioningEnabled))
 	selected := f.putVersion(1)

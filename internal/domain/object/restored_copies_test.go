@@ -8,6 +8,7 @@ import (
 )
 
 func TestRestoredSuspensionReplacesNoOnlyNullVersion(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.updateBucket(setVersioning(VersioningSuspended))
 		f.putObject([]byte("first"))

@@ -62,6 +62,7 @@ var outageStarts = map[string]func(*outage, func(*Service) error){
 }
 
 func TestKeyOfAFailedWriteIsReadableWithoutTheOtherPrimaries(t *testing.T) {
+	t.Parallel()
 	for name, startOutage := range outageStarts {
 		t.Run(name, func(t *testing.T) {
 			runWithBothPolicies(t, func(t *testing.T, f *fixture) {
@@ -75,6 +76,7 @@ func TestKeyOfAFailedWriteIsReadableWithoutTheOtherPrimaries(t *testing.T) {
 }
 
 func TestFailedWriteIsNotCompletedAfterTheLossOfADisk(t *testing.T) {
+	t.Parallel()
 	for name, startOutage := range outageStarts {
 		t.Run(name, func(t *testing.T) {
 			runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
@@ -85,6 +87,7 @@ func TestFailedWriteIsNotCompletedAfterTheLossOfADisk(t *testing.T) {
 }
 
 func TestFailedWriteOfALargeRecord(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		hasChanged := f.loseDiskAfterOutage(func(o *outage, update func(*Service) error) {
 			f.updateBucket(setVersioning(VersioningEnabled))

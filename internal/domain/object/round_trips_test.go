@@ -27,6 +27,7 @@ func (f *fixture) countRoundTrips(operation func()) int {
 }
 
 func TestRoundTripsOfSmallRequests(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		putObject, deleteObject, expected := func() { f.putObject(f.makeData(4096)) }, func() { f.deleteVersion("") }, 2
 		if f.target.Bucket == catalogtest.ColdBucket {

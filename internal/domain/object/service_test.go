@@ -24,6 +24,7 @@ import (
 )
 
 func TestPutGetDelete(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		attributes := Attributes{Headers: []Header{{Name: "content-type", Value: "video/mp4"}}, Tags: []Tag{{Key: "a", Value: "b"}}}
 		for _, size := range []int{0, 1, 4096, 64<<10 + 1, machine.MaxSmallBlobSize + 1, maxBufferedSize, maxBufferedSize + 1, 9<<20 + 3} {
@@ -52,6 +53,7 @@ func TestPutGetDelete(t *testing.T) {
 }
 
 func TestRefusedPutHasNoEffect(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.putObject([]byte("original"))
 		for _, size := range []int{100, maxBufferedSize + 100} {
@@ -92,6 +94,7 @@ func TestRefusedPutHasNoEffect(t *testing.T) {
 }
 
 func TestRangesAndReadConditions(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		put := f.putObject([]byte("0123456789"))
 		f.checkContents(GetInput{Range: &Range{2, 4}}, []byte("234"))
@@ -124,6 +127,7 @@ func TestRangesAndReadConditions(t *testing.T) {
 }
 
 func TestCachedBlobIsNeverStale(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		for range 3 {
 			data := f.makeData(4096)
@@ -143,6 +147,7 @@ func TestCachedBlobIsNeverStale(t *testing.T) {
 }
 
 func TestBlobCacheIsBounded(t *testing.T) {
+	t.Parallel()
 	var blobs blobCache
 	data := make([]byte, machine.MaxSmallBlobSize)
 	for index := range 400 {
@@ -162,6 +167,7 @@ func TestBlobCacheIsBounded(t *testing.T) {
 }
 
 func TestConditionalPutLosesNoIncrement(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		const incrementCount = 24
 		f.putObject(nil)
@@ -182,6 +188,7 @@ func TestConditionalPutLosesNoIncrement(t *testing.T) {
 }
 
 func TestCopy(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		source := CopySource{Target: Target{Bucket: f.otherBucket, Name: "source", Authorizer: f.target.Authorizer}}
 		headers, tags := []Header{{Name: "x-amz-meta-a", Value: "b"}}, []Tag{{Key: "new"}}
@@ -211,6 +218,7 @@ func TestCopy(t *testing.T) {
 }
 
 func TestIsBucketEmpty(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		checkEmptiness := func(expected bool) {
 			t.Helper()
@@ -234,6 +242,7 @@ func TestIsBucketEmpty(t *testing.T) {
 }
 
 func TestSmallColdGetReadsNoFragment(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.ColdBucket, func(f *fixture) {
 		const size = 32 << 10
 		holder := f.cluster.Node(ring.NodeID(f.locateKey().Current[0])).Disk.Blobs
@@ -269,6 +278,7 @@ func (a *changingAuthorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
 }
 
 func TestAnswerFollowsRefreshedConfiguration(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		setDuringNextRequest := func(name string, document []byte) {
 			f.target.Authorizer = &changingAuthorizer{func() {

@@ -75,6 +75,7 @@ func (f *fixture) stopPrimariesAfterOutage(startOutage func(*outage, func(*Servi
 }
 
 func TestObsoleteProposalBlocksOnlyItsKey(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		expected, down := f.blockKeyWithObsoleteProposal()
 		_, err := f.gateway.records.Read(f.findNeighborKey(), register.ReadOptions{Authorizer: registertest.Authorizer{}})
@@ -93,6 +94,7 @@ func TestObsoleteProposalBlocksOnlyItsKey(t *testing.T) {
 }
 
 func TestReplacedCoordinatorDoesNotReportSettlement(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		update, voters := f.prepareUpdate("put"), f.listVoters()
 		o := f.prepareOutage(1)
@@ -115,6 +117,7 @@ func TestReplacedCoordinatorDoesNotReportSettlement(t *testing.T) {
 }
 
 func TestRestartOfAllNodesDoesNotAlterWhatWasRead(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"expire-version", "purge-version", "purge-upload", "empty-trash", "restore", "put"} {
 		t.Run(name, func(t *testing.T) {
 			runWithBothPolicies(t, func(t *testing.T, f *fixture) {
@@ -139,6 +142,7 @@ func TestRestartOfAllNodesDoesNotAlterWhatWasRead(t *testing.T) {
 }
 
 func TestProposalThatOnlyHandoffHolds(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		update, voters := f.prepareUpdate("put"), f.listVoters()
 		o := f.prepareOutage(1)
@@ -167,6 +171,7 @@ func TestProposalThatOnlyHandoffHolds(t *testing.T) {
 }
 
 func TestProposalInQueueOfHungDisk(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		update, voters := f.prepareUpdate("put"), f.listVoters()
 		o := f.prepareOutage(1)
@@ -185,6 +190,7 @@ func TestProposalInQueueOfHungDisk(t *testing.T) {
 }
 
 func TestProposalWithUnreadableBlobBlocksOnlyItsKey(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.ColdBucket, func(f *fixture) {
 		expected := f.makeData(100)
 		f.putObject(expected)
@@ -206,6 +212,7 @@ func TestProposalWithUnreadableBlobBlocksOnlyItsKey(t *testing.T) {
 
 // A write without a reply may be chosen between the emptiness check of such a DeleteBucket and its commit.
 func TestDeletionFromBeforeTheFirstBarrierBlocksReads(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		m := catalogtest.UpdateBucket(f.cluster.Map(), f.target.Bucket, func(bucket *catalog.Bucket) { bucket.State = catalog.BucketDeleting })
 		testutil.RequireNoError(t, checkBucketReadable(m, f.target.Bucket))

@@ -182,6 +182,7 @@ type outageFault struct {
 }
 
 func TestProposalFromBeforeChangeDoesNotAlterWhatWasReadAfterIt(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"expire-version", "expire-upload", "purge-version", "purge-upload", "empty-trash", "restore", "put"} {
 		for _, fault := range []outageFault{
 			{name: "one disk", holderCount: 1},
@@ -250,6 +251,7 @@ func (f *fixture) restartNodes(ids []ring.NodeID) {
 }
 
 func TestRemovalThatIsCompletedLateGetsWholeRetention(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		update := f.prepareUpdate("purge-version")
 		// No primary is left to take over, and afterwards no quorum can show that the removal was not chosen.
@@ -267,6 +269,7 @@ func TestRemovalThatIsCompletedLateGetsWholeRetention(t *testing.T) {
 }
 
 func TestRemovalThatIsCompletedAfterStoppedClocksGetsNoNewRetention(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		update := f.prepareUpdate("purge-version")
 		o := f.prepareOutage(f.partition.Policy().QuorumSize() - 1)
@@ -285,6 +288,7 @@ func TestRemovalThatIsCompletedAfterStoppedClocksGetsNoNewRetention(t *testing.T
 }
 
 func TestVotersRefuseRemovalThatArrivesLate(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		update := f.prepareUpdate("empty-trash")
 		o := f.prepareOutage(1)
@@ -307,6 +311,7 @@ func TestVotersRefuseRemovalThatArrivesLate(t *testing.T) {
 }
 
 func TestUnchosenPutWithLostBlobDoesNotReplaceVersion(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(_ *testing.T, f *fixture) {
 		expected := f.makeData(blob.MaxInlineSize + 1)
 		f.putObject(expected)
@@ -352,6 +357,7 @@ func (f *fixture) loseDiskAfterOutage(startOutage func(*outage, func(*Service) e
 
 // The lost disk may have held the only other copy of the latest chosen record, so nothing can give the proof any more.
 func TestObsoleteProposalDoesNotBlockRecoveryOfLostDisk(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		f.loseThirdPrimary((*outage).crashWithoutPredecessor)
 		f.requireUndecided()

@@ -27,6 +27,7 @@ func (f *machineFixture) checkRemainingRetention() {
 }
 
 func TestStepDuringUploadShortensNoRetention(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct{ errorAtCreation, step time.Duration }{
 		"step beyond the date":       {step: 40 * day},
 		"step before the date":       {step: 10 * day},
@@ -46,6 +47,7 @@ func TestStepDuringUploadShortensNoRetention(t *testing.T) {
 }
 
 func TestStepShortensNoRetentionOfVersionFromTheFuture(t *testing.T) {
+	t.Parallel()
 	t.Run("edit after a restore", func(t *testing.T) {
 		f := newMachineFixture(t, setLock(LockConfiguration{}))
 		f.advanceTime(40 * day)
@@ -67,6 +69,7 @@ func TestStepShortensNoRetentionOfVersionFromTheFuture(t *testing.T) {
 }
 
 func TestRetentionAwaitsReferenceTime(t *testing.T) {
+	t.Parallel()
 	f := newMachineFixture(t, setLock(LockConfiguration{}))
 	put := makePut(1)
 	put.Version.Attributes = f.makeRetention()
@@ -76,6 +79,7 @@ func TestRetentionAwaitsReferenceTime(t *testing.T) {
 }
 
 func TestStepAdvancesNoExpirationDate(t *testing.T) {
+	t.Parallel()
 	const earlierReleaseCase = "rule of an earlier release"
 	for name, areClocksCorrected := range map[string]bool{
 		"rule after the correction": true, "rule before the step": false, earlierReleaseCase: false,

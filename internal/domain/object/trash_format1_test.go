@@ -24,6 +24,7 @@ func makeFormat1Record(value machine.Value, writtenAt int64, timestamps ...int64
 }
 
 func TestRestoreOfFormatVersion1(t *testing.T) {
+	t.Parallel()
 	null := machine.Descriptor{Timestamp: 10, IsNull: true, Size: 1, Blob: blob.Ref{Size: 1}, TrashedAt: 1, TrashedBy: ExpireVersion}
 	withID := null
 	withID.IsNull = false
@@ -68,6 +69,7 @@ func TestRestoreOfFormatVersion1(t *testing.T) {
 }
 
 func TestDeleteMarkerOfFormatVersion1IsReportedUnlessClientAddedIt(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		now := f.runtime.Now().UnixMicro()
 		value := machine.Value{LastTimestamp: now, Versions: []machine.Descriptor{{Timestamp: now, IsDeleteMarker: true}, {Timestamp: 10}}}
@@ -91,6 +93,7 @@ func planRestoreOfRecord(t *testing.T, record *register.Record) *machine.Restore
 
 // The only recent write is a purge, during which cluster time lagged by a minute.
 func TestRestoreOfFormatVersion1AfterLag(t *testing.T) {
+	t.Parallel()
 	purged := machine.Descriptor{Timestamp: 10, IsNull: true, Size: 1, Blob: blob.Ref{Size: 1}, TrashedAt: 1, TrashedBy: PurgeVersion}
 	plan := planRestoreOfRecord(t, makeFormat1Record(machine.Value{LastTimestamp: 10, Trash: []machine.Descriptor{purged}}, 60_000, 0))
 	checkEqual(t, "superseded_count", len(plan.Superseded), 0)
@@ -101,6 +104,7 @@ func TestRestoreOfFormatVersion1AfterLag(t *testing.T) {
 
 // One expiry has added the delete marker, and the next has trashed the version.
 func TestRestoreOfFormatVersion1WithExpiryMarker(t *testing.T) {
+	t.Parallel()
 	expired := machine.Descriptor{Timestamp: 10, Size: 1, Blob: blob.Ref{Size: 1}, TrashedAt: 1, TrashedBy: ExpireVersion}
 	value := machine.Value{LastTimestamp: 20, Versions: []machine.Descriptor{{Timestamp: 20, IsDeleteMarker: true}}, Trash: []machine.Descriptor{expired}}
 	plan := planRestoreOfRecord(t, makeFormat1Record(value, 3000, 10, 20, 0))

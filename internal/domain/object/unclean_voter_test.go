@@ -21,6 +21,7 @@ func (f *fixture) prepareUncleanRestarts() map[ring.NodeID]func() {
 }
 
 func TestDiskImageDoesNotVoteToDropAProposal(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		restarts := f.prepareUncleanRestarts()
 		expected, down := f.blockKeyWithObsoleteProposal()
@@ -44,6 +45,7 @@ func TestDiskImageDoesNotVoteToDropAProposal(t *testing.T) {
 }
 
 func TestProposalNeedsARebuildIfDiskImagesLackItsPredecessor(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		restarts := f.prepareUncleanRestarts()
 		_, down := f.blockKeyWithObsoleteProposal()

@@ -27,6 +27,7 @@ func (f *fixture) checkUploads(expected []string, partByteCount int) {
 }
 
 func TestManyOpenUploadsOfOneKey(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		const uploadCount, partSize = 600, 3
 		ids, parts := make([]string, uploadCount), make([]CompletedPart, uploadCount)
@@ -61,6 +62,7 @@ func TestManyOpenUploadsOfOneKey(t *testing.T) {
 }
 
 func TestConcurrentUploadsLoseNoPartWhileTheySpill(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		const uploadCount = 64
 		f.updateBucket(setVersioning(VersioningEnabled))
@@ -83,6 +85,7 @@ func TestConcurrentUploadsLoseNoPartWhileTheySpill(t *testing.T) {
 }
 
 func TestPutBesideUploadsWithLargestAttributes(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.updateBucket(setVersioning(VersioningEnabled))
 		f.gateway.streamingThreshold = 1
@@ -99,6 +102,7 @@ func TestPutBesideUploadsWithLargestAttributes(t *testing.T) {
 }
 
 func TestUnreadableUploadPageClosesNoUpload(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		h, err := f.node.openKey(f.key)
 		checkCode(t, err, "")
@@ -119,6 +123,7 @@ func (r callbackReader) Read([]byte) (int, error) {
 }
 
 func TestPartThatEndsAfterItsUploadIsRefused(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		for _, size := range []int{0, 10, maxBufferedSize + 1} {
 			for _, isCompleted := range []bool{false, true} {

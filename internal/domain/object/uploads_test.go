@@ -39,6 +39,7 @@ func (f *fixture) completeUpload(uploadID string, parts ...CompletedPart) (PutOu
 }
 
 func TestMultipartUpload(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		data, id := f.makeData(MinPartSize+100), f.createUpload(checksum.CRC64NVME)
 		f.putObject(data[MinPartSize-7:])
@@ -93,6 +94,7 @@ func TestMultipartUpload(t *testing.T) {
 
 // Each round races two Completes, an Abort, a new upload of the part and a garbage collector.
 func TestCompleteRaces(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		const roundCount = 30
 		f.updateBucket(setVersioning(VersioningEnabled))
@@ -149,6 +151,7 @@ func (f *fixture) uploadShortParts(data []byte) (uploadID string, parts []Comple
 }
 
 func TestCompleteOfManyPartsWithTwoNodesDown(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		data := f.makeData(2 * (register.MaxBatchSize + 10))
 		id, parts := f.uploadShortParts(data)
@@ -166,6 +169,7 @@ func TestCompleteOfManyPartsWithTwoNodesDown(t *testing.T) {
 
 // The gateway loses all updates after its first, as in a crash.
 func TestInterruptedPartIsNeverUncounted(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		const partSize = 100
 		uploadID, updateCount := f.createUpload(checksum.None), 0
@@ -199,6 +203,7 @@ func (a *cancelingAuthorizer) CheckCanceled() error {
 }
 
 func TestRefusalOfCountedPartHasUnknownOutcome(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		input := UploadPartInput{Target: f.target, UploadID: f.createUpload(checksum.None), PartNumber: 1, Payload: makePayload(f.makeData(1))}
 		input.Authorizer = &cancelingAuthorizer{}
@@ -209,6 +214,7 @@ func TestRefusalOfCountedPartHasUnknownOutcome(t *testing.T) {
 }
 
 func TestRepeatedCompleteNeedsSamePartNumbers(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		id, payload := f.createUpload(checksum.None), makePayload(f.makeData(100))
 		uploaded := testutil.MustSucceed(f.gateway.UploadPart(UploadPartInput{Target: f.target, UploadID: id, PartNumber: 3, Payload: payload}))
@@ -224,6 +230,7 @@ func TestRepeatedCompleteNeedsSamePartNumbers(t *testing.T) {
 }
 
 func TestRepeatedCompleteNeedsWriteRule(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		id, payload := f.createUpload(checksum.None), makePayload(f.makeData(100))
 		uploaded := testutil.MustSucceed(f.gateway.UploadPart(UploadPartInput{Target: f.target, UploadID: id, PartNumber: 1, Payload: payload}))
@@ -246,6 +253,7 @@ func TestRepeatedCompleteNeedsWriteRule(t *testing.T) {
 }
 
 func TestVersionOmitsUploadHeaders(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		headers := []Header{{Name: "content-type", Value: "video/mp4"}, {Name: UploadHeaderPrefix + "x-amz-acl", Value: "private"}}
 		upload, err := f.gateway.CreateUpload(CreateUploadInput{Target: f.target, Attributes: Attributes{Headers: headers}})

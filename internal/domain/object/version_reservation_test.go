@@ -17,6 +17,7 @@ func (f *fixture) makeReservedCopy() CopyInput {
 }
 
 func TestCopyHasReservedVersionIDOrFails(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		for _, c := range []struct {
 			modify   func()
@@ -42,6 +43,7 @@ func TestCopyHasReservedVersionIDOrFails(t *testing.T) {
 }
 
 func TestNoVersionIDIsReservedAfterTheCommitHasBegun(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.updateBucket(setVersioning(VersioningEnabled))
 		input := f.makeReservedCopy()
@@ -53,6 +55,7 @@ func TestNoVersionIDIsReservedAfterTheCommitHasBegun(t *testing.T) {
 }
 
 func TestReservedVersionKeepsOrderOfCommits(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.updateBucket(setVersioning(VersioningEnabled))
 		data := f.makeData(100)
@@ -69,6 +72,7 @@ func TestReservedVersionKeepsOrderOfCommits(t *testing.T) {
 }
 
 func TestLongCopyOntoKeyThatReceivesVersions(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.updateBucket(setVersioning(VersioningEnabled))
 		input := CopyInput{Target: f.target, Source: CopySource{Target: f.target}, Reservation: &VersionReservation{}}
@@ -118,6 +122,7 @@ func (f *fixture) copyAfterOtherWrite(expected Code) []modelVersion {
 }
 
 func TestLongCopyOntoKeyThatChangesAfterReservation(t *testing.T) {
+	t.Parallel()
 	for _, newerCount := range []int{0, 40} {
 		runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 			model := f.copyAfterOtherWrite("")

@@ -51,6 +51,7 @@ func (f *fixture) checkModel(model []modelVersion) {
 }
 
 func TestVersionsMatchModel(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		var model []modelVersion
 		addVersion := func(added modelVersion) {
@@ -97,6 +98,7 @@ func TestVersionsMatchModel(t *testing.T) {
 }
 
 func TestConcurrentWritersLoseNoVersion(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.updateBucket(setVersioning(VersioningEnabled))
 		ids := make([]VersionID, 300)
@@ -111,6 +113,7 @@ func TestConcurrentWritersLoseNoVersion(t *testing.T) {
 }
 
 func TestLockOfPagedVersion(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.updateBucket(setLock(LockConfiguration{}))
 		id := f.putObject([]byte("locked")).VersionID
@@ -152,6 +155,7 @@ func makeLargestAttributes() Attributes {
 }
 
 func TestLargestAttributesFitInRecord(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		f.updateBucket(setVersioning(VersioningEnabled))
 		largest := makeLargestAttributes()

@@ -65,6 +65,7 @@ func (f *fixture) checkLiveCopies() {
 }
 
 func TestPutReplacesCopiesLostDuringUpload(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		_, err := f.gateway.Put(PutInput{Target: f.target, Payload: f.makeInterruptedPayload(func() { f.killHolders(2) })})
 		checkCode(t, err, "")
@@ -74,6 +75,7 @@ func TestPutReplacesCopiesLostDuringUpload(t *testing.T) {
 
 // The node keeps answering, so the gateway does not suspect it.
 func TestPutReplacesCopyOnDiskThatFailedDuringUpload(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		holder := f.cluster.Node(ring.NodeID(f.locateKey().Current[2]))
 		_, err := f.gateway.Put(PutInput{Target: f.target, Payload: f.makeInterruptedPayload(func() { holder.Store.SetOffline(true) })})
@@ -83,6 +85,7 @@ func TestPutReplacesCopyOnDiskThatFailedDuringUpload(t *testing.T) {
 }
 
 func TestUploadPartReplacesCopiesLostDuringUpload(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		payload := f.makeInterruptedPayload(func() { f.killHolders(2) })
 		_, err := f.gateway.UploadPart(UploadPartInput{Target: f.target, UploadID: f.createUpload(checksum.None), PartNumber: 1, Payload: payload})
@@ -92,6 +95,7 @@ func TestUploadPartReplacesCopiesLostDuringUpload(t *testing.T) {
 }
 
 func TestPutHasNoEffectIfLostCopiesCannotBeReplaced(t *testing.T) {
+	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		previous, isConfirming := f.makeData(100), false
 		f.putObject(previous)
@@ -107,6 +111,7 @@ func TestPutHasNoEffectIfLostCopiesCannotBeReplaced(t *testing.T) {
 
 // The blob has one extent. Its holders die while another put, or the update, is delayed.
 func TestPutReplacesCopiesLostDuringSlowRequest(t *testing.T) {
+	t.Parallel()
 	for _, delayedMethod := range []string{"blob.put", "register.update"} {
 		runWithBothPolicies(t, func(_ *testing.T, f *fixture) {
 			list, isDelaying := f.locateKey().Current, true
@@ -134,6 +139,7 @@ func (f *fixture) isFirstFragmentHolder(peer rpc.Peer) bool {
 }
 
 func TestColdPutCommitsAfterItsSlowestDataFragment(t *testing.T) {
+	t.Parallel()
 	const putDelay = 8 * time.Millisecond
 	runInCluster(t, catalogtest.ColdBucket, func(f *fixture) {
 		f.putObject(f.makeData(100))
@@ -156,6 +162,7 @@ func TestColdPutCommitsAfterItsSlowestDataFragment(t *testing.T) {
 }
 
 func TestColdPutWithoutDataFragmentHasNoEffect(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.ColdBucket, func(f *fixture) {
 		previous, putCount := f.makeData(100), 0
 		f.putObject(previous)
@@ -175,6 +182,7 @@ func TestColdPutWithoutDataFragmentHasNoEffect(t *testing.T) {
 
 // Only the coordinator learns of the loss.
 func TestColdPutThroughStaleGatewayReplacesLostFragment(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.ColdBucket, func(f *fixture) {
 		f.putObject(f.makeData(100))
 		f.cluster.Publisher.MaxDelay = 1000 * time.Hour
@@ -237,6 +245,7 @@ func (f *fixture) putWithSlowRebuild(afterKill func()) (copyCount int) {
 }
 
 func TestPutOutlastsRebuildThatMakesProgress(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		if copyCount := f.putWithSlowRebuild(func() {}); copyCount < slowExtentCount {
 			t.Errorf("copy_count=%d, expected at least %d", copyCount, slowExtentCount)
@@ -245,6 +254,7 @@ func TestPutOutlastsRebuildThatMakesProgress(t *testing.T) {
 }
 
 func TestPutCountsHolderThatReturnsDuringRebuild(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		copyCount := f.putWithSlowRebuild(func() {
 			f.runtime.Sleep(8 * time.Second)
@@ -257,6 +267,7 @@ func TestPutCountsHolderThatReturnsDuringRebuild(t *testing.T) {
 }
 
 func TestSmallPutReplacesReplicaLostDuringSlowRound(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, catalogtest.HotBucket, func(f *fixture) {
 		voters := f.listVoters()
 		f.cluster.Network.Intercept = func(_, to rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {

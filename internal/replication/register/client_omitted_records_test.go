@@ -21,6 +21,7 @@ import (
 )
 
 func TestOnlySourceReadsFromClusterVersion6(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		clusterVersion            rpc.ClusterVersion
 		readCount, overwriteCount int
@@ -43,6 +44,7 @@ func TestOnlySourceReadsFromClusterVersion6(t *testing.T) {
 
 // The gateway of a primary selects it as the source.
 func TestSourceWithoutLatestRecordCostsOneCall(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 100)
 	key, older := c.readStoredRecord(2)
@@ -58,6 +60,7 @@ func TestSourceWithoutLatestRecordCostsOneCall(t *testing.T) {
 }
 
 func TestCollidingKeyIsNeverReturned(t *testing.T) {
+	t.Parallel()
 	c := newScriptedClusterWithOptions(t, registertest.Options{Machine: swapMachine{}, Tables: versiontable.Options{IgnoredBitCount: 32}})
 	c.writeValue(secondKey, 2)
 	c.requireNoError(c.takeCheckpoint())
@@ -76,6 +79,7 @@ func TestCollidingKeyIsNeverReturned(t *testing.T) {
 
 // The coordinator marks its omitted record as chosen, and replaces it with a proposal before the reader fetches it.
 func TestFetchDoesNotReturnLaterProposal(t *testing.T) {
+	t.Parallel()
 	const proposedValue = 100
 	fetchCount := 0
 	for value := uint64(1); value <= omittedValueCount; value++ {
@@ -107,6 +111,7 @@ func TestFetchDoesNotReturnLaterProposal(t *testing.T) {
 }
 
 func TestReadFallsBackIfOmittingVoterFails(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.requireNoError(c.takeCheckpoint())
@@ -128,6 +133,7 @@ func TestReadFallsBackIfOmittingVoterFails(t *testing.T) {
 // One primary silently loses the checkpointed record of a key, or reverts to an older one. Its table may know that or not. No probe
 // reaches a handoff, so every quorum can outvote it.
 func TestSimulationWithSilentlyOlderRecords(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 100, func(seed uint64) (map[string]int, error) {
 		s := newSimulation(seed)
 		defer s.Close()

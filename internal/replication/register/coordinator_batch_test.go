@@ -39,6 +39,7 @@ func (c *scriptedCluster) requireReplaced(writes []register.BatchedWrite, expect
 }
 
 func TestBatchCostsTheRequestsOfOneUpdate(t *testing.T) {
+	t.Parallel()
 	for _, isInternal := range []bool{false, true} {
 		c := newScriptedCluster(t, swapMachine{})
 		client, authorizer := c.gateway, register.Authorizer(registertest.Authorizer{})
@@ -69,6 +70,7 @@ func TestBatchCostsTheRequestsOfOneUpdate(t *testing.T) {
 }
 
 func TestEveryKeyOfBatchOutvotesLostRecordOfCoordinator(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"accept", "confirmation", "internal"} {
 		t.Run(kind, func(t *testing.T) {
 			c := newScriptedCluster(t, swapMachine{})
@@ -87,6 +89,7 @@ func TestEveryKeyOfBatchOutvotesLostRecordOfCoordinator(t *testing.T) {
 }
 
 func TestBatchWithoutReplyIsAppliedOnce(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(secondKey, 2)
 	writes := c.makeBatch(registertest.Authorizer{}, firstKey, secondKey, firstKey)
@@ -104,6 +107,7 @@ func TestBatchWithoutReplyIsAppliedOnce(t *testing.T) {
 }
 
 func TestBatchWaitsForWriteInProgress(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	earlier, writes := c.beginWrite(firstKey), c.makeBatch(registertest.Authorizer{}, secondKey, firstKey)
 	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
@@ -122,6 +126,7 @@ func TestBatchWaitsForWriteInProgress(t *testing.T) {
 }
 
 func TestBatchOfTwoBucketsIsRefused(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	writes := c.makeBatch(registertest.Authorizer{}, firstKey, secondKey)
 	m, other := catalogtest.AddBucket(c.Map(), c.Map().FindBucket(catalogtest.HotBucket).Tenant, "other", ring.Hot)

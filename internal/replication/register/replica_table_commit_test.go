@@ -12,6 +12,7 @@ import (
 
 // A scan sees a record before the callback of its commit has run. No later probe may deny it.
 func TestProbeSeesRecordAsSoonAsStoreShowsIt(t *testing.T) {
+	t.Parallel()
 	var r testReplica
 	var reply *readReply
 	store := memstore.New(sched.System{}, memstore.Options{OnDurable: func(*storage.Batch) {
@@ -27,6 +28,7 @@ func TestProbeSeesRecordAsSoonAsStoreShowsIt(t *testing.T) {
 }
 
 func TestOfflineDeviceDoesNotAnswerFromItsTable(t *testing.T) {
+	t.Parallel()
 	r := newTestReplica(t)
 	r.device.Store.(*memstore.Store).SetOffline(true)
 	if _, err := r.readDurable(testKey, false); !errors.Is(err, storage.ErrOffline) {

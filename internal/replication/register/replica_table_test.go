@@ -47,6 +47,7 @@ func (c *scriptedCluster) countMissingTables() (missingCount int) {
 }
 
 func TestAbsentKeyNeedsNoLookupAfterRestart(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeKeys(0, 10)
 	c.requireNoError(c.takeCheckpoint())
@@ -58,6 +59,7 @@ func TestAbsentKeyNeedsNoLookupAfterRestart(t *testing.T) {
 }
 
 func TestRefusedCommitLeavesTableUsable(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(secondKey, 1)
 	c.Node(2).Store.SetFull(true)
@@ -71,6 +73,7 @@ func TestRefusedCommitLeavesTableUsable(t *testing.T) {
 }
 
 func TestVoterRetainsSentPredecessorUnchanged(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.requireNoError(c.takeCheckpoint())
@@ -84,6 +87,7 @@ func TestVoterRetainsSentPredecessorUnchanged(t *testing.T) {
 }
 
 func TestTableIsBuiltAgainOnceItFits(t *testing.T) {
+	t.Parallel()
 	const keyCount = 200
 	c := newScriptedClusterWithOptions(t, registertest.Options{Machine: swapMachine{}, Tables: versiontable.Options{MaxBytes: 1000}})
 	c.writeKeys(0, keyCount)
@@ -111,6 +115,7 @@ func TestTableIsBuiltAgainOnceItFits(t *testing.T) {
 
 // Stores refuse commits, or fail them with an unknown outcome, between the other faults.
 func TestSimulationWithFailingCommits(t *testing.T) {
+	t.Parallel()
 	simtest.RunSeeds(t, 100, func(seed uint64) (map[string]int, error) {
 		s := newSimulation(seed)
 		defer s.Close()

@@ -32,6 +32,7 @@ func (c *scriptedCluster) slowReads(slowCount ring.NodeID) {
 }
 
 func TestCoordinatorYieldsIfReadsAreSlow(t *testing.T) {
+	t.Parallel()
 	c := newMonitoredCluster(t)
 	c.requireCoordinator(1)
 	c.slowReads(1)
@@ -45,6 +46,7 @@ func TestCoordinatorYieldsIfReadsAreSlow(t *testing.T) {
 
 // Each commit finishes within stallTimeout of the previous one, so the device never counts as stalled.
 func TestCoordinatorYieldsIfCommitsAreSlow(t *testing.T) {
+	t.Parallel()
 	c := newMonitoredCluster(t)
 	c.requireCoordinator(1)
 	c.Node(1).Store.SetCommitDelay(450 * time.Millisecond)
@@ -69,6 +71,7 @@ func TestCoordinatorYieldsIfCommitsAreSlow(t *testing.T) {
 }
 
 func TestCoordinatorStaysIfAllPrimariesAreSlow(t *testing.T) {
+	t.Parallel()
 	c := newMonitoredCluster(t)
 	c.requireCoordinator(1)
 	c.slowReads(3)
@@ -83,6 +86,7 @@ func TestCoordinatorStaysIfAllPrimariesAreSlow(t *testing.T) {
 
 // The second primary has stopped shedding, and the third has never been slow.
 func TestRecentlySlowPrimaryGetsNoOffer(t *testing.T) {
+	t.Parallel()
 	c := newMonitoredCluster(t)
 	c.requireCoordinator(1)
 	c.slowReads(0)
@@ -98,6 +102,7 @@ func TestRecentlySlowPrimaryGetsNoOffer(t *testing.T) {
 }
 
 func TestSecondPrimaryVotesWhateverItsLoad(t *testing.T) {
+	t.Parallel()
 	c := newMonitoredCluster(t)
 	c.requireCoordinator(1)
 	for _, node := range []uint32{2, 3} {

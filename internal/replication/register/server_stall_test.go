@@ -19,6 +19,7 @@ func (c *scriptedCluster) requireCoordinator(expected ring.DeviceID) {
 }
 
 func TestCoordinatorYieldsOnlyWhileItsDiskIsHung(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	store := c.Node(1).Store
 	store.SetCommitDelay(400 * time.Millisecond)
@@ -39,6 +40,7 @@ func TestCoordinatorYieldsOnlyWhileItsDiskIsHung(t *testing.T) {
 }
 
 func TestPartitionIsNotHandedBackToSlowDisk(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.requireCoordinator(1)
 	store := c.Node(1).Store
@@ -59,6 +61,7 @@ func TestPartitionIsNotHandedBackToSlowDisk(t *testing.T) {
 
 // The dropped requests stand for handlers that wait for a read from the hung disk, and so never propose.
 func TestCoordinatorWithHungReadsYields(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.requireCoordinator(1)
 	c.Node(1).Store.SetCommitDelay(time.Hour)
@@ -72,6 +75,7 @@ func TestCoordinatorWithHungReadsYields(t *testing.T) {
 }
 
 func TestOverdueWriteDeposesNoCoordinatorWithWorkingDisk(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.requireCoordinator(1)
 	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
@@ -88,6 +92,7 @@ func TestOverdueWriteDeposesNoCoordinatorWithWorkingDisk(t *testing.T) {
 
 // Node 2 has sent nothing to the paused coordinator, so it would need a suspicion delay of its own.
 func TestTakeoverNeedsOnlyTheSuspicionOfTheCaller(t *testing.T) {
+	t.Parallel()
 	const maxLatency = 250 * time.Millisecond
 	c := newScriptedCluster(t, swapMachine{})
 	c.requireCoordinator(1)
@@ -104,6 +109,7 @@ func TestTakeoverNeedsOnlyTheSuspicionOfTheCaller(t *testing.T) {
 
 // The dropped requests stand for handlers that wait for a read. The commits of the disk still finish.
 func TestCoordinatorYieldsIfOnlyReadsHang(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.requireCoordinator(1)
 	write := c.beginWrite(firstKey)
@@ -118,6 +124,7 @@ func TestCoordinatorYieldsIfOnlyReadsHang(t *testing.T) {
 }
 
 func TestAcceptsBehindHungReadAreBounded(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.requireCoordinator(1)
 	c.World.RunFor(time.Second)
@@ -131,6 +138,7 @@ func TestAcceptsBehindHungReadAreBounded(t *testing.T) {
 }
 
 func TestChangedReplicasAreListedDuringHungRead(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.writeValue(firstKey, 1)
 	c.World.RunFor(100 * time.Millisecond)
@@ -147,6 +155,7 @@ func TestChangedReplicasAreListedDuringHungRead(t *testing.T) {
 }
 
 func TestNodeRequestsAreAnsweredDuringHungRead(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.requireCoordinator(1)
 	server, results := c.Node(1).Server, make(chan error, 1)
@@ -159,6 +168,7 @@ func TestNodeRequestsAreAnsweredDuringHungRead(t *testing.T) {
 
 // A write that is refused at once never becomes overdue, so the refusal itself must cause the lookup.
 func TestCoordinatorYieldsIfItRefusesItsOwnAccept(t *testing.T) {
+	t.Parallel()
 	c := newScriptedCluster(t, swapMachine{})
 	c.requireCoordinator(1)
 	write := c.beginWrite(firstKey)

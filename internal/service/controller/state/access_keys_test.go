@@ -11,6 +11,7 @@ import (
 )
 
 func TestBucketChangeNeedsCurrentAuthorization(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	tenant := d.CreateTenant("studio")
 	change := &controlapi.BucketChange{
@@ -23,6 +24,7 @@ func TestBucketChangeNeedsCurrentAuthorization(t *testing.T) {
 }
 
 func TestContradictoryKeyScopesAreRefused(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	tenant := d.CreateTenant("studio")
 	buckets := []catalog.BucketID{d.CreateBucket(tenant, "photos")}

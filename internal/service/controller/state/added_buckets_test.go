@@ -9,6 +9,7 @@ import (
 )
 
 func TestAddedBucketAwaitsQuorums(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	created := d.Execute(state.Command{ChangeBucket: &controlapi.BucketChange{Create: &controlapi.BucketCreation{Tenant: 1, Name: "photos"}}}, 0)
 	selector := &controlapi.PurgeSelector{Bucket: created.Bucket}

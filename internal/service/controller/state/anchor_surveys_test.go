@@ -11,6 +11,7 @@ import (
 )
 
 func TestColdRebuildEndsEvidenceOnHotPartitions(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		clusterVersion rpc.ClusterVersion
 		policy         ring.Policy

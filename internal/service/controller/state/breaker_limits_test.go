@@ -39,6 +39,7 @@ func stepClusterTime(d *statetest.Driver, step time.Duration) {
 }
 
 func TestHourlyAndDailyLimitsDoNotAddUp(t *testing.T) {
+	t.Parallel()
 	for _, class := range []controlapi.RemovalClass{controlapi.RemovalExpiry, controlapi.RemovalOrphan} {
 		f := newBreakerFixture(t, 0, 0)
 		f.requestPermit(class, 3000, 0, 0)
@@ -55,6 +56,7 @@ func TestHourlyAndDailyLimitsDoNotAddUp(t *testing.T) {
 }
 
 func TestBucketCountsOnceTowardsTheLimit(t *testing.T) {
+	t.Parallel()
 	const objectCount = 200_000
 	restoreBackup := func(f breakerFixture, backup []byte) {
 		encoded := testutil.MustSucceed(state.PrepareRestore(testutil.MustSucceed(state.Decode(backup)), f.Map()))
@@ -101,6 +103,7 @@ func TestBucketCountsOnceTowardsTheLimit(t *testing.T) {
 }
 
 func TestTimeStepKeepsTheBreakerWindow(t *testing.T) {
+	t.Parallel()
 	for delay, expectedCount := range map[time.Duration]uint32{59 * time.Minute: 1000, 65 * time.Minute: 10_000} {
 		f := newBreakerFixture(t, 0, 0)
 		f.requestPermit(controlapi.RemovalExpiry, 9000, 0, 0)
@@ -111,6 +114,7 @@ func TestTimeStepKeepsTheBreakerWindow(t *testing.T) {
 }
 
 func TestTimeStepShortensNoNodeTimeout(t *testing.T) {
+	t.Parallel()
 	requireFullTimeout := func(t *testing.T, d *statetest.Driver, hasEnded func() bool) {
 		stepClusterTime(d, day)
 		d.AdvanceTime(time.Hour - time.Second)
@@ -135,6 +139,7 @@ func TestTimeStepShortensNoNodeTimeout(t *testing.T) {
 }
 
 func TestPermitIsChargedOnceAndOnlyForWhatItUsed(t *testing.T) {
+	t.Parallel()
 	for _, class := range []controlapi.RemovalClass{controlapi.RemovalExpiry, controlapi.RemovalScheduledExpiry} {
 		for _, allowance := range []uint32{0, 500, 2000, 5000} {
 			f := newBreakerFixture(t, 0, 0)
@@ -166,6 +171,7 @@ func TestPermitIsChargedOnceAndOnlyForWhatItUsed(t *testing.T) {
 }
 
 func TestPacedOrphansTripNoBreakerAndRaiseNoLimit(t *testing.T) {
+	t.Parallel()
 	f := newBreakerFixture(t, 0, 0)
 	for range 8 {
 		f.AdvanceTime(65 * time.Minute)
@@ -183,6 +189,7 @@ func TestPacedOrphansTripNoBreakerAndRaiseNoLimit(t *testing.T) {
 }
 
 func TestRuleWithABacklogDoesNotGetTheHigherDailyLimit(t *testing.T) {
+	t.Parallel()
 	const objectCount = 30_000_000
 	f := newBreakerFixture(t, objectCount, 0)
 	f.requestPermit(controlapi.RemovalExpiry, objectCount/100, 0, 0)

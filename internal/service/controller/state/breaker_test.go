@@ -44,6 +44,7 @@ func (f breakerFixture) resetBreaker(reset controlapi.BreakerReset) {
 }
 
 func TestBreakersCountBytes(t *testing.T) {
+	t.Parallel()
 	f := newBreakerFixture(t, 10_000, masterSize)
 	f.requestPermit(controlapi.RemovalExpiry, 200, masterSize, 0)
 	f.requestPermit(controlapi.RemovalExpiry, 200, masterSize, rpc.CodeConflict)
@@ -54,6 +55,7 @@ func TestBreakersCountBytes(t *testing.T) {
 }
 
 func TestSteadyExpiryTripsNoBreaker(t *testing.T) {
+	t.Parallel()
 	const objectCount = 30_000_000
 	f := newBreakerFixture(t, objectCount, 1<<20)
 	for range 10 {
@@ -76,6 +78,7 @@ func TestSteadyExpiryTripsNoBreaker(t *testing.T) {
 }
 
 func TestBareResetClosesEveryBreakerAndThawsTheTrash(t *testing.T) {
+	t.Parallel()
 	f := newBreakerFixture(t, 0, 0)
 	f.requestPermit(controlapi.RemovalTrash, 1e6, 0, 0)
 	f.requestPermit(controlapi.RemovalExpiry, 10_001, 0, rpc.CodeConflict)
@@ -88,6 +91,7 @@ func TestBareResetClosesEveryBreakerAndThawsTheTrash(t *testing.T) {
 }
 
 func TestAllowanceOfAPurgeCoversOnlyItsOrder(t *testing.T) {
+	t.Parallel()
 	f := newBreakerFixture(t, 1e6, masterSize)
 	f.Administer(controlapi.AdminChange{ChangeSettings: []string{"purge-grace=0s"}}, 0)
 	f.Administer(controlapi.AdminChange{OrderPurge: &controlapi.PurgeSelector{Bucket: f.bucket, IsAllowed: true}}, 0)
@@ -103,6 +107,7 @@ func TestAllowanceOfAPurgeCoversOnlyItsOrder(t *testing.T) {
 }
 
 func TestRestoreKeepsBreakersTrippedAndRenewsNoAllowance(t *testing.T) {
+	t.Parallel()
 	f := newBreakerFixture(t, 0, 0)
 	f.resetBreaker(controlapi.BreakerReset{Tenant: 1, Allowance: 20_000})
 	backup := f.Snapshot().Encode()
@@ -120,6 +125,7 @@ func TestRestoreKeepsBreakersTrippedAndRenewsNoAllowance(t *testing.T) {
 }
 
 func TestSkippedTimeShortensNoGraceOrRetention(t *testing.T) {
+	t.Parallel()
 	skips := map[string]func(f breakerFixture){
 		"step": func(f breakerFixture) {
 			step := state.Command{Administer: &controlapi.AdminChange{StepClusterTime: 40 * day}}
@@ -154,6 +160,7 @@ func TestSkippedTimeShortensNoGraceOrRetention(t *testing.T) {
 }
 
 func TestNodeWithStaleClusterTimeTrashesNoVersion(t *testing.T) {
+	t.Parallel()
 	f := newBreakerFixture(t, 0, 0)
 	request := makePermitRequest(f.Driver, controlapi.RemovalExpiry, 1, f.bucket)
 	f.AdvanceTime(time.Minute)
@@ -161,6 +168,7 @@ func TestNodeWithStaleClusterTimeTrashesNoVersion(t *testing.T) {
 }
 
 func TestWrongRuleGetsOneLimitInEitherOrder(t *testing.T) {
+	t.Parallel()
 	overdue, scheduled := controlapi.RemovalExpiry, controlapi.RemovalScheduledExpiry
 	for _, classes := range [][2]controlapi.RemovalClass{{overdue, scheduled}, {scheduled, overdue}} {
 		f := newBreakerFixture(t, 0, 0)
@@ -171,6 +179,7 @@ func TestWrongRuleGetsOneLimitInEitherOrder(t *testing.T) {
 }
 
 func TestFewOverdueVersionsDoNotStopSteadyExpiry(t *testing.T) {
+	t.Parallel()
 	const objectCount = 30_000_000
 	f := newBreakerFixture(t, objectCount, 1<<20)
 	f.requestPermit(controlapi.RemovalExpiry, 5, 1<<20, 0)

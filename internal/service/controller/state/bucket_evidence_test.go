@@ -28,6 +28,7 @@ func startLink(d *statetest.Driver, bucket catalog.BucketID) {
 }
 
 func TestEvidenceRepeatsLostChanges(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4)
 	tenant := d.CreateTenant("studio")
 	buckets := []catalog.BucketID{d.CreateBucket(tenant, "imported"), d.CreateBucket(tenant, "linked-1"), d.CreateBucket(tenant, "linked-2")}
@@ -56,6 +57,7 @@ func TestEvidenceRepeatsLostChanges(t *testing.T) {
 }
 
 func TestEvidenceOfAbortedLinkEndsNoLaterOne(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4)
 	bucket := createImportedBucket(d)
 	startLink(d, bucket)

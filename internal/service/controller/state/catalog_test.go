@@ -13,6 +13,7 @@ import (
 )
 
 func TestRepeatedRequestTakesEffectOnce(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	command := state.Command{
 		ID: controlapi.RequestID{1}, ChangeBucket: &controlapi.BucketChange{Create: &controlapi.BucketCreation{Tenant: 1, Name: "photos"}},
@@ -27,6 +28,7 @@ func TestRepeatedRequestTakesEffectOnce(t *testing.T) {
 }
 
 func TestBucketDeletion(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	id := d.CreateBucket(1, "photos")
 	setState := func(revision catalog.Revision, next catalog.BucketState, expected rpc.Code) catalog.Revision {
@@ -50,6 +52,7 @@ func TestBucketDeletion(t *testing.T) {
 }
 
 func TestRestrictingChanges(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	id, quota := d.CreateBucket(1, "photos"), catalog.Quota{MaxByteCount: 7}
 	configuration := state.Command{
@@ -77,6 +80,7 @@ func TestRestrictingChanges(t *testing.T) {
 }
 
 func TestRefusedChangesHaveNoEffect(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	foreignBucket := d.CreateBucket(d.CreateTenant("second"), "foreign")
 	before := d.Map()
@@ -125,6 +129,7 @@ func TestRefusedChangesHaveNoEffect(t *testing.T) {
 }
 
 func TestTimeStepStopsAtReferenceTime(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	for _, step := range []struct{ reference, expected int64 }{{5000, 2000}, {3000, 3000}, {0, 3000}} {
 		d.Execute(state.Command{
@@ -137,6 +142,7 @@ func TestTimeStepStopsAtReferenceTime(t *testing.T) {
 }
 
 func TestRebuildOrderIsFinishedByAPrimary(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	placement, _ := d.Map().FindPlacement(0)
 	d.Administer(controlapi.AdminChange{

@@ -8,6 +8,7 @@ import (
 )
 
 func TestScheduledExpiryDoesNotLowerCombinedLimit(t *testing.T) {
+	t.Parallel()
 	const objectCount, expiredCount = 200_000, 19_000
 	// The count is outdated, reflects the expiry, or also reflects 5,000 deletes by clients.
 	for reportedCount, expectedCount := range map[uint64]uint32{objectCount: 1000, 181_000: 1000, 176_000: 500} {

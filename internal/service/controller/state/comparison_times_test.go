@@ -10,6 +10,7 @@ import (
 )
 
 func TestRestoreAndRollbackKeepOnlyComparisonTimes(t *testing.T) {
+	t.Parallel()
 	for name, discardSurveys := range map[string]func(*State) *State{
 		"restore": func(s *State) *State {
 			return testutil.MustSucceed(Decode(testutil.MustSucceed(PrepareRestore(s, s.current))))

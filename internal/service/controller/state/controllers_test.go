@@ -13,6 +13,7 @@ import (
 )
 
 func TestPlanControllerChange(t *testing.T) {
+	t.Parallel()
 	set := catalog.ControllerSet{Addresses: []string{"a", "b", "c", "d", ""}}
 	three, four := []uint32{1, 2, 3}, []uint32{1, 2, 3, 4}
 	for name, testCase := range map[string]struct {
@@ -49,6 +50,7 @@ func TestPlanControllerChange(t *testing.T) {
 }
 
 func TestRestoreAdoptsTheControllersOfItsGroup(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 16)
 	d.Execute(state.Command{ActivateVersion: uint8(rpc.GateControllerMembership)}, 0)
 	d.Execute(state.Command{Controllers: &catalog.ControllerSet{Addresses: []string{"a", "b", "c", "d"}}}, 0)
@@ -64,6 +66,7 @@ func TestRestoreAdoptsTheControllersOfItsGroup(t *testing.T) {
 }
 
 func TestControllerChangeNeedsItsClusterVersion(t *testing.T) {
+	t.Parallel()
 	s := state.New()
 	_, _, err := s.Apply(&state.Command{
 		Initialize:      &state.Initialization{Spec: statetest.MakeClusterSpec(5, 16), ClusterID: "cluster"},

@@ -18,6 +18,7 @@ func makeKeyCreation(properties catalog.AccessKey) controlapi.AdminChange {
 }
 
 func TestCredentialChangesNeedTheirClusterVersion(t *testing.T) {
+	t.Parallel()
 	for clusterVersion, expected := range map[rpc.ClusterVersion]rpc.Code{rpc.ClusterVersion3: rpc.CodeConflict, rpc.ClusterVersion4: 0} {
 		d := statetest.NewDriver(t, 5, 8)
 		d.State = state.New()
@@ -35,6 +36,7 @@ func TestCredentialChangesNeedTheirClusterVersion(t *testing.T) {
 }
 
 func TestInvalidKeyPropertiesAreRefused(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	for _, properties := range []catalog.AccessKey{
 		{Label: strings.Repeat("x", 129)}, {Label: "a\nb"}, {Label: "\xff"}, {CreatedAt: 2, ExpiresAt: 2}, {ExpiresAt: -1},
@@ -46,6 +48,7 @@ func TestInvalidKeyPropertiesAreRefused(t *testing.T) {
 }
 
 func TestSuspensionIsRestrictingAndSurvivesRestart(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	d.Administer(controlapi.AdminChange{SuspendTenant: 2}, rpc.CodeNotFound)
 	result := d.Administer(controlapi.AdminChange{SuspendTenant: 1}, 0)
@@ -71,6 +74,7 @@ func requestAsRoot(rootKeyID string, change controlapi.AdminChange) controlapi.A
 }
 
 func TestRootKeyIsAuthorizedAtCommit(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	root, creation := createRootKey(d), makeKeyCreation(catalog.AccessKey{})
 	d.Administer(requestAsRoot(root, creation), 0)

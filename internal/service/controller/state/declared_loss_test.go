@@ -46,6 +46,7 @@ func restoreBranches(backup []byte, selected *catalog.Map, branches ...*catalog.
 }
 
 func TestDeclaredLossSupersedesTheRunningIncarnation(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	staleRoute := catalog.Route{Device: 2, Revision: d.Map().Revision}
 	declareOriginalDiskLost(d)
@@ -58,6 +59,7 @@ func TestDeclaredLossSupersedesTheRunningIncarnation(t *testing.T) {
 }
 
 func TestDeclaredDiskNeverStartsIntact(t *testing.T) {
+	t.Parallel()
 	for _, isReplacedFirst := range []bool{false, true} {
 		d := statetest.NewDriver(t, 5, 8)
 		declareOriginalDiskLost(d)
@@ -74,6 +76,7 @@ func TestDeclaredDiskNeverStartsIntact(t *testing.T) {
 }
 
 func TestDeclaredLossSurvivesRestore(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	earlierBackup := d.Snapshot().Encode()
 	declareOriginalDiskLost(d)
@@ -86,6 +89,7 @@ func TestDeclaredLossSurvivesRestore(t *testing.T) {
 }
 
 func TestDeclaredLossOfEitherBranchSurvivesRestore(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	backup := d.Snapshot().Encode()
 	declareOriginalDiskLost(d)
@@ -105,6 +109,7 @@ func TestDeclaredLossOfEitherBranchSurvivesRestore(t *testing.T) {
 }
 
 func TestRestoreDoesNotRepeatADeclaredLossAfterTheNextStart(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	declareOriginalDiskLost(d)
 	backup, declared := d.Snapshot().Encode(), d.Map()
@@ -117,6 +122,7 @@ func TestRestoreDoesNotRepeatADeclaredLossAfterTheNextStart(t *testing.T) {
 }
 
 func TestLossDeclarationNeedsADownDeviceAndARemainingQuorum(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	d.ChangeMembership(controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(6)}}, 0)
 	d.Administer(makeLossDeclaration(d.Map()), rpc.CodeInvalid)
@@ -132,6 +138,7 @@ func TestLossDeclarationNeedsADownDeviceAndARemainingQuorum(t *testing.T) {
 }
 
 func TestLossDeclarationFailsAfterAConcurrentLoss(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	d.AdvanceTime(0, 1, 2)
 	checked := d.Map()
@@ -144,6 +151,7 @@ func TestLossDeclarationFailsAfterAConcurrentLoss(t *testing.T) {
 }
 
 func TestLossDeclarationNeedsItsGate(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	d.AdvanceTime(0, 1)
 	m := *d.Map()
@@ -154,6 +162,7 @@ func TestLossDeclarationNeedsItsGate(t *testing.T) {
 }
 
 func TestDeclaredLossCoversTheDisksThatTheDeviceHasReplaced(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	d.ConfirmDevice(1, originalDiskPosition.Incarnation, originalDiskPosition.Sequence)
 	d.ConfirmDevice(1, d.StartDevice(1, controlapi.Position{}).Incarnation, 10)

@@ -26,12 +26,14 @@ func (f breakerFixture) deferExpiry() {
 }
 
 func TestDeferredRemovalsLeaveTheWindowOnTime(t *testing.T) {
+	t.Parallel()
 	f := newDeferredExpiry(t)
 	f.AdvanceTime(30 * time.Minute)
 	f.requireTripAfter(controlapi.RemovalExpiry, 9999)
 }
 
 func TestRemovalsBeforeADeferralCountAgainstNoOtherWork(t *testing.T) {
+	t.Parallel()
 	f := newDeferredExpiry(t)
 	f.requireTripAfter(controlapi.RemovalOrphan, 9999)
 
@@ -41,6 +43,7 @@ func TestRemovalsBeforeADeferralCountAgainstNoOtherWork(t *testing.T) {
 }
 
 func TestSlowBacklogTripsAfterOneLimit(t *testing.T) {
+	t.Parallel()
 	f := newDeferredExpiry(t)
 	for range 4 {
 		f.AdvanceTime(10 * time.Minute)
@@ -50,6 +53,7 @@ func TestSlowBacklogTripsAfterOneLimit(t *testing.T) {
 }
 
 func TestRemovalsBeforeADeferralCountForOneMoreWindow(t *testing.T) {
+	t.Parallel()
 	f := newDeferredExpiry(t)
 	for range 6 {
 		f.AdvanceTime(10 * time.Minute)
@@ -59,6 +63,7 @@ func TestRemovalsBeforeADeferralCountForOneMoreWindow(t *testing.T) {
 }
 
 func TestDeferralAtClusterVersion4CountsAgainstAllWork(t *testing.T) {
+	t.Parallel()
 	f := newBreakerFixture(t, 0, 0)
 	f.Map().ClusterVersion = rpc.ClusterVersion4
 	f.deferExpiry()

@@ -24,6 +24,7 @@ func (f breakerFixture) advanceToMidnight(offset time.Duration) {
 }
 
 func TestPacedOrphansAndScheduledExpiryShareOneLimit(t *testing.T) {
+	t.Parallel()
 	// The minimum limits are 10,000 objects and 100 GiB.
 	for objectSize, limit := range map[uint64]uint32{0: 10_000, 1 << 30: 100} {
 		f := newBreakerFixture(t, 0, 0)
@@ -38,6 +39,7 @@ func TestPacedOrphansAndScheduledExpiryShareOneLimit(t *testing.T) {
 }
 
 func TestWindowAcrossMidnightHasOneLimit(t *testing.T) {
+	t.Parallel()
 	// The daily limit is twice the expiry of the previous day, once that has left the window.
 	for class, limit := range map[controlapi.RemovalClass]uint32{controlapi.RemovalScheduledExpiry: 18_000, controlapi.RemovalOrphan: 10_000} {
 		f := newBreakerFixture(t, 0, 0)
@@ -53,6 +55,7 @@ func TestWindowAcrossMidnightHasOneLimit(t *testing.T) {
 }
 
 func TestLifecycleDaysShorterThanTheWindowHaveOneLimitEach(t *testing.T) {
+	t.Parallel()
 	f := newBreakerFixture(t, 0, 0)
 	f.Administer(controlapi.AdminChange{ChangeSettings: []string{"lifecycle-day=1m"}}, 0)
 	for range 5 {
@@ -62,6 +65,7 @@ func TestLifecycleDaysShorterThanTheWindowHaveOneLimitEach(t *testing.T) {
 }
 
 func TestScheduledExpiryDoesNotLowerDailyLimit(t *testing.T) {
+	t.Parallel()
 	for _, reportedCount := range []uint64{200_000, 181_000} {
 		f := newBreakerFixture(t, 200_000, 0)
 		f.requestPermit(controlapi.RemovalScheduledExpiry, 19_000, 0, 0)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestStatusEstimatesTheObjectsThatRepairHasNotReached(t *testing.T) {
+	t.Parallel()
 	const partitionCount, objectsPerPartition, device = 16, 1000, 1
 	healthy := catalogtest.NewMap(catalogtest.Options{NodeCount: 5, PartitionCount: partitionCount})
 	var affectedCount int64
@@ -70,6 +71,7 @@ func TestStatusEstimatesTheObjectsThatRepairHasNotReached(t *testing.T) {
 
 // A cold-class object has a fragment on each of the 12 nodes, and a replicated one a copy on 3 of them.
 func TestEstimateOfDegradedColdClassObjects(t *testing.T) {
+	t.Parallel()
 	const objectCount = 1200
 	s := New()
 	s.current = catalogtest.SetNodeDown(catalogtest.NewMap(catalogtest.Options{NodeCount: 12, PartitionCount: 16}), 1, true)

@@ -26,6 +26,7 @@ func fillWithDeletedBuckets(t *testing.T) (*statetest.Driver, catalog.BucketID) 
 }
 
 func TestDeletedBucketsTakeNoSpaceFromDocuments(t *testing.T) {
+	t.Parallel()
 	d, id := fillWithDeletedBuckets(t)
 	putDocument := func(size int, expected rpc.Code) {
 		document := controlapi.BucketConfiguration{Bucket: id, IfRevision: d.Map().FindBucket(id).Revision, Name: "a", Document: make([]byte, size)}
@@ -38,6 +39,7 @@ func TestDeletedBucketsTakeNoSpaceFromDocuments(t *testing.T) {
 }
 
 func TestTenantCreatesBucketAfterManyDeletions(t *testing.T) {
+	t.Parallel()
 	d, _ := fillWithDeletedBuckets(t)
 	_, _, err := d.Apply(&state.Command{ChangeBucket: &controlapi.BucketChange{Create: &controlapi.BucketCreation{Tenant: 1, Name: "next"}}})
 	testutil.ExpectFailure(t, "the entries of deleted buckets prevent CreateBucket", rpc.GetCode(err) == rpc.CodeNoSpace)

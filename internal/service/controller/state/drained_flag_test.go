@@ -10,6 +10,7 @@ import (
 )
 
 func TestNodeStatusIsNotSafeToSwitchOffDuringAnotherOutage(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 6, 4)
 	d.ChangeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{{Node: "node-6"}}}, 0)
 	d.FinishMoves()

@@ -13,6 +13,7 @@ import (
 )
 
 func TestNewerBackupReturnsDroppedBuckets(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4)
 	deleted := d.CreateBucket(1, "deleted")
 	older := d.Snapshot().Encode()
@@ -35,6 +36,7 @@ func TestNewerBackupReturnsDroppedBuckets(t *testing.T) {
 }
 
 func TestOnlyDroppedBucketIsRecovered(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4)
 	kept := d.CreateBucket(1, "kept")
 	backup := d.Snapshot().Encode()
@@ -57,6 +59,7 @@ func TestOnlyDroppedBucketIsRecovered(t *testing.T) {
 }
 
 func TestDroppedBucketReturnsWithItsVersioning(t *testing.T) {
+	t.Parallel()
 	for _, usesBackup := range []bool{false, true} {
 		d := statetest.NewDriver(t, 5, 4)
 		older := d.Snapshot().Encode()

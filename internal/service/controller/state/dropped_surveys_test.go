@@ -11,6 +11,7 @@ import (
 )
 
 func TestActivationRefutesSurveysThatOmitDroppedBuckets(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		active, activated     rpc.ClusterVersion
 		isRestored, isRefuted bool

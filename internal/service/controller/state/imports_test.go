@@ -27,6 +27,7 @@ func makeImportStart(bucket catalog.BucketID, secret string) controlapi.AdminCha
 }
 
 func TestImportNeverReopens(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4)
 	bucket := createImportedBucket(d)
 	finish := controlapi.AdminChange{ChangeImport: &controlapi.ImportChange{Bucket: bucket, Finishes: true}}
@@ -59,6 +60,7 @@ func TestImportNeverReopens(t *testing.T) {
 }
 
 func TestRotationSealsOnlyTheCurrentCredentialOfAnImport(t *testing.T) {
+	t.Parallel()
 	d, key := statetest.NewDriver(t, 5, 4), new(keyring.RecoveryKey).DeriveMasterKey(1)
 	bucket := createImportedBucket(d)
 	d.Administer(makeImportStart(bucket, "old-address"), 0)
@@ -76,6 +78,7 @@ func TestRotationSealsOnlyTheCurrentCredentialOfAnImport(t *testing.T) {
 }
 
 func TestRevokedAccessKeyIsNotCreatedAgain(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4)
 	creation := controlapi.AdminChange{CreateAccessKey: &catalog.AccessKey{ID: "existing", Secret: "existing-secret", Tenant: 1}}
 	d.Administer(creation, 0)
@@ -84,6 +87,7 @@ func TestRevokedAccessKeyIsNotCreatedAgain(t *testing.T) {
 }
 
 func TestRevocationOutlastsRestoreOfOlderBackup(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4)
 	creation := controlapi.AdminChange{CreateAccessKey: &catalog.AccessKey{ID: "existing", Secret: "existing-secret", Tenant: 1}}
 	d.Administer(creation, 0)

@@ -17,6 +17,7 @@ import (
 )
 
 func TestDigestFollowsTheStateAndNotItsEncoding(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 6, 16)
 	digests := map[uint64]bool{}
 	for _, change := range []func(){
@@ -37,6 +38,7 @@ func TestDigestFollowsTheStateAndNotItsEncoding(t *testing.T) {
 }
 
 func TestChainTellsForksApart(t *testing.T) {
+	t.Parallel()
 	first, second := statetest.NewDriver(t, 5, 16), statetest.NewDriver(t, 5, 16)
 	common := first.Map()
 	first.CreateBucket(1, "footage")
@@ -62,6 +64,7 @@ func TestChainTellsForksApart(t *testing.T) {
 }
 
 func TestTenantLimitsBoundTheCatalog(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 16, "tenant-bucket-limit=2", "tenant-catalog-bytes=2000")
 	change := func(change controlapi.BucketChange, expected rpc.Code) {
 		t.Helper()
@@ -98,6 +101,7 @@ func TestTenantLimitsBoundTheCatalog(t *testing.T) {
 }
 
 func TestKeyRevocationIsRepeatable(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 16)
 	first := d.Administer(controlapi.AdminChange{RevokeAccessKey: "first"}, 0)
 	d.Restart()
@@ -109,6 +113,7 @@ func TestKeyRevocationIsRepeatable(t *testing.T) {
 }
 
 func TestQueuedChangeOfRevokedAdministratorIsRefused(t *testing.T) {
+	t.Parallel()
 	d, identity := statetest.NewDriver(t, 5, 16), pki.NewIdentity(rpc.RoleAdmin).String()
 	command := state.Command{Administrator: identity, Administer: &controlapi.AdminChange{RevokeIdentity: identity}}
 	d.Execute(command, 0)
@@ -116,6 +121,7 @@ func TestQueuedChangeOfRevokedAdministratorIsRefused(t *testing.T) {
 }
 
 func TestMigrationKeepsTrippedBreakersAndEndsRebuildOrders(t *testing.T) {
+	t.Parallel()
 	var logs [][]struct{ Snapshot []byte }
 	reader := testutil.MustSucceed(gzip.NewReader(bytes.NewReader(testutil.MustSucceed(os.ReadFile("../format1/testdata/logs.gob.gz")))))
 	testutil.RequireNoError(t, gob.NewDecoder(reader).Decode(&logs))

@@ -11,6 +11,7 @@ import (
 )
 
 func TestDeadNodeIsRevokedOnlyAfterItsPartitionsHaveLeft(t *testing.T) {
+	t.Parallel()
 	d, selector := statetest.NewDriver(t, 6, 8), controlapi.DeviceSelector{Node: statetest.MakeNodeSpec(6).Name}
 	requireRevoked := func(step string, expected bool) {
 		t.Helper()
@@ -34,6 +35,7 @@ func TestDeadNodeIsRevokedOnlyAfterItsPartitionsHaveLeft(t *testing.T) {
 }
 
 func TestExcludedNodeKeepsItsID(t *testing.T) {
+	t.Parallel()
 	s := state.New()
 	admitNode := func(number, expectedID int) {
 		t.Helper()

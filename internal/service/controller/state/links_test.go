@@ -17,6 +17,7 @@ func makeLinkStart(bucket catalog.BucketID, link catalog.Link) controlapi.AdminC
 }
 
 func TestLinkOwnsItsTargetAndRole(t *testing.T) {
+	t.Parallel()
 	t.Run("paused relink", func(t *testing.T) { testLinkOwnership(t, true) })
 	t.Run("unpaused relink", func(t *testing.T) { testLinkOwnership(t, false) })
 }
@@ -61,6 +62,7 @@ func testLinkOwnership(t *testing.T, isRelinkPaused bool) {
 }
 
 func TestMirroredRemovalNeedsCurrentLinkAndNoLease(t *testing.T) {
+	t.Parallel()
 	f := newBreakerFixture(t, 10_000_000, 0)
 	requestPermit := func(class controlapi.RemovalClass, objectCount uint32, revision catalog.Revision, expected rpc.Code) {
 		t.Helper()

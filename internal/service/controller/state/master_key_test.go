@@ -13,6 +13,7 @@ import (
 )
 
 func TestRotationSealsEverySecretInBatches(t *testing.T) {
+	t.Parallel()
 	d, recoveryKey := statetest.NewDriver(t, 5, 4), new(keyring.RecoveryKey)
 	d.CreateTenant("second")
 	d.CreateTenant("third")
@@ -35,6 +36,7 @@ func TestRotationSealsEverySecretInBatches(t *testing.T) {
 }
 
 func TestFirstMasterKeyRestrictsEveryTenant(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4)
 	d.CreateTenant("second")
 	d.Execute(state.Command{Rotate: state.PlanRotation(d.Map(), new(keyring.RecoveryKey).DeriveMasterKey(1), 1)}, 0)
@@ -46,6 +48,7 @@ func TestFirstMasterKeyRestrictsEveryTenant(t *testing.T) {
 }
 
 func TestRotationNeedsItsClusterVersion(t *testing.T) {
+	t.Parallel()
 	s := state.New()
 	_, _, err := s.Apply(&state.Command{
 		Initialize: &state.Initialization{Spec: statetest.MakeClusterSpec(5, 4)}, ActivateVersion: uint8(rpc.GateEncryption) - 1,

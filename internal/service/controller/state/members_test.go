@@ -13,6 +13,7 @@ import (
 )
 
 func TestDelayedStartDoesNotSupersedeRunningNode(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	position := controlapi.Position{Incarnation: d.Map().FindDevice(1).Incarnation, Sequence: 9}
 	delayed := &state.Start{
@@ -25,6 +26,7 @@ func TestDelayedStartDoesNotSupersedeRunningNode(t *testing.T) {
 }
 
 func TestIncarnations(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	d.ChangeMembership(controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(6)}}, 0)
 	steps := []struct {
@@ -64,6 +66,7 @@ func TestIncarnations(t *testing.T) {
 }
 
 func TestOneOfTwoSimultaneousFirstStartsIsConfirmed(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	d.ChangeMembership(controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(6)}}, 0)
 	first, second := d.StartDevice(6, controlapi.Position{}), d.StartDevice(6, controlapi.Position{})
@@ -73,6 +76,7 @@ func TestOneOfTwoSimultaneousFirstStartsIsConfirmed(t *testing.T) {
 }
 
 func TestMembershipChangeIsAtomic(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	before, first := d.Map(), controlapi.DeviceSelector{Node: "node-1"}
 	d.ChangeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{first}}, rpc.CodeConflict)
@@ -102,6 +106,7 @@ func TestMembershipChangeIsAtomic(t *testing.T) {
 }
 
 func TestAutomaticMoveOut(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 10, 8, "node-out-after=1m", "max-out-percent=20")
 	requireOut := func(device ring.DeviceID, expected bool) {
 		t.Helper()
@@ -127,6 +132,7 @@ func TestAutomaticMoveOut(t *testing.T) {
 }
 
 func TestDrain(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 6, 8)
 	requireDrained := func(reporter ring.NodeID, epoch ring.Epoch, expected bool) {
 		t.Helper()

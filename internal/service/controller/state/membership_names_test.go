@@ -11,6 +11,7 @@ import (
 )
 
 func TestReweightThatCannotCancelARemovalIsRefused(t *testing.T) {
+	t.Parallel()
 	d, selector := statetest.NewDriver(t, 6, 8), controlapi.DeviceSelector{Node: "node-6"}
 	d.ChangeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{selector}}, 0)
 	d.Execute(state.Command{Tick: &state.Tick{OfflineDevices: []ring.DeviceID{6}}}, 0)
@@ -23,6 +24,7 @@ func TestReweightThatCannotCancelARemovalIsRefused(t *testing.T) {
 }
 
 func TestRevocationCoversEveryHolderOfAName(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 6, 8)
 	d.ChangeMembership(controlapi.MembershipChange{
 		Remove: []controlapi.DeviceSelector{{Node: "node-6"}}, AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(6)},

@@ -15,6 +15,7 @@ func makePositions(incarnation catalog.Incarnation, sequence uint64) []controlap
 }
 
 func TestStartIsClassified(t *testing.T) {
+	t.Parallel()
 	device := []ring.DeviceID{1}
 	for name, testCase := range map[string]struct {
 		start                         state.Start
@@ -38,6 +39,7 @@ func TestStartIsClassified(t *testing.T) {
 }
 
 func TestPositionReportedAfterStartRevealsLoss(t *testing.T) {
+	t.Parallel()
 	for name, makeCommand := range map[string]func([]controlapi.DevicePosition) state.Command{
 		"heartbeat": func(positions []controlapi.DevicePosition) state.Command {
 			return state.Command{Tick: &state.Tick{Positions: positions}}

@@ -10,6 +10,7 @@ import (
 )
 
 func TestCancellationForATenantEndsTheOrdersOfItsBuckets(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	bucket, cancellation := d.CreateBucket(1, "bucket"), controlapi.AdminChange{CancelPurge: &controlapi.PurgeSelector{Tenant: 1}}
 	d.Administer(controlapi.AdminChange{OrderPurge: &controlapi.PurgeSelector{Bucket: bucket}}, 0)

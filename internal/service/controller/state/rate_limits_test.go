@@ -11,6 +11,7 @@ import (
 )
 
 func TestRateLimitsNeedTheirClusterVersion(t *testing.T) {
+	t.Parallel()
 	for clusterVersion, expected := range map[rpc.ClusterVersion]rpc.Code{rpc.ClusterVersion3: rpc.CodeConflict, rpc.ClusterVersion4: 0} {
 		d := statetest.NewDriver(t, 5, 8)
 		d.State = state.New()

@@ -10,6 +10,7 @@ import (
 )
 
 func TestRebuildOrderNamesLastBucketFromClusterVersion3(t *testing.T) {
+	t.Parallel()
 	for _, clusterVersion := range []rpc.ClusterVersion{rpc.BaseClusterVersion, rpc.ClusterVersion3} {
 		d := statetest.NewDriver(t, 5, 8)
 		d.State = state.New()

@@ -10,6 +10,7 @@ import (
 )
 
 func TestOrderOfADiscardedPlacementKeepsItsMark(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	requireMark := func(step string, expected bool, discarded ...ring.PartitionID) {
 		t.Helper()

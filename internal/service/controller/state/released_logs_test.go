@@ -20,6 +20,7 @@ type releasedEntry struct {
 // Each file holds the commands of that release's tests of the state machine, as logs that begin with state.New. The files never change:
 // a controller that decides one entry differently forks the catalog in an upgrade.
 func TestLogsOfEarlierReleasesReplayIdentically(t *testing.T) {
+	t.Parallel()
 	for _, release := range []string{"3f63cf64", "98c747e1"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()

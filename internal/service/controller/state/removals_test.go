@@ -29,6 +29,7 @@ func makePermitRequest(
 }
 
 func TestStalePermitRequestIsRefused(t *testing.T) {
+	t.Parallel()
 	testCases := []struct {
 		name     string
 		change   func(*statetest.Driver, controlapi.Lease)
@@ -70,6 +71,7 @@ func TestStalePermitRequestIsRefused(t *testing.T) {
 }
 
 func TestBreakers(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8, "tenant-breaker-minimum=100", "tenant-breaker-percent=10", "cluster-breaker-minimum=550",
 		"cluster-breaker-percent=0")
 	small, large := d.CreateBucket(1, "small"), d.CreateBucket(d.CreateTenant("second"), "large")
@@ -109,6 +111,7 @@ func TestBreakers(t *testing.T) {
 }
 
 func TestPurge(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4, "purge-grace=1h")
 	id, otherID := d.CreateBucket(1, "photos"), d.CreateBucket(d.CreateTenant("second"), "other")
 	requestPermit := func(bucket catalog.BucketID, expected rpc.Code) {
@@ -152,6 +155,7 @@ func TestPurge(t *testing.T) {
 }
 
 func TestRestoreFencesEarlierDaemons(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	backup := d.State
 	d.Restart()

@@ -27,6 +27,7 @@ func restoreConfirmed(d *statetest.Driver, encoded []byte) {
 }
 
 func TestReturnOfAReplacedDiskIsRecognizedAfterRestore(t *testing.T) {
+	t.Parallel()
 	for name, loseState := range map[string]func(d *statetest.Driver, earlier, later []byte){
 		"earlier backup": func(d *statetest.Driver, earlier, _ []byte) { restoreConfirmed(d, earlier) },
 		"later backup":   func(d *statetest.Driver, _, later []byte) { restoreConfirmed(d, later) },
@@ -47,6 +48,7 @@ func TestReturnOfAReplacedDiskIsRecognizedAfterRestore(t *testing.T) {
 
 // The original disk returns and votes after the backup, so a copy from before its return lacks acknowledged writes.
 func TestCopyOfAReturnedDiskIsOldAfterRestore(t *testing.T) {
+	t.Parallel()
 	for _, hasNodeCatalogs := range []bool{false, true} {
 		d := statetest.NewDriver(t, 5, 8)
 		_, backup := replaceOriginalDisk(d)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestReturnOfAReplacedDiskIsRecognized(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	d.ConfirmDevice(1, 1, 100)
 	for _, step := range []struct {
@@ -39,6 +40,7 @@ func TestReturnOfAReplacedDiskIsRecognized(t *testing.T) {
 }
 
 func TestNameOfARunningDeviceIsNotReused(t *testing.T) {
+	t.Parallel()
 	d, selector := statetest.NewDriver(t, 5, 8), controlapi.DeviceSelector{Node: "node-1", Device: "disk"}
 	replacement := controlapi.MembershipChange{
 		Remove: []controlapi.DeviceSelector{selector}, AddDevices: []controlapi.DeviceWeight{{Selector: selector, Weight: 1}},

@@ -9,6 +9,7 @@ import (
 )
 
 func TestRevokedNodeReturnsWithANewNonce(t *testing.T) {
+	t.Parallel()
 	const nonce = 77
 	d := statetest.NewDriver(t, 6, 4)
 	d.ChangeMembership(controlapi.MembershipChange{Revoke: []string{"node-6"}}, 0)

@@ -17,6 +17,7 @@ import (
 )
 
 func TestRestoreRecordsSkippedEpochs(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	for _, clusterVersion := range []rpc.ClusterVersion{0, rpc.BaseClusterVersion, rpc.ClusterVersion3} {
 		backup, snapshot := testutil.MustSucceed(state.Decode(d.Snapshot().Encode())), d.Map().Snapshot()
@@ -61,6 +62,7 @@ func startReversal(d *statetest.Driver, index int) {
 }
 
 func TestActivationRecordsEpochsThatAnEarlierReleaseSkipped(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	expected := []catalog.EpochRange{restoreAsEarlierRelease(d)}
 	startReversal(d, 0)
@@ -71,6 +73,7 @@ func TestActivationRecordsEpochsThatAnEarlierReleaseSkipped(t *testing.T) {
 }
 
 func TestActivationTakesNoDrainForARestore(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 6, 8)
 	restoreAsEarlierRelease(d)
 	for _, weight := range []uint32{0, 1} {
@@ -95,6 +98,7 @@ func selectChanges(d *statetest.Driver, input scheduler.Input) *state.EpochChang
 }
 
 func TestMoveThatAnEarlierReleaseRestoredIsNotAbortedWithoutConfirmation(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	startReversal(d, 0)
 	restoreAsEarlierRelease(d)
@@ -107,6 +111,7 @@ func TestMoveThatAnEarlierReleaseRestoredIsNotAbortedWithoutConfirmation(t *test
 
 // The activation records the range of only the second restore.
 func TestMoveAfterRestoresByAnEarlierReleaseWaitsForReportsOfAQuorum(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 6, 8)
 	d.ChangeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{{Node: "node-1"}}}, 0)
 	restoreAsEarlierRelease(d)
@@ -121,6 +126,7 @@ func TestMoveAfterRestoresByAnEarlierReleaseWaitsForReportsOfAQuorum(t *testing.
 }
 
 func TestRestoreOfANewerBackupPassesTheEpochsOfAnEarlierRestore(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	older := d.Snapshot().Encode()
 	d.RaiseClusterTime(d.ClusterTime() + (24 * time.Hour).Milliseconds())
@@ -142,6 +148,7 @@ func restoreAtTime(d *statetest.Driver, encoded []byte, newest *catalog.Map, ela
 }
 
 func TestRestorePassesTheEpochsOfSuccessiveRestores(t *testing.T) {
+	t.Parallel()
 	for _, source := range []string{"node catalog", "later backup"} {
 		d := statetest.NewDriver(t, 5, 8)
 		first := d.Snapshot().Encode()
@@ -162,6 +169,7 @@ func TestRestorePassesTheEpochsOfSuccessiveRestores(t *testing.T) {
 }
 
 func TestRestoreSkipsAFullGapWithALateClock(t *testing.T) {
+	t.Parallel()
 	const expectedGap = 1024
 	d := statetest.NewDriver(t, 5, 8)
 	backup := d.Snapshot().Encode()

@@ -22,6 +22,7 @@ func restoreAt(d *statetest.Driver, encoded []byte, age time.Duration) {
 }
 
 func TestTwoRestoresOfOneBackupIssueDifferentIDs(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	backup := d.Snapshot().Encode()
 	restoreAt(d, backup, time.Hour)
@@ -33,6 +34,7 @@ func TestTwoRestoresOfOneBackupIssueDifferentIDs(t *testing.T) {
 }
 
 func TestSecondRestoreSkipsRandomIDSteps(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	backup := d.Snapshot().Encode()
 	restoreAt(d, backup, time.Hour)
@@ -59,6 +61,7 @@ func restoreLater(d *statetest.Driver, now *time.Time, encoded []byte, isForced 
 }
 
 func TestConfirmedRestorePassesTheIDsOfAForcedOneInAnotherLineage(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	first, now := d.Snapshot().Encode(), time.UnixMilli(d.ClusterTime())
 	restoreLater(d, &now, first, false)
@@ -73,6 +76,7 @@ func TestConfirmedRestorePassesTheIDsOfAForcedOneInAnotherLineage(t *testing.T) 
 }
 
 func TestForcedRestorePassesTheIDsOfEarlierRestores(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct{ isBackupRenewed, areAllForced bool }{
 		{}, {isBackupRenewed: true}, {areAllForced: true}, {isBackupRenewed: true, areAllForced: true},
 	} {
@@ -107,6 +111,7 @@ func TestForcedRestorePassesTheIDsOfEarlierRestores(t *testing.T) {
 }
 
 func TestRestoreWithoutBackupAgeSkipsManyIDSteps(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	for index := range 2 {
 		highest := d.CreateBucket(1, fmt.Sprint("earlier-", index)) + 1000*state.MaxIDStep
@@ -119,6 +124,7 @@ func TestRestoreWithoutBackupAgeSkipsManyIDSteps(t *testing.T) {
 }
 
 func TestRestoreIssuesNoDroppedBucketID(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	backup, snapshot := testutil.MustSucceed(state.Decode(d.Snapshot().Encode())), d.Map().Snapshot()
 	snapshot.LastDroppedBucket = 1 << 50
@@ -130,6 +136,7 @@ func TestRestoreIssuesNoDroppedBucketID(t *testing.T) {
 }
 
 func TestForcedRestoreSkipsTheIDsOfDroppedDevices(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	backup, addition := d.Snapshot().Encode(), controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(6)}}
 	d.ChangeMembership(addition, 0)
@@ -157,6 +164,7 @@ func restoreAndAddNodes(d *statetest.Driver, backup []byte, age time.Duration, n
 }
 
 func TestOnlyAddedMembersGetTheNonceOfACommand(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	d.Execute(state.Command{MemberNonce: 7, Administer: &controlapi.AdminChange{ChangeMembership: &controlapi.MembershipChange{
 		AddNodes:   []controlapi.NodeSpec{statetest.MakeNodeSpec(6)},

@@ -9,6 +9,7 @@ import (
 )
 
 func TestRestoresThatTheClockDoesNotOrderHaveDistantRevisions(t *testing.T) {
+	t.Parallel()
 	const year = 365 * 24 * time.Hour
 	for _, isRestoredBackup := range []bool{false, true} {
 		for _, age := range []time.Duration{-10 * time.Minute, -50 * year, 6 * year} {

@@ -13,6 +13,7 @@ import (
 )
 
 func TestRestorePassesTheEpochsOfRestoresThatSkippedAFullGap(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	backup := d.Snapshot().Encode()
 	restoreAtTime(d, backup, d.Map(), time.Hour)
@@ -39,6 +40,7 @@ func TestRestorePassesTheEpochsOfRestoresThatSkippedAFullGap(t *testing.T) {
 }
 
 func TestCancellationsEndOnlyOrdersThatAnEarlierReleaseRestored(t *testing.T) {
+	t.Parallel()
 	const restoredIndex, laterIndex = 0, 1
 	d := statetest.NewDriver(t, 5, 8)
 	orderRebuild := func(index int) {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAccessOfAnotherRestoreIsRefusedAtEqualRevisions(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4)
 	tenant := d.CreateTenant("studio")
 	key := catalog.MakeObjectKey(d.CreateBucket(tenant, "footage"), "master")

@@ -11,6 +11,7 @@ import (
 )
 
 func TestRestoreKeepsStartsOfDiscardedBranch(t *testing.T) {
+	t.Parallel()
 	for _, isBackupForked := range []bool{false, true} {
 		d := statetest.NewDriver(t, 5, 16)
 		backup := d.Snapshot().Encode()

@@ -29,6 +29,7 @@ func confirmBucket(d *statetest.Driver, bucket catalog.BucketID) *catalog.Bucket
 }
 
 func TestRestoredImportWaitsForConfirmation(t *testing.T) {
+	t.Parallel()
 	for _, wasPaused := range []bool{false, true} {
 		d := statetest.NewDriver(t, 5, 4)
 		bucket := createImportedBucket(d)
@@ -49,6 +50,7 @@ func TestRestoredImportWaitsForConfirmation(t *testing.T) {
 }
 
 func TestConfirmationUndoesNoLaterDecisionOnALink(t *testing.T) {
+	t.Parallel()
 	for name, decision := range map[string]controlapi.ImportChange{
 		"failover": {LinkMode: &controlapi.LinkMode{IsPrimary: true, IsPaused: true}},
 		"unlink":   {Finishes: true},
@@ -77,6 +79,7 @@ func TestConfirmationUndoesNoLaterDecisionOnALink(t *testing.T) {
 }
 
 func TestRestoredPurgeNeedsANewOrder(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4)
 	bucket, order := d.CreateBucket(1, "purged"), controlapi.AdminChange{OrderPurge: &controlapi.PurgeSelector{Tenant: 1}}
 	d.Administer(order, 0)
@@ -91,10 +94,12 @@ func TestRestoredPurgeNeedsANewOrder(t *testing.T) {
 }
 
 func TestRestoredLifecycleRulesWaitForTheirTenant(t *testing.T) {
+	t.Parallel()
 	checkDocumentAwaitsTenant(t, catalog.LifecycleDocument, func(orders catalog.UnconfirmedOrders) bool { return orders.HasLifecycle })
 }
 
 func TestRestoredVersioningWaitsForItsTenant(t *testing.T) {
+	t.Parallel()
 	checkDocumentAwaitsTenant(t, catalog.VersioningDocument, func(orders catalog.UnconfirmedOrders) bool { return orders.HasVersioning })
 }
 
@@ -114,6 +119,7 @@ func checkDocumentAwaitsTenant(t *testing.T, documentName string, isSuspended fu
 }
 
 func TestRestorePassesTheRevisionsOfEarlierRestores(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4)
 	older := d.Snapshot().Encode()
 	d.RaiseClusterTime(d.ClusterTime() + (24 * time.Hour).Milliseconds())
@@ -128,6 +134,7 @@ func TestRestorePassesTheRevisionsOfEarlierRestores(t *testing.T) {
 }
 
 func TestUnconfirmedRestoreAssumesThatEveryDeviceHasStarted(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4)
 	d.ChangeMembership(controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(6), statetest.MakeNodeSpec(7)}}, 0)
 	restoreUnconfirmed(d, d.Snapshot().Encode(), time.Hour)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestReweightOfANodeKeepsItsRetiredDeviceRemoved(t *testing.T) {
+	t.Parallel()
 	const firstDevice, retiredDevice = 1, 7
 	d := statetest.NewDriver(t, 6, 8)
 	node, retired := controlapi.DeviceSelector{Node: "node-1"}, controlapi.DeviceSelector{Node: "node-1", Device: "retired"}

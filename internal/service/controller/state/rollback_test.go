@@ -27,6 +27,7 @@ func isForkFound(d *statetest.Driver, held *catalog.Map) bool {
 }
 
 func TestRollbackOfBreakerCountsIsAFork(t *testing.T) {
+	t.Parallel()
 	const permitCount = 100
 	for _, class := range []controlapi.RemovalClass{controlapi.RemovalExpiry, controlapi.RemovalScheduledExpiry} {
 		// Either case uses a tenth of a limit.
@@ -45,6 +46,7 @@ func TestRollbackOfBreakerCountsIsAFork(t *testing.T) {
 }
 
 func TestRollbackWithinOneRevisionRenewsNoBreakerLimit(t *testing.T) {
+	t.Parallel()
 	// Each case loses 1/20 of the tenant's limit, which is 10,000 objects and 100 GiB.
 	for objectCount, objectSize := range map[uint32]uint64{500: 0, 1: 5 << 30} {
 		f := newBreakerFixture(t, 0, 0)
@@ -65,6 +67,7 @@ func TestRollbackWithinOneRevisionRenewsNoBreakerLimit(t *testing.T) {
 // Such a catalog holds no acknowledged change, unless a forced restore has discarded it: controllers that have lost one
 // serve no revisions.
 func TestCatalogBelowTheChainOfHashesCountsAsBehind(t *testing.T) {
+	t.Parallel()
 	for name, advance := range map[string]func(*statetest.Driver){
 		"revisions": func(d *statetest.Driver) {
 			for range catalog.ChainLength + 1 {

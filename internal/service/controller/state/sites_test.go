@@ -12,6 +12,7 @@ import (
 )
 
 func TestZoneHasAtMostASiteAndARack(t *testing.T) {
+	t.Parallel()
 	d := initializeZones(t, rpc.SupportedClusterVersion, 5)
 	for zone, isValid := range map[string]bool{"a": true, "a/b": true, "": false, "a/": false, "/b": false, "a/b/c": false, "a /b": false} {
 		_, err := d.PreviewMembership(&controlapi.MembershipChange{Rezone: []controlapi.NodeZone{{Node: d.Map().Nodes[1].Name, Zone: zone}}})
@@ -22,6 +23,7 @@ func TestZoneHasAtMostASiteAndARack(t *testing.T) {
 }
 
 func TestWitnessesTolerateTheLossOfAnySiteOrRack(t *testing.T) {
+	t.Parallel()
 	// Each pair of characters is the site and the rack of a node.
 	for layout, getDomain := range map[string]func(zone string) string{
 		"a1a1a2a2a3a3a4a4b1b2c1c2": ring.GetSite,

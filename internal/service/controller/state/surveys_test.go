@@ -42,6 +42,7 @@ func (f *surveyFixture) changeRing(next *catalog.Map) {
 }
 
 func TestSurveyHoldsUntilAnEventThatMayCostACopy(t *testing.T) {
+	t.Parallel()
 	type step = func(f *surveyFixture)
 	survey := func(f *surveyFixture) { f.sendReport(0, f.makeReport(controlapi.SurveyFinished)) }
 	verifyMove := func(f *surveyFixture) { f.sendReport(0, f.makeReport(controlapi.SurveyOfNextListFinished)) }
@@ -105,6 +106,7 @@ func TestSurveyHoldsUntilAnEventThatMayCostACopy(t *testing.T) {
 }
 
 func TestSnapshotKeepsSurveys(t *testing.T) {
+	t.Parallel()
 	s := New()
 	s.current = catalogtest.NewMap(catalogtest.Options{NodeCount: 5, PartitionCount: 1})
 	f := &surveyFixture{m: s.current}
@@ -138,6 +140,7 @@ func BenchmarkSumSurveys(b *testing.B) {
 }
 
 func TestComparisonTimeIsStoredFromClusterVersion3(t *testing.T) {
+	t.Parallel()
 	const clusterTime = 1000
 	for version, expected := range map[rpc.ClusterVersion]int64{rpc.ClusterVersion3 - 1: 0, rpc.ClusterVersion3: clusterTime} {
 		f := surveyFixture{m: catalogtest.NewMap(catalogtest.Options{PartitionCount: 1})}

@@ -21,6 +21,7 @@ func makeTargetChange(id catalog.TargetID, secret string) controlapi.AdminChange
 }
 
 func TestTargetChangesAreValidated(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4)
 	for _, invalidate := range []func(*catalog.Target){
 		func(target *catalog.Target) { target.Name = "a:b" }, func(target *catalog.Target) { target.Tenants = nil },
@@ -47,6 +48,7 @@ func TestTargetChangesAreValidated(t *testing.T) {
 }
 
 func TestRotationSealsOnlyTheCurrentCredentialOfATarget(t *testing.T) {
+	t.Parallel()
 	d, key := statetest.NewDriver(t, 5, 4), new(keyring.RecoveryKey).DeriveMasterKey(1)
 	d.Administer(makeTargetChange(0, "old-address"), 0)
 	outdated := state.PlanRotation(d.Map(), key, 10)

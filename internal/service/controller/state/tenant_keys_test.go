@@ -11,6 +11,7 @@ import (
 )
 
 func TestRevokedTenantKeyIsNotStoredAndStaysRevoked(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	root, creation := createRootKey(d), makeKeyCreation(catalog.AccessKey{})
 	key := creation.CreateAccessKey

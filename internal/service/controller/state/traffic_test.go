@@ -34,6 +34,7 @@ func requireReadCount(t *testing.T, d *statetest.Driver, firstDay, lastDay contr
 }
 
 func TestTrafficReportCountsOnce(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4)
 	revision := d.Map().Revision
 	for _, sequence := range []int64{1, 1, 2, 1, 2} {
@@ -57,6 +58,7 @@ func TestTrafficReportCountsOnce(t *testing.T) {
 }
 
 func TestTrafficKeepsTheNewestDays(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4)
 	for day := range controlapi.Day(410) {
 		applyReport(t, d, makeReadReport(7, int64(day+1), day+1))
@@ -71,6 +73,7 @@ func TestTrafficKeepsTheNewestDays(t *testing.T) {
 }
 
 func TestLastUseOfAKeyOnlyRises(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4)
 	id := slices.Collect(d.Map().AllAccessKeys())[0].ID
 	for index, step := range []struct{ usedAt, expected int64 }{{120, 120}, {60, 120}, {180, 180}, {1 << 40, 600}} {
@@ -87,6 +90,7 @@ func TestLastUseOfAKeyOnlyRises(t *testing.T) {
 }
 
 func TestTrafficNeedsItsClusterVersion(t *testing.T) {
+	t.Parallel()
 	s := state.New()
 	_, _, err := s.Apply(&state.Command{
 		ActivateVersion: uint8(rpc.ClusterVersion3), Initialize: &state.Initialization{Spec: statetest.MakeClusterSpec(5, 4), ClusterID: "test"},

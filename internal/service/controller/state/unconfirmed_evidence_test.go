@@ -11,6 +11,7 @@ import (
 )
 
 func TestReturnOfAReplacedDiskIsRecognizedAfterUnconfirmedRestore(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
 	_, backup := replaceOriginalDisk(d)
 	restoreUnconfirmed(d, backup, time.Hour)
@@ -22,6 +23,7 @@ func TestReturnOfAReplacedDiskIsRecognizedAfterUnconfirmedRestore(t *testing.T) 
 
 // The gateway that holds the revision of the first restore does not poll during the second.
 func TestRequestOfSilentGatewayIsRefusedAfterRestoreWithLateClock(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4)
 	key := catalog.MakeObjectKey(d.CreateBucket(d.CreateTenant("studio"), "footage"), "master")
 	backup := d.Snapshot().Encode()

@@ -10,6 +10,7 @@ import (
 )
 
 func TestUnusedColdRingPermitsARevocation(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 11, 8)
 	d.ChangeMembership(controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{statetest.MakeNodeSpec(12)}}, 0)
 	d.FinishMoves()

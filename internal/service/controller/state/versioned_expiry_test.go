@@ -10,6 +10,7 @@ import (
 
 // The charges are those of a 14-day rule with NoncurrentDays=1 in a versioned bucket whose uploads grow by 1% a day.
 func TestSteadyVersionedExpiryTripsNoBreaker(t *testing.T) {
+	t.Parallel()
 	uploadCounts := []uint32{300_000, 303_000, 306_100, 309_200, 312_300}
 	f := newBreakerFixture(t, 16*330_000, 1<<20)
 	for index, uploadCount := range uploadCounts {
@@ -23,6 +24,7 @@ func TestSteadyVersionedExpiryTripsNoBreaker(t *testing.T) {
 }
 
 func TestExpiryStagesRaiseNoLimit(t *testing.T) {
+	t.Parallel()
 	const limit = 100_000
 	stages := []controlapi.RemovalClass{controlapi.RemovalScheduledMarker, controlapi.RemovalScheduledHiddenVersion}
 	for _, class := range append([]controlapi.RemovalClass{controlapi.RemovalScheduledExpiry, controlapi.RemovalOrphan}, stages...) {
@@ -40,6 +42,7 @@ func TestExpiryStagesRaiseNoLimit(t *testing.T) {
 }
 
 func TestExpiryStagesOfThePreviousDayRaiseNoLimit(t *testing.T) {
+	t.Parallel()
 	f := newBreakerFixture(t, 1_000_000, 0)
 	f.requestPermit(controlapi.RemovalScheduledMarker, 50_000, 0, 0)
 	f.requestPermit(controlapi.RemovalScheduledHiddenVersion, 50_000, 0, 0)

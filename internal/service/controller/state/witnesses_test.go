@@ -122,6 +122,7 @@ func makeRandomWitnessCommand(d *statetest.Driver, random *rand.Rand, shown stat
 }
 
 func TestGrowingWitnessSetToleratesAnyTwoFailedNodes(t *testing.T) {
+	t.Parallel()
 	const nodeCount = 8
 	d := initializeZones(t, rpc.SupportedClusterVersion, nodeCount)
 	for id := ring.DeviceID(nodeCount); id > 0; id-- {
@@ -138,6 +139,7 @@ func TestGrowingWitnessSetToleratesAnyTwoFailedNodes(t *testing.T) {
 }
 
 func TestWitnessesTolerateTheLossOfAnyZone(t *testing.T) {
+	t.Parallel()
 	for _, zoneSizes := range [][]int{{2, 2, 1}, {10, 2, 2}, {1, 12, 10}, {3, 3, 6}, {1, 1, 1, 9}} {
 		d := initializeZones(t, rpc.SupportedClusterVersion, zoneSizes...)
 		startAllDevices(d)
@@ -154,6 +156,7 @@ func TestWitnessesTolerateTheLossOfAnyZone(t *testing.T) {
 }
 
 func TestChangesWaitForLostWitnessesUntilTheyAreRevoked(t *testing.T) {
+	t.Parallel()
 	d, isLost := statetest.NewDriver(t, 11, 4), matchNodes(1, 2, 3, 4, 5, 6)
 	for id := 1; id <= 6; id++ {
 		if isWitnessedWithout(d, isLost) {
@@ -167,6 +170,7 @@ func TestChangesWaitForLostWitnessesUntilTheyAreRevoked(t *testing.T) {
 }
 
 func TestRestoreReplacesTheWitnessesByItsParticipants(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 12, 4)
 	encoded := testutil.MustSucceed(state.PrepareRestore(d.State, d.Map()))
 	d.State = state.New()
@@ -183,6 +187,7 @@ func TestRestoreReplacesTheWitnessesByItsParticipants(t *testing.T) {
 }
 
 func TestActivationSelectsTheFirstWitnesses(t *testing.T) {
+	t.Parallel()
 	d := initializeZones(t, rpc.ClusterVersion3, 6)
 	startAllDevices(d)
 	if witnesses := d.Witnesses(); len(witnesses.Current)+len(witnesses.Former) > 0 {
@@ -195,6 +200,7 @@ func TestActivationSelectsTheFirstWitnesses(t *testing.T) {
 }
 
 func TestEveryAdministrativeChangeTakesARevision(t *testing.T) {
+	t.Parallel()
 	d := statetest.NewDriver(t, 5, 4)
 	for _, change := range []controlapi.AdminChange{{ResumeMoves: true}, {ResetBreaker: &controlapi.BreakerReset{Tenant: 1, Allowance: 5}}} {
 		if revision := d.Map().Revision; d.Administer(change, 0).Revision == revision {
@@ -205,6 +211,7 @@ func TestEveryAdministrativeChangeTakesARevision(t *testing.T) {
 
 // No witness can show this rollback, because it loses no revision, and less time than a node may fail to store.
 func TestResumedHistoryCoversARollbackWithinOneRevision(t *testing.T) {
+	t.Parallel()
 	f := newBreakerFixture(t, 0, 0)
 	acquireLease := func() controlapi.Lease {
 		result := f.Execute(state.Command{Node: 1, AcquireLease: &controlapi.LeaseRequest{Name: "expirer"}}, 0)
