@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -71,7 +72,7 @@ func recordWorkload(t testing.TB) []crashPoint {
 func runCases(t *testing.T, caseCount int, run func(index int) error) {
 	t.Helper()
 	group, ctx := errgroup.WithContext(t.Context())
-	group.SetLimit(8)
+	group.SetLimit(max(8, runtime.GOMAXPROCS(0)/2))
 	for index := 0; index < caseCount && ctx.Err() == nil; index++ {
 		group.Go(func() error { return run(index) })
 	}

@@ -79,6 +79,7 @@ interface NodeStatus {
 }
 
 interface DeviceStatus {
+  id: number;
   name: string;
   weight: number;
   offline: boolean;
