@@ -104,7 +104,7 @@ func uploadMasters(clusterPath, bucket string) *gateway {
 }
 
 func sendRequest(request *http.Request) io.ReadCloser {
-	response := mustSucceed(http.DefaultClient.Do(request))
+	response := mustSucceed(http.DefaultClient.Do(request)) //nolint:bodyclose // The caller closes the result.
 	if response.StatusCode >= http.StatusMultipleChoices {
 		log.Fatalf("%s %s has status=%d", request.Method, request.URL.Path, response.StatusCode)
 	}
