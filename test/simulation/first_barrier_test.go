@@ -16,10 +16,12 @@ func (c *controllers) startFirstBarrier() {
 	revision := testutil.MustSucceed(c.applyCommand(state.Command{ActivateVersion: uint8(rpc.SupportedClusterVersion)})).Revision
 	process := c.world.NewProcess()
 	process.Go(func() {
-		if waitUntil(process, time.Hour, func() bool { return c.leader != nil && c.leader.barrier.PollSettled(revision, 0) }) {
-			testutil.MustSucceed(c.applyCommand(state.Command{BarrierRevision: uint64(revision)}))
-			c.Counts["barrier.after_activation"]++
+		// Like the leader, it outlasts every outage.
+		for !waitUntil(process, time.Second, func() bool { return c.leader != nil && c.leader.barrier.PollSettled(revision, 0) }) {
+			process.Sleep(time.Second)
 		}
+		testutil.MustSucceed(c.applyCommand(state.Command{BarrierRevision: uint64(revision)}))
+		c.Counts["barrier.after_activation"]++
 	})
 }
 

@@ -122,10 +122,12 @@ func TestFailbackKeepsExpiredVersionThatTheFormerPrimaryHasRetagged(t *testing.T
 	s.site.s.dropRequests("stream.append")
 	s.setClassTag(0, id, "keep")
 	s.expireScratchVersions()
-	if counts := s.adoptVersions(); counts.Imported != 1 {
-		t.Errorf("counts=%+v, expected one imported version", counts)
+	// The queued change of the tags may bring the version before the run does.
+	if counts := s.adoptVersions(); counts.Imported+counts.Unchanged != 1 || counts.CountDifferences() != 0 {
+		t.Errorf("counts=%+v, expected one adopted version and no difference", counts)
 	}
 	s.waitForVersions(1, "expiry", id)
+	s.requireClassTag(1, id, "keep")
 }
 
 func TestFailbackReportsExpiredVersionWhoseEditedTagsHaveLeftTheTrash(t *testing.T) {

@@ -96,14 +96,11 @@ func TestMirroredExpiryCountsVersionsButNoMarkers(t *testing.T) {
 	marker := s.writeVersion(s.putMarker, 0, "")
 	ids := s.replicateVersions(1, 2)
 	for index, id := range append([]object.VersionID{marker}, ids...) {
-		changes := importer.Changes{Link: "link", Keys: []importer.KeyChanges{
+		changes := importer.Changes{Link: "link", Protocol: importer.Protocol1, Keys: []importer.KeyChanges{
 			{Name: siteKey, Deleted: []importer.Deletion{{ID: id, Time: s.world.Now().UnixMilli(), IsExpiry: true}}},
 		}}
-		exceedsLimit, expected := index == 2, object.Code("")
-		if exceedsLimit {
-			expected = object.CodeServiceUnavailable
-		}
-		s.requireResult(expected, func() error {
+		exceedsLimit := index == 2
+		s.requireResult("", func() error {
 			return s.repeatMessage(siteMessage{s.sites.buckets[1], testutil.MustSucceed(changes.MarshalMsg(nil))})
 		})
 		s.requireReplicaTrash(min(index+1, 2), exceedsLimit)

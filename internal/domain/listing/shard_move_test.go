@@ -99,12 +99,10 @@ func (c *objectCluster) finishRootMove(beforeCommit func()) {
 	c.World.RunFor(c.Publisher.MaxDelay)
 }
 
-// replaceRootCoordinator moves the first position of the root shard's partition to device, and returns the device that has left it.
-func (c *objectCluster) replaceRootCoordinator(device ring.DeviceID, beforeCommit func()) ring.DeviceID {
-	former := c.getRootPlacement().Current[0]
+// replaceRootCoordinator moves the first position of the root shard's partition to device.
+func (c *objectCluster) replaceRootCoordinator(device ring.DeviceID, beforeCommit func()) {
 	c.startRootMove(device)
 	c.finishRootMove(beforeCommit)
-	return former
 }
 
 // checkIndexAfterRollingRestart restarts each primary of the root shard while no Feeder can send its updates again.

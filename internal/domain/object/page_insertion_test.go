@@ -8,15 +8,7 @@ import (
 	"testing"
 
 	"ringstore/internal/domain/object/machine"
-	"ringstore/internal/transport/rpc"
 )
-
-func (f *fixture) publishClusterVersion(version rpc.ClusterVersion) {
-	m := *f.cluster.Map()
-	m.ClusterVersion, m.Revision = version, m.Revision+1
-	f.cluster.Publisher.Publish(&m)
-	f.runtime.Sleep(10 * f.cluster.Publisher.MaxDelay)
-}
 
 // makeDatedHistory has one version or delete marker for each second.
 func makeDatedHistory(count int) []SourceVersion {

@@ -307,17 +307,6 @@ func (c *coordinator) omitLostBlobs(key catalog.Key, record Record) (proposal, e
 	return result, nil
 }
 
-// isPermanentlyDown reports whether an administrator has ruled out the return of a device.
-func isPermanentlyDown(m *catalog.Map, id ring.DeviceID) bool {
-	device := m.FindDevice(id)
-	return device == nil || device.IsRemoved && m.IsDeviceDown(id)
-}
-
-// checkBlobIsLost fails while a device that may return can hold an intact copy.
-func (c *coordinator) checkBlobIsLost(name blob.Name) error {
-	return c.checkNoIntactCopy(name, isPermanentlyDown)
-}
-
 // checkNoIntactCopy requires every device of the placement for which isExempt is false to show that it has no intact copy.
 func (c *coordinator) checkNoIntactCopy(name blob.Name, isExempt func(*catalog.Map, ring.DeviceID) bool) error {
 	environment, query := c.server.environment, blob.Query{Blobs: []blob.Name{name}, Verify: true}

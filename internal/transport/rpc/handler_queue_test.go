@@ -35,7 +35,7 @@ type blockingServer struct {
 	finished chan struct{}
 }
 
-func (f *fixture) startBlockingServer(version rpc.ClusterVersion) *blockingServer {
+func (f *fixture) startBlockingServer() *blockingServer {
 	s := &blockingServer{f.startClient(serverPeer, rpc.TestLimits{}), make(chan int, 2*rpc.MaxBlockingCount), make(chan struct{})}
 	f.Cleanup(func() { close(s.finished) })
 	mux := rpc.NewMux()
@@ -54,7 +54,6 @@ func (f *fixture) startBlockingServer(version rpc.ClusterVersion) *blockingServe
 			respond(&message{}, nil)
 		}()
 	})
-	s.SetClusterVersions(version, nil)
 	s.Serve(f.listenAs(serverPeer), mux)
 	return s
 }
@@ -90,7 +89,7 @@ func waitForCounts(t *testing.T, server *blockingServer, method *rpc.Descriptor,
 func TestExpiredRequestNeverStarts(t *testing.T) {
 	for _, isLocal := range []bool{false, true} {
 		f := newFixture(t)
-		server := f.startBlockingServer(rpc.SupportedClusterVersion)
+		server := f.startBlockingServer()
 		client := server.Endpoint
 		if !isLocal {
 			client = f.startClient(clientPeer, rpc.TestLimits{})
@@ -110,7 +109,7 @@ func TestExpiredRequestNeverStarts(t *testing.T) {
 
 func TestAbandonedHandlersDelayOnlyTheirQueue(t *testing.T) {
 	f := newFixture(t)
-	server, client := f.startBlockingServer(rpc.SupportedClusterVersion), f.startClient(clientPeer, rpc.TestLimits{})
+	server, client := f.startBlockingServer(), f.startClient(clientPeer, rpc.TestLimits{})
 	testutil.RequireNoError(t, client.ProbeAddress(t.Context(), serverPeer))
 	const count = rpc.MaxAbandonedCount
 	for range count {
@@ -131,7 +130,7 @@ func TestAbandonedHandlersDelayOnlyTheirQueue(t *testing.T) {
 }
 
 func TestFirstBurstOfHandlersIsBounded(t *testing.T) {
-	server := newFixture(t).startBlockingServer(rpc.SupportedClusterVersion)
+	server := newFixture(t).startBlockingServer()
 	for range rpc.MaxBlockingCount + 1 {
 		sendNumber(server.Endpoint, blockingMethod, 1, time.Minute)
 	}
@@ -141,7 +140,7 @@ func TestFirstBurstOfHandlersIsBounded(t *testing.T) {
 
 // countAbandonedAfterBurst returns the number of handlers of method that run once all deadlines of a burst have passed.
 func countAbandonedAfterBurst(t *testing.T, method *rpc.Method[*deviceMessage, *message]) int {
-	server := newFixture(t).startBlockingServer(rpc.SupportedClusterVersion)
+	server := newFixture(t).startBlockingServer()
 	for range 8 * rpc.MaxAbandonedCount {
 		sendNumber(server.Endpoint, method, 1, 5*time.Second)
 	}
@@ -177,7 +176,7 @@ func (s *blockingServer) startLag(t *testing.T, client *rpc.Endpoint) {
 
 func TestQueuesOfLaggingDeviceShareLimits(t *testing.T) {
 	f := newFixture(t)
-	server, client := f.startBlockingServer(rpc.SupportedClusterVersion), f.startClient(rpc.Peer{Role: rpc.RoleDaemon, ID: 2}, rpc.TestLimits{})
+	server, client := f.startBlockingServer(), f.startClient(rpc.Peer{Role: rpc.RoleDaemon, ID: 2}, rpc.TestLimits{})
 	testutil.RequireNoError(t, client.ProbeAddress(t.Context(), serverPeer))
 	sendNumber(client, blockingMethod, 1, 2*time.Second)
 	sendNumber(client, asyncMethod, 1, 2*time.Second)
@@ -208,7 +207,7 @@ func TestQueuesOfLaggingDeviceShareLimits(t *testing.T) {
 
 func TestWaitingRequestsAreBounded(t *testing.T) {
 	f := newFixture(t)
-	server, client := f.startBlockingServer(rpc.SupportedClusterVersion), f.startClient(clientPeer, rpc.TestLimits{})
+	server, client := f.startBlockingServer(), f.startClient(clientPeer, rpc.TestLimits{})
 	for range 1 + rpc.MaxWaitingCount {
 		sendNumber(client, serialMethod, 1, time.Minute)
 	}
@@ -222,7 +221,7 @@ func TestWaitingRequestsAreBounded(t *testing.T) {
 }
 
 func TestQueueIsShortAfterAnExpiry(t *testing.T) {
-	server := newFixture(t).startBlockingServer(rpc.SupportedClusterVersion)
+	server := newFixture(t).startBlockingServer()
 	server.startLag(t, server.Endpoint)
 	for range rpc.MaxLaggingCount {
 		sendNumber(server.Endpoint, serialMethod, 3, time.Minute)

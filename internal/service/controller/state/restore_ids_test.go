@@ -152,17 +152,6 @@ func TestForcedRestoreSkipsTheIDsOfDroppedDevices(t *testing.T) {
 	}
 }
 
-// restoreAndAddNodes returns the devices of the nodes that join after a restore.
-func restoreAndAddNodes(d *statetest.Driver, backup []byte, age time.Duration, nodeCount int) (added []*catalog.Device) {
-	restoreAt(d, backup, age)
-	for range nodeCount {
-		spec := statetest.MakeNodeSpec(len(d.Describe().Nodes) + 1)
-		d.ChangeMembership(controlapi.MembershipChange{AddNodes: []controlapi.NodeSpec{spec}}, 0)
-		added = append(added, d.Map().ListNodeDevices(d.Map().FindNodeByName(spec.Name).ID)...)
-	}
-	return added
-}
-
 func TestOnlyAddedMembersGetTheNonceOfACommand(t *testing.T) {
 	t.Parallel()
 	d := statetest.NewDriver(t, 5, 8)
