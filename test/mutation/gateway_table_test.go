@@ -1,6 +1,13 @@
 package mutation_test
 
 var gatewayGroups = []mutationGroup{
+	{[]string{"internal/app/cli"}, []mutation{
+		{"trace-redacts-the-key", "service/s3", "finishTrace", "_, key, _ := c.getLoggedResource(result)", "key := r.key"},
+	}},
+	{[]string{"internal/cluster/trace"}, []mutation{
+		{"trace-batch-is-bounded", "cluster/trace", "addRequest", "len(s.batch.Requests) >= maxRequestCount", "false"},
+		{"trace-subscription-expires", "cluster/trace", "takeBatch", "r.unsubscribe(subscription.ID)", ""},
+	}},
 	{[]string{"internal/service/s3"}, []mutation{
 		{"null-marker-has-position", "domain/listing", "ListVersions",
 			"cmp.Or(last.marker, last.FormatMarker())", "cmp.Or(last.VersionID)"},

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// The text omits the spans below minSpanShare of their request, and the shares of a summary after maxShareCount.
+	// The text sums the spans below minSpanShare of their request, and omits the shares of a summary after maxShareCount.
 	minSpanShare  = 0.02
 	maxShareCount = 12
 )
@@ -57,15 +57,18 @@ func writeSlowRequest(writer io.Writer, request *tracer.Request) {
 	if request.Key != "" {
 		resource += "/" + request.Key
 	}
-	fmt.Fprintf(writer, "%s %v ms %s %s %d %s, request %s of %s at %s\n", request.ArrivedAt.Format("15:04:05.000"), request.Duration,
-		request.Operation, quoteUnprintable(resource), request.Status, request.Result, request.ID, request.Tenant, request.Gateway)
+	fmt.Fprintf(writer, "%s %v ms %s %s %d %s, request %s of %s at %s%s\n", request.ArrivedAt.Format("15:04:05.000"), request.Duration,
+		request.Operation, quoteUnprintable(resource), request.Status, request.Result, request.ID, request.Tenant, request.Gateway,
+		describeSchedulingDelay(request.SchedulingDelay))
 	writeSpans(writer, request.Spans, request.Duration*minSpanShare, "")
 	fmt.Fprintln(writer)
 }
 
 func writeSpans(writer io.Writer, spans []tracer.Span, minDuration tracer.Milliseconds, indent string) {
+	var omitted tracer.Milliseconds
 	for _, span := range spans {
 		if span.Duration < minDuration {
+			omitted += span.Duration
 			continue
 		}
 		if span.Call == nil {
@@ -75,6 +78,9 @@ func writeSpans(writer io.Writer, spans []tracer.Span, minDuration tracer.Millis
 		fmt.Fprintf(writer, "%10v ms\t%s%s\t%s\t%s\n", span.Duration, indent, span.Method,
 			strings.TrimSuffix(span.Node+"/"+span.Device, "/"), describeCall(span.Call))
 		writeSpans(writer, span.Spans, minDuration, indent+"  ")
+	}
+	if omitted >= minDuration && omitted > 0 {
+		fmt.Fprintf(writer, "%10v ms\t%s(shorter spans)\t\t\n", omitted, indent)
 	}
 }
 
@@ -89,10 +95,11 @@ func describeCall(call *tracer.Call) string {
 	if call.Outcome == tracer.OutcomeAnswered || call.Handler > 0 {
 		parts = append(parts, fmt.Sprintf("queue %v, handler %v, transit %v", call.Queue, call.Handler, call.Transit))
 	}
-	if call.SchedulingDelay >= 1 {
-		parts = append(parts, fmt.Sprintf("the node waits %v ms for a processor", call.SchedulingDelay))
-	}
-	return strings.Join(parts, "; ")
+	return strings.Join(parts, "; ") + describeSchedulingDelay(call.SchedulingDelay)
+}
+
+func describeSchedulingDelay(delay tracer.Milliseconds) string {
+	return selectText(delay >= 1, fmt.Sprintf("; scheduling delay %v ms", delay), "")
 }
 
 func writeTraceSummary(writer io.Writer, summary *tracer.Summary, slowerThan time.Duration) {
@@ -103,6 +110,7 @@ func writeTraceSummary(writer io.Writer, summary *tracer.Summary, slowerThan tim
 	writeIncompleteNodes(writer, summary.IncompleteNodes)
 	writeShares(writer, "PHASE", "LARGEST IN", summary.Phases)
 	writeShares(writer, "NODE", "LARGEST IN", summary.Nodes)
+	writeShares(writer, "GATEWAY", "REQUESTS", summary.Gateways)
 	writeShares(writer, "OPERATION", "REQUESTS", summary.Operations)
 }
 

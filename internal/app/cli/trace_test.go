@@ -92,6 +92,7 @@ func testTrace(s *shell) {
 	input := &s3.PutObjectInput{Bucket: new("hot"), Key: new(controlKey)}
 	presigned := testutil.MustSucceed(s3.NewPresignClient(client).PresignPutObject(s.Context(), input)).URL
 	checkTraceOfUploads(s, presigned)
+	checkTraceOfLargeDownload(s, client)
 	checkTop(s, presigned)
 	checkTraceOfGatewayProcess(s)
 }
@@ -135,6 +136,21 @@ func checkTraceOfUploads(s *shell, presigned string) {
 			s.Fatalf("request=%+v remainder_ms=%v, expected spans that add up, and one of request_ids=%v", request, remainder, ids)
 		}
 	}
+}
+
+// checkTraceOfLargeDownload requires the reads that run on other tasks than the request's handler.
+func checkTraceOfLargeDownload(s *shell, client *s3.Client) {
+	output := s.startLiveCommand("trace --slower-than 0 --json")
+	output.repeatUntil(func() {
+		body := strings.NewReader(strings.Repeat("a", 20<<20))
+		testutil.MustSucceed(client.PutObject(s.Context(), &s3.PutObjectInput{Bucket: new("hot"), Key: new("large"), Body: body}))
+		download := testutil.MustSucceed(client.GetObject(s.Context(), &s3.GetObjectInput{Bucket: new("hot"), Key: new("large")}))
+		defer download.Body.Close()
+		testutil.MustSucceed(io.Copy(io.Discard, download.Body))
+		// The command prints a request about a second after its end.
+		time.Sleep(time.Second)
+	}, `"method":"blob.read"`, `"phase":"response"`)
+	output.stop()
 }
 
 func checkTop(s *shell, presigned string) {

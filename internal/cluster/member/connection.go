@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/trace"
 	"ringstore/internal/transport/pki"
 	"ringstore/internal/transport/rpc"
 )
@@ -54,7 +55,7 @@ func ConnectWithCredentials(
 	lifetime, stopRenewal := context.WithCancel(context.WithoutCancel(ctx))
 	connection := &Connection{
 		Credentials: credentials, Endpoint: endpoint, Follower: follower, stopRenewal: stopRenewal,
-		Environment: catalog.Environment{Runtime: endpoint.Runtime(), Transport: endpoint, Maps: follower},
+		Environment: catalog.Environment{Runtime: trace.Process.WrapRuntime(endpoint.Runtime()), Transport: endpoint, Maps: follower},
 	}
 	// The certificate may become due during the wait for the initialization.
 	go credentials.RunRenewal(lifetime, controlapi.NewDirectoryClient(sched.System{}, endpoint, directory).RenewCertificate)

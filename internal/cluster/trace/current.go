@@ -5,6 +5,8 @@ import (
 	"runtime/pprof"
 	"sync"
 	"unsafe"
+
+	"ringstore/internal/base/sched"
 )
 
 // The layers below the gateway take no context, so a goroutine finds its Timeline by the address of its profiler labels.
@@ -42,8 +44,29 @@ func findTimeline() *Timeline {
 }
 
 // runDetached keeps the goroutines that task starts from belonging to the caller's request.
-func runDetached(task func()) {
+func runDetached(task func()) { runWithLabels(nil, task) }
+
+func runWithLabels(labels unsafe.Pointer, task func()) {
 	defer setLabels(getLabels())
-	setLabels(nil)
+	setLabels(labels)
 	task()
+}
+
+// WrapRuntime returns runtime, except that a task belongs to the request that has started it although it runs on a reused goroutine.
+func (r *Recorder) WrapRuntime(runtime sched.Runtime) sched.Runtime {
+	return &tracedRuntime{runtime, r}
+}
+
+type tracedRuntime struct {
+	sched.Runtime
+	recorder *Recorder
+}
+
+func (t *tracedRuntime) Go(task func()) {
+	if !t.recorder.isActive.Load() || findTimeline() == nil {
+		t.Runtime.Go(task)
+		return
+	}
+	labels := getLabels()
+	runDetached(func() { t.Runtime.Go(func() { runWithLabels(labels, task) }) })
 }

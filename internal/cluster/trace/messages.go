@@ -68,6 +68,8 @@ type Request struct {
 	ArrivedAt int64
 	Duration  time.Duration
 	Spans     []Span
+	// SchedulingDelay is the recent mean wait of the gateway for a processor.
+	SchedulingDelay time.Duration
 }
 
 // CoordinatorWait is a wait of a proposal, which may serve several requests.

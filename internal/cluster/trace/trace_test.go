@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
@@ -102,6 +103,32 @@ func TestConcurrentWaitsCountOnce(t *testing.T) {
 	}
 	if !slices.Equal(request.Spans, expected) || request.Duration != 82*unit {
 		t.Errorf("request=%+v, expected duration=82ms and spans=%+v", request, expected)
+	}
+}
+
+// queueRuntime runs all tasks on the goroutine that receives them.
+type queueRuntime struct {
+	sched.System
+	tasks chan func()
+}
+
+func (q queueRuntime) Go(task func()) { q.tasks <- task }
+
+func TestTaskOnAReusedGoroutineBelongsToItsRequest(t *testing.T) {
+	request := traceRequest(t, func(r *Recorder) {
+		pool := queueRuntime{tasks: make(chan func())}
+		var worker sync.WaitGroup
+		runDetached(func() {
+			worker.Go(func() {
+				(<-pool.tasks)()
+				waitForCall(r, 2, unit)
+			})
+		})
+		r.WrapRuntime(pool).Go(func() { waitForCall(r, 1, unit) })
+		worker.Wait()
+	})
+	if len(request.Spans) != 2 || request.Spans[1].Device != 1 {
+		t.Errorf("spans=%+v, expected only the call of the request's own task", request.Spans)
 	}
 }
 

@@ -16,6 +16,7 @@ func (c *call) finishTrace(operationName, result string) {
 	request := trace.Request{
 		ID: r.id, Operation: operationName, Result: result, Status: c.response.status, ByteCount: r.exchange.ReceivedBytes + c.response.sentBytes,
 		Bucket: bucketName[:min(len(bucketName), maxTracedBucketLength)], Key: key[:min(len(key), maxKeyLength)],
+		SchedulingDelay: c.handler.load.Delay(),
 	}
 	// A request that admission refuses is not verified, but counts for the tenant whose key it names.
 	if c.requester.isAuthenticated || c.response.status == 503 && c.requester.credential != nil {

@@ -41,7 +41,9 @@ type Request struct {
 	Result    string       `json:"result"`
 	ByteCount int64        `json:"bytes"`
 	Duration  Milliseconds `json:"duration_ms"`
-	Spans     []Span       `json:"spans"`
+	// SchedulingDelay is the gateway's recent mean wait for a processor.
+	SchedulingDelay Milliseconds `json:"scheduling_delay_ms"`
+	Spans           []Span       `json:"spans"`
 }
 
 // Span is the time of one phase on one node.
@@ -75,6 +77,7 @@ func describeRequest(m *catalog.Map, recorded *trace.Request, waits *waitIndex) 
 		ArrivedAt: time.Unix(0, recorded.ArrivedAt), ID: recorded.ID, Gateway: recorded.Gateway, Operation: recorded.Operation,
 		Tenant: getTenantName(m, recorded.Tenant), Bucket: recorded.Bucket, Key: recorded.Key, Status: recorded.Status,
 		Result: recorded.Result, ByteCount: recorded.ByteCount, Duration: toMilliseconds(recorded.Duration),
+		SchedulingDelay: toMilliseconds(recorded.SchedulingDelay),
 	}
 	remainder := recorded.Duration
 	for _, span := range recorded.Spans {

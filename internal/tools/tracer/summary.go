@@ -12,9 +12,11 @@ type Summary struct {
 	SlowCount    uint64       `json:"slow_requests"`
 	DroppedCount uint64       `json:"dropped_requests"`
 	Duration     Milliseconds `json:"duration_ms"`
-	// Each of the three lists divides Duration, and descends.
-	Phases     []Share `json:"phases"`
-	Nodes      []Share `json:"nodes"`
+	// Each of the four lists divides Duration, and descends.
+	Phases []Share `json:"phases"`
+	Nodes  []Share `json:"nodes"`
+	// Gateways counts each request wholly for the gateway that has received it.
+	Gateways   []Share `json:"gateways"`
 	Operations []Share `json:"operations"`
 	// IncompleteNodes have left a poll unanswered, so some of their requests may be missing.
 	IncompleteNodes []string `json:"incomplete_nodes"`
@@ -60,12 +62,12 @@ func (t shareTable) listShares(total Milliseconds) []Share {
 }
 
 type summarizer struct {
-	summary                   Summary
-	phases, nodes, operations shareTable
+	summary                             Summary
+	phases, nodes, gateways, operations shareTable
 }
 
 func newSummarizer() *summarizer {
-	return &summarizer{phases: shareTable{}, nodes: shareTable{}, operations: shareTable{}}
+	return &summarizer{phases: shareTable{}, nodes: shareTable{}, gateways: shareTable{}, operations: shareTable{}}
 }
 
 func (s *summarizer) addCounts(batch NodeBatch) {
@@ -83,6 +85,7 @@ func (s *summarizer) addRequest(request *Request) {
 	s.summary.Duration += request.Duration
 	s.phases.addRequest(phases)
 	s.nodes.addRequest(nodes)
+	s.gateways.addRequest(map[string]Milliseconds{request.Gateway: request.Duration})
 	s.operations.addRequest(map[string]Milliseconds{request.Operation: request.Duration})
 }
 
@@ -111,6 +114,7 @@ func visitParts(spans []Span, visit func(phase, node string, duration Millisecon
 func (s *summarizer) finishSummary(incompleteNodes []string) *Summary {
 	summary := s.summary
 	summary.Phases, summary.Nodes = s.phases.listShares(summary.Duration), s.nodes.listShares(summary.Duration)
-	summary.Operations, summary.IncompleteNodes = s.operations.listShares(summary.Duration), incompleteNodes
+	summary.Gateways, summary.Operations = s.gateways.listShares(summary.Duration), s.operations.listShares(summary.Duration)
+	summary.IncompleteNodes = incompleteNodes
 	return &summary
 }

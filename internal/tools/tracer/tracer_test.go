@@ -38,6 +38,7 @@ func TestSummaryAttributesAnUpdateToTheVoterThatItsCoordinatorAwaited(t *testing
 	}}, &waits))
 	summary := s.finishSummary(nil)
 	requireShares(t, summary.Nodes, map[string]Milliseconds{"voter": 200, "coordinator": 90, "gateway": 30})
+	requireShares(t, summary.Gateways, map[string]Milliseconds{"gateway": 320})
 	requireShares(t, summary.Phases, map[string]Milliseconds{
 		"socket": 10, "gateway": 20, "accept handler": 200, "register.update queue": 4, "register.update handler": 80, "register.update transit": 6,
 	})
