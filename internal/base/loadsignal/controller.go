@@ -46,7 +46,7 @@ func (c Cause) String() string {
 const (
 	// A delay is excessive above slowFactor times the reference, and above the minimum of its Cause. It is normal below half of that.
 	slowFactor = 4
-	// Above severeFactor times that threshold, the level rises twice as fast.
+	// Above severeFactor times that threshold, the level first rises in half the time, and then twice as fast.
 	severeFactor = 4
 
 	// The level first rises after excessive delays for entryTime, and during an episode after those for relapseTime.
@@ -85,6 +85,7 @@ func (c comparison) computeThreshold() time.Duration {
 }
 
 func (c comparison) isExcessive() bool { return c.delay > c.computeThreshold() }
+func (c comparison) isSevere() bool    { return c.delay > severeFactor*c.computeThreshold() }
 func (c comparison) isNormal() bool    { return c.delay <= c.computeThreshold()/2 }
 
 // controller decides the Level of one node or device. It does no I/O.
@@ -109,6 +110,9 @@ func (c *controller) update(elapsed time.Duration, current comparison) {
 		c.isConfirmed = c.isConfirmed || c.level > LevelNone && c.episodeTime >= 2*confirmationTime
 	}
 	if current.isExcessive() {
+		if current.isSevere() {
+			elapsed = min(2*elapsed, maxTickTime)
+		}
 		c.excessTime = min(c.excessTime+elapsed, requiredTime)
 		if c.excessTime == requiredTime {
 			c.raiseLevel(current)
@@ -130,7 +134,7 @@ func (c *controller) raiseLevel(current comparison) {
 		c.holdTime = min(2*c.holdTime, maxHoldTime)
 	}
 	c.level++
-	if current.delay > severeFactor*current.computeThreshold() {
+	if current.isSevere() {
 		c.level++
 	}
 	c.level, c.normalTime, c.hasFallen, c.evidence = min(c.level, MaxLevel), 0, false, current

@@ -119,8 +119,8 @@ type diskMeter struct {
 }
 
 // maxBurstGap is the time for which the last mean of an accessTimes stays valid. The completions of a slow disk come in bursts.
-// It is below entryTime, so a single burst raises no level.
-const maxBurstGap = time.Second
+// It is below half of entryTime, so a single burst raises no level.
+const maxBurstGap = 2 * TickInterval
 
 // accessTimes holds the handler times of one DiskAccess.
 type accessTimes struct {

@@ -10,6 +10,9 @@ const (
 	fanoutCost = 1200
 	// Each successful Fanout earns hedgeCredit, so hedges add at most a tenth to the load.
 	hedgeCredit = fanoutCost / 10
+	// An early hedge is charged earlyCostFactor times its cost. Callers avoid slow nodes before they send, so it only replaces a
+	// request that is late by chance (journal/performance/load-signals.md).
+	earlyCostFactor = 3
 	// maxDebt bounds a burst of hedges. Early hedges stop at maxEarlyDebt, which leaves enough to find a silent device.
 	maxDebt      = 64 * fanoutCost
 	maxEarlyDebt = 16 * fanoutCost

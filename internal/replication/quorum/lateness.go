@@ -50,8 +50,8 @@ func (f *Fanout[Request, Reply]) isLateAtOnce(device ring.DeviceID) bool {
 func (f *Fanout[Request, Reply]) startHedgeTimerLocked(now time.Time) {
 	f.lastSentAt, f.hedgeDelay = now, f.Hedge.Delay()+f.getTransferTime()
 	f.hedgeDeadline = now.Add(f.hedgeDelay)
-	// The replies to a busy process are late because of the load, which hedges would raise.
-	if f.HedgesEarly && !cpuload.IsBusy() {
+	// The replies to a busy or slow process are late because of its load, which hedges would raise.
+	if f.HedgesEarly && !cpuload.IsBusy() && !f.Environment.Load.IsShedding() {
 		f.hedgeDeadline = now.Add(f.Hedge.computeEarlyDelay() + f.getTransferTime())
 	}
 }
@@ -98,7 +98,7 @@ func (f *Fanout[Request, Reply]) admitHedge(device ring.DeviceID, age time.Durat
 		return false
 	}
 	if age < f.hedgeDelay {
-		return !f.readsBlob(device) && f.chargeBudget(f.computeHedgeCost(device), maxEarlyDebt)
+		return !f.readsBlob(device) && f.chargeBudget(earlyCostFactor*f.computeHedgeCost(device), maxEarlyDebt)
 	}
 	return age >= max(overdueFactor*f.hedgeDelay, minOverdueTime) || f.Hedge.isSilent(device) ||
 		!f.Environment.IsReachable(f.Environment.Maps.Current(), device) || f.chargeBudget(f.computeHedgeCost(device), maxDebt)

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"ringstore/internal/base/loadsignal"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/replication/blob"
@@ -35,7 +36,7 @@ var (
 			AsLocalOnly()
 	prepareMethod  = rpc.NewMethod[prepareRequest, statusReply](rpc.RegisterMethods+1, "register.prepare", rpc.RoleNode).AsLocalOnly()
 	acceptMethod   = newAcceptMethod(rpc.RegisterMethods+2, "register.accept")
-	probeMethod    = newProbeMethod(rpc.RegisterMethods+3, "register.probe")
+	probeMethod    = newProbeMethod(rpc.RegisterMethods+3, "register.probe").WithDiskAccess(loadsignal.DiskRead)
 	fetchMethod    = newProbeMethod(rpc.RegisterMethods+4, "register.fetch").AsLocalOnly()
 	scanMethod     = rpc.NewMethod[scanRequest, readReply](rpc.RegisterMethods+5, "register.scan", readerRoles).WithMaxConcurrency(scanConcurrency)
 	changesMethod  = rpc.NewMethod[changesRequest, changesReply](rpc.RegisterMethods+6, "register.changes", rpc.RoleNode).AsLocalOnly()

@@ -3,7 +3,6 @@ package register
 import (
 	"sync"
 
-	"ringstore/internal/base/loadsignal"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register/record"
@@ -144,5 +143,5 @@ func newProbeMethod(id rpc.MethodID, name string) *rpc.Method[*readRequest, *rea
 	method := rpc.NewMethod[readRequest, readReply](id, name, readerRoles)
 	method.NewRequest = func() rpc.Message { return newReadRequest() }
 	method.NewReply, method.Recycle = func() rpc.Message { return newReadReply() }, recycleProbe
-	return method.WithDiskAccess(loadsignal.DiskRead)
+	return method
 }

@@ -100,6 +100,9 @@ func (s *Server) Register(mux *rpc.Mux) {
 func (s *Server) Start() {
 	s.environment.Runtime.Go(s.runRecovery)
 	s.environment.Runtime.Go(s.runMonitor)
+	if s.environment.Load != nil {
+		s.environment.Runtime.Go(s.runShedding)
+	}
 	s.startTableBuilds()
 }
 

@@ -29,7 +29,6 @@ func (s *Server) runMonitor() {
 		s.suspendOrderedReplicas(m)
 		s.recordDeviceEvents(previous, m)
 		s.feedDroppedChanges(m)
-		s.offerPartitionsOfSlowDevices()
 		if previous == nil || previous.Epoch != m.Epoch {
 			unproven = s.listUnprovenVoters(m)
 		}

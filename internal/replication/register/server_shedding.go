@@ -1,6 +1,9 @@
 package register
 
 import (
+	"cmp"
+	"slices"
+
 	"ringstore/internal/base/loadsignal"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/ring"
@@ -14,6 +17,12 @@ func (s *Server) shedsCoordination(device ring.DeviceID) bool {
 	return s.environment.FindLoadLevel(s.environment.Maps.Current(), device) >= loadsignal.LevelCoordination
 }
 
+func (s *Server) runShedding() {
+	for ; !s.isResigned.Load(); s.environment.Runtime.Sleep(loadsignal.TickInterval) {
+		s.offerPartitionsOfSlowDevices()
+	}
+}
+
 // offerPartitionsOfSlowDevices lets primaries that are not slow take over. A slow device still takes a partition that has no
 // coordinator, and keeps it until then, so an overload of all devices causes no election.
 func (s *Server) offerPartitionsOfSlowDevices() {
@@ -25,6 +34,8 @@ func (s *Server) offerPartitionsOfSlowDevices() {
 		}
 		runtime.Go(func() {
 			replicas := d.listReplicas(holdsBallot)
+			// Every write to a bucket waits for the coordinator of its listing shard, which is in a hot partition.
+			slices.SortStableFunc(replicas, func(a, b *replica) int { return cmp.Compare(a.partition.Policy(), b.partition.Policy()) })
 			sched.ForEach(runtime, len(replicas), backgroundConcurrency, func(index int) {
 				if c := replicas[index].coordinator.Load(); c != nil && c.IsCurrent() && s.shedsCoordination(d.ID) {
 					c.offerToFasterPrimary()

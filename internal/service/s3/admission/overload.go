@@ -11,8 +11,8 @@ const (
 	maxDrainDuration = 20 * time.Second
 	// minOverloadCount is the number of requests up to which the limit of slots would not shorten their latency.
 	minOverloadCount = 2 * minConcurrency
-	// maxSheddingQueueLength bounds the queue of a tenant while other gateways should take its requests.
-	maxSheddingQueueLength = 4 * minConcurrency
+	// maxSheddingDelay is the delay of a tenant's queue from which a gateway that sheds its traffic refuses that tenant.
+	maxSheddingDelay = time.Second
 )
 
 // backlog describes the waiters for slots since pool.halfFullAt.
@@ -52,7 +52,7 @@ func (s *slotPool) recordLatency(entry *claim, now time.Time) {
 
 // decideRefusal reports whether to refuse a request of a that arrives at now.
 func (s *slotPool) decideRefusal(a *account, now time.Time) (isRefused bool) {
-	if s.waiterCount > 0 && s.isShedding() && (len(a.queue) >= maxSheddingQueueLength || s.hasLongQueue(a, now)) {
+	if s.waiterCount > 0 && s.isShedding() && a.getQueueDelay(now) >= maxSheddingDelay {
 		return true
 	}
 	sinceRefusal := now.Sub(s.refusedAt)
