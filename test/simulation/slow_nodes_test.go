@@ -45,12 +45,13 @@ func (c *cluster) scheduleLoadFaults() {
 		return
 	}
 	h := sim.DrawElement(c.world, c.hosts...)
-	switch process, store, duration := h.node, h.store, c.world.DrawDuration(10*time.Second); {
-	case c.world.DrawBool(0.02):
+	process, store, duration := h.node, h.store, c.world.DrawDuration(10*time.Second)
+	switch c.world.Random.IntN(50) {
+	case 0:
 		c.Counts["load.slow_cpu"]++
 		process.SetEventCost(sim.DrawElement(c.world, time.Millisecond, 4*time.Millisecond))
 		c.world.Schedule(duration, func() { process.SetEventCost(0) })
-	case c.world.DrawBool(0.02):
+	case 1:
 		c.Counts["load.slow_disk"]++
 		store.SetCommitDelay(200 * time.Millisecond)
 		c.world.Schedule(duration, func() { store.SetCommitDelay(0) })
