@@ -1,6 +1,7 @@
 package candidates
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -12,12 +13,10 @@ import (
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/removal"
-	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 )
 
 const (
-	scanPageLength = 256
 	// planPageCount bounds the pages of records that one Plan reads.
 	planPageCount = 64
 	scanCost      = 4 << 10
@@ -30,26 +29,41 @@ type scanRules struct {
 	// class is planned in addition to controlapi.RemovalRedundant and controlapi.RemovalTrash.
 	class       controlapi.RemovalClass
 	getInterval func(m *catalog.Map, recordCount int) time.Duration
+	// awaitsNewRules replaces the interval with one pass after each change of the lifecycle rules.
+	awaitsNewRules bool
 }
 
 var (
 	// cleanupRules find the parts and the trashed versions that no other job has removed.
 	cleanupRules = scanRules{
-		removal.JobCleanup, func(*catalog.Bucket, time.Time) bool { return true }, controlapi.RemovalRedundant, getSweepInterval,
+		job: removal.JobCleanup, isSelected: func(*catalog.Bucket, time.Time) bool { return true },
+		class: controlapi.RemovalRedundant, getInterval: getSweepInterval,
 	}
 
-	expiryRules = scanRules{removal.JobExpiry, func(bucket *catalog.Bucket, _ time.Time) bool {
-		return bucket.State == catalog.BucketActive && object.HasLifecycle(bucket)
-	}, controlapi.RemovalExpiry, func(m *catalog.Map, recordCount int) time.Duration {
-		return limitScanRate(m.Settings.LifecycleDay/2, recordCount)
-	}}
+	// A pass of expiryRules can last for most of a day, so new rules have a planner of their own.
+	expiryRules    = scanRules{job: removal.JobExpiry, isSelected: hasActiveRules, class: controlapi.RemovalExpiry, getInterval: getExpiryInterval}
+	newExpiryRules = scanRules{
+		job: removal.JobExpiry, isSelected: hasActiveRules, class: controlapi.RemovalExpiry, getInterval: getExpiryInterval, awaitsNewRules: true,
+	}
 
-	purgeRules = scanRules{removal.JobPurge, func(bucket *catalog.Bucket, clusterTime time.Time) bool {
-		return bucket.State == catalog.BucketPurging && removal.CheckPurgeIsDue(bucket, clusterTime) == nil
-	}, controlapi.RemovalPurge, func(m *catalog.Map, recordCount int) time.Duration {
-		return limitScanRate(min(m.Settings.TrashRetention/2, time.Hour), recordCount)
-	}}
+	purgeRules = scanRules{
+		job: removal.JobPurge, class: controlapi.RemovalPurge,
+		isSelected: func(bucket *catalog.Bucket, clusterTime time.Time) bool {
+			return bucket.State == catalog.BucketPurging && removal.CheckPurgeIsDue(bucket, clusterTime) == nil
+		},
+		getInterval: func(m *catalog.Map, recordCount int) time.Duration {
+			return limitScanRate(min(m.Settings.TrashRetention/2, time.Hour), recordCount)
+		},
+	}
 )
+
+func hasActiveRules(bucket *catalog.Bucket, _ time.Time) bool {
+	return bucket.State == catalog.BucketActive && object.HasLifecycle(bucket)
+}
+
+func getExpiryInterval(m *catalog.Map, recordCount int) time.Duration {
+	return limitScanRate(m.Settings.LifecycleDay/2, recordCount)
+}
 
 func limitScanRate(interval time.Duration, recordCount int) time.Duration {
 	return max(interval, time.Second, time.Duration(recordCount)*time.Millisecond)
@@ -62,6 +76,8 @@ type bucketScan struct {
 	finishedAt  time.Time
 	recordCount int
 	hasFailed   bool
+	// ranges holds the keys for which the pass can plan anything.
+	ranges keyRanges
 	// isRefused means that the controller has refused a permit, which ends the bucket's pass unless it findsTransitions.
 	isRefused, findsTransitions bool
 	// isPartitionLive means that the current partition has, or may have, a live record of the bucket.
@@ -81,7 +97,11 @@ type scanPlanner struct {
 	pass       []*bucketScan
 	partitions []ring.PartitionID
 	cursor     catalog.Key
+	pageLength int
 	revisit    keyRevisit
+	pace       passPace
+	// startRevision is that of the catalog at the start of the device. Rules from before it are not new.
+	startRevision catalog.Revision
 	// No scan was due under idleRevision. While that is current, IsDue reads no bucket before idleUntil.
 	idleRevision catalog.Revision
 	idleUntil    time.Time
@@ -93,41 +113,70 @@ type scanPlanner struct {
 const idleTimePerBucket = time.Millisecond
 
 func (r scanRules) newPlanner(d *device) removal.Planner {
-	return &scanPlanner{device: d, rules: r, coveredAt: min(d.LoadProgress(r.job).FinishedAt, d.Maps.ClusterTime().UnixMilli())}
+	return &scanPlanner{
+		device: d, rules: r, startRevision: d.Maps.Current().Revision, pageLength: scanPageLength,
+		coveredAt: min(d.LoadProgress(r.job).FinishedAt, d.Maps.ClusterTime().UnixMilli()),
+	}
 }
 
 // listDueScans returns the scans of whose interval at least elapsedShare has passed. It also forgets the
 // buckets that are no longer selected.
 func (p *scanPlanner) listDueScans(m *catalog.Map, elapsedShare float64) (due []*bucketScan) {
-	now, previous, isCleanup := p.Maps.ClusterTime(), p.scans, p.rules.job == removal.JobCleanup
+	now, previous := p.Maps.ClusterTime(), p.scans
 	p.scans = make(map[catalog.BucketID]*bucketScan, len(previous))
 	for bucket := range m.AllBuckets() {
 		if bucket.IsFinished() || !p.rules.isSelected(bucket, now) {
 			continue
 		}
-		scan := previous[bucket.ID]
-		if scan == nil || !isCleanup && scan.Revision != bucket.Revision {
-			scan = (&bucketScan{Bucket: bucket})
-			if isCleanup {
-				scan.finishedAt = time.UnixMilli(max(bucket.CreatedAt, p.coveredAt))
-			}
-		}
+		scan := p.updateScan(previous[bucket.ID], bucket, now)
 		interval := p.rules.getInterval(m, scan.recordCount)
 		if scan.hasFailed {
 			interval = min(interval, limitScanRate(jobs.GetRetryDelay(m), scan.recordCount))
 		}
 		p.scans[bucket.ID] = scan
-		if now.Sub(scan.finishedAt).Seconds() >= elapsedShare*interval.Seconds() {
+		isFinished := p.rules.awaitsNewRules && !scan.finishedAt.IsZero() && !scan.hasFailed
+		if !isFinished && now.Sub(scan.finishedAt).Seconds() >= elapsedShare*interval.Seconds() {
 			due = append(due, scan)
 		}
 	}
 	return due
 }
 
+// updateScan returns the schedule of bucket, given its previous one or nil.
+func (p *scanPlanner) updateScan(scan *bucketScan, bucket *catalog.Bucket, now time.Time) *bucketScan {
+	switch {
+	case scan == nil && p.rules.job == removal.JobCleanup:
+		return &bucketScan{Bucket: bucket, finishedAt: time.UnixMilli(max(bucket.CreatedAt, p.coveredAt))}
+	case scan == nil && p.rules.job == removal.JobExpiry && p.rules.awaitsNewRules != (bucket.Revision > p.startRevision):
+		// The other planner of the job makes the first pass.
+		return &bucketScan{Bucket: bucket, finishedAt: now}
+	case scan == nil,
+		// The report of a purge holds only for the revision of its pass.
+		p.rules.job == removal.JobPurge && scan.Revision != bucket.Revision,
+		p.rules.awaitsNewRules && scan.Revision != bucket.Revision &&
+			!bytes.Equal(scan.Configurations[object.LifecycleDocument], bucket.Configurations[object.LifecycleDocument]):
+		return &bucketScan{Bucket: bucket}
+	}
+	scan.Bucket = bucket
+	return scan
+}
+
+// computePassDelay returns the time after its start from which the pass continues.
+func (p *scanPlanner) computePassDelay(m *catalog.Map) time.Duration {
+	if p.rules.job != removal.JobExpiry || p.rules.awaitsNewRules || p.IsUnderPressure() {
+		return 0
+	}
+	return p.pace.computeDelay(len(p.partitions), m.Settings.LifecycleDay)
+}
+
 func (p *scanPlanner) IsDue(m *catalog.Map) bool {
+	if p.pass != nil {
+		delay := p.computePassDelay(m)
+		return delay == 0 || p.Maps.ClusterTime().Sub(p.pace.startedAt) >= delay
+	}
 	now := p.Runtime.Now()
-	if p.pass != nil || m.Revision == p.idleRevision && now.Before(p.idleUntil) {
-		return p.pass != nil
+	if m.Revision == p.idleRevision && now.Before(p.idleUntil) {
+		return false
 	}
 	if len(p.listDueScans(m, 1)) > 0 {
 		return true
@@ -147,10 +196,14 @@ func (p *scanPlanner) startPass(m *catalog.Map) {
 	// Taking buckets early lets many share one pass over the partitions.
 	p.pass = p.listDueScans(m, 0.5)
 	for _, scan := range p.pass {
-		*scan = bucketScan{Bucket: scan.Bucket}
+		*scan = bucketScan{Bucket: scan.Bucket, ranges: makeBucketRanges(scan.ID)}
 		if p.rules.job == removal.JobExpiry {
 			configuration, err := p.Objects.GetConfiguration(scan.Bucket)
 			scan.findsTransitions = err == nil && configuration.Lifecycle.HasTransitions()
+			if err == nil {
+				// removal.JobCleanup empties the trash that earlier rules have left elsewhere.
+				scan.ranges = makeRuleRanges(scan.ID, configuration.Lifecycle)
+			}
 		}
 	}
 	var partitions []ring.PartitionID
@@ -166,12 +219,13 @@ func (p *scanPlanner) startPass(m *catalog.Map) {
 	}
 	slices.Sort(partitions)
 	p.partitions, p.cursor = jobs.RotatePartitions(partitions, p.LoadProgress(p.rules.job).Partition), ""
+	p.pace = passPace{startedAt: p.Maps.ClusterTime(), partitionCount: len(partitions), phase: computePhase(p.ID)}
 }
 
 func (p *scanPlanner) FillPlan(m *catalog.Map, plan *removal.PendingPlan) (firstErr error) {
 	if p.pass == nil {
 		p.startPass(m)
-	} else {
+	} else if !p.rules.awaitsNewRules {
 		p.SaveProgress(p.rules.job, jobs.Progress{Partition: p.partitions[0], FinishedAt: p.coveredAt})
 	}
 	pass, deadline := p.pass, p.Runtime.Now().Add(jobs.WorkTimeout)
@@ -188,37 +242,45 @@ func (p *scanPlanner) FillPlan(m *catalog.Map, plan *removal.PendingPlan) (first
 		firstErr = cmp.Or(firstErr, p.scanPage(m, plan))
 	}
 	if len(p.partitions) == 0 {
-		firstErr = cmp.Or(firstErr, p.finishPass())
+		return cmp.Or(firstErr, p.finishPass(m))
 	}
+	p.pace.countRemovals(plan.Versions, p.Maps.ClusterTime(), m.Settings.LifecycleDay)
 	return firstErr
 }
 
-// scanPage reads from the next bucket of the pass towards the last, so a page may cover many small buckets.
+// scanPage reads from the next range of the pass towards the last, so a page may cover many small buckets.
 func (p *scanPlanner) scanPage(m *catalog.Map, plan *removal.PendingPlan) (firstErr error) {
 	placement, _ := m.FindPlacement(p.partitions[0])
 	var lower, upper catalog.Key
 	for _, scan := range p.pass {
-		start, end := catalog.MakeObjectRange(scan.ID)
-		if scan.Policy == placement.Partition.Policy() && (!scan.isRefused || scan.findsTransitions) && p.cursor < end {
-			lower, upper = cmp.Or(lower, max(start, p.cursor)), end
+		if scan.Policy == placement.Partition.Policy() && (!scan.isRefused || scan.findsTransitions) {
+			if next := scan.ranges.findNext(p.cursor); next != "" {
+				lower, upper = cmp.Or(lower, next), scan.ranges[len(scan.ranges)-1].upper
+			}
 		}
 	}
 	if lower == "" || placement.IsJoint() {
 		p.finishPartition(placement, lower == "")
 		return nil
 	}
-	entries, next, err := p.Records.Scan(placement.Partition, lower, upper, scanPageLength, register.ReadOptions{})
+	entries, next, err := p.Records.Scan(placement.Partition, lower, upper, p.pageLength, register.ReadOptions{})
 	plan.Cost += (len(entries) + 4) * scanCost
 	if err != nil {
 		p.finishPartition(placement, false)
 		return err
 	}
+	endsInGap := false
 	for _, entry := range entries {
 		if len(plan.Versions) >= removal.PlanSize {
 			next = entry.Key
 			break
 		}
-		needsRevisit, err := p.planEntry(entry, plan)
+		scan := p.findScan(entry.Key)
+		endsInGap = scan == nil
+		if endsInGap {
+			continue
+		}
+		needsRevisit, err := p.planEntry(scan, entry, plan)
 		firstErr = cmp.Or(firstErr, err)
 		if needsRevisit {
 			next = entry.Key
@@ -228,19 +290,24 @@ func (p *scanPlanner) scanPage(m *catalog.Map, plan *removal.PendingPlan) (first
 	p.cursor = next
 	if next == "" {
 		p.finishPartition(placement, true)
+	} else {
+		p.pageLength = adaptPageLength(p.pageLength, endsInGap)
 	}
 	return firstErr
 }
 
-// planEntry reports whether the next Plan must begin with entry again, because its key has more due removals.
-func (p *scanPlanner) planEntry(entry register.Entry, plan *removal.PendingPlan) (needsRevisit bool, _ error) {
-	index, found := slices.BinarySearchFunc(p.pass, entry.Key.Bucket(), func(scan *bucketScan, id catalog.BucketID) int {
-		return cmp.Compare(scan.ID, id)
-	})
-	if !found {
-		return false, nil
+// findScan returns nil unless key lies in the ranges of the pass.
+func (p *scanPlanner) findScan(key catalog.Key) *bucketScan {
+	index, found := slices.BinarySearchFunc(p.pass, key.Bucket(), func(scan *bucketScan, id catalog.BucketID) int { return cmp.Compare(scan.ID, id) })
+	if !found || !p.pass[index].ranges.contains(key) {
+		return nil
 	}
-	scan, earlierCount := p.pass[index], len(plan.Versions)
+	return p.pass[index]
+}
+
+// planEntry reports whether the next Plan must begin with entry again, because its key has more due removals.
+func (p *scanPlanner) planEntry(scan *bucketScan, entry register.Entry, plan *removal.PendingPlan) (needsRevisit bool, _ error) {
+	earlierCount := len(plan.Versions)
 	removals, err := p.Objects.PlanRemovals(entry.Key, entry.Record)
 	if p.rules.job == removal.JobExpiry && p.revisit.first.Key != entry.Key {
 		due, transitionErr := p.Objects.PlanTransitions(entry.Key, entry.Record)
@@ -300,7 +367,7 @@ func (p *scanPlanner) finishPartition(placement ring.Placement, isComplete bool)
 	p.partitions, p.cursor, p.revisit = p.partitions[1:], "", keyRevisit{}
 }
 
-func (p *scanPlanner) finishPass() (err error) {
+func (p *scanPlanner) finishPass(m *catalog.Map) (err error) {
 	var report controlapi.Report
 	for _, scan := range p.pass {
 		if len(scan.emptyPartitions) > 0 {
@@ -310,8 +377,11 @@ func (p *scanPlanner) finishPass() (err error) {
 	if len(report.Purged) > 0 {
 		err = p.Controller.Report(report)
 	}
+	// The waits of a pass count towards the interval before the next.
+	now := p.Maps.ClusterTime()
+	finishedAt := now.Add(-min(p.computePassDelay(m), now.Sub(p.pace.startedAt)))
 	for _, scan := range p.pass {
-		scan.finishedAt, scan.hasFailed, scan.emptyPartitions = p.Maps.ClusterTime(), scan.hasFailed || err != nil, nil
+		scan.finishedAt, scan.hasFailed, scan.emptyPartitions = finishedAt, scan.hasFailed || err != nil, nil
 	}
 	p.pass = nil
 	if p.rules.job == removal.JobCleanup {
@@ -330,49 +400,4 @@ func (p *scanPlanner) saveCoverage() {
 	}
 	p.coveredAt = coveredAt
 	p.SaveProgress(p.rules.job, jobs.Progress{FinishedAt: coveredAt})
-}
-
-// partsPlanner plans the part records of the uploads that the local coordinators have closed. removal.JobCleanup
-// finds those that it misses.
-type partsPlanner struct {
-	*Server
-	partition ring.PartitionID
-	owners    []blob.Name
-	// cursor is within the keys of owners[0].
-	cursor catalog.Key
-}
-
-func (p *partsPlanner) IsDue(m *catalog.Map) bool {
-	return len(p.owners) > 0 || p.closedUploads.isDue(p.makeBatchCutoff(m.Settings.CheckpointInterval))
-}
-
-func (p *partsPlanner) FillPlan(m *catalog.Map, plan *removal.PendingPlan) error {
-	for pageCount := 0; pageCount < planPageCount && len(plan.Versions) < removal.VersionBatchSize; pageCount++ {
-		for len(p.owners) == 0 {
-			batch := p.closedUploads.popBatch(p.Runtime.Now())
-			if batch == nil {
-				return nil
-			}
-			slices.SortFunc(batch.names, blob.CompareNames)
-			if placement, _ := m.FindPlacement(batch.partition); !placement.IsJoint() {
-				p.partition, p.owners = batch.partition, slices.Compact(batch.names)
-			}
-		}
-		owner := p.owners[0].Owner
-		entries, next, err := p.Records.Scan(p.partition, cmp.Or(p.cursor, owner.Next()), owner.PrefixEnd(), scanPageLength,
-			register.ReadOptions{})
-		p.cursor = next
-		if err != nil || next == "" {
-			p.owners, p.cursor = p.owners[1:], ""
-		}
-		for index := 0; err == nil && index < len(entries); index++ {
-			var removals []object.Removal
-			removals, err = p.Objects.PlanRemovals(entries[index].Key, entries[index].Record)
-			plan.Versions, plan.Cost = append(plan.Versions, removals...), plan.Cost+scanCost
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -74,7 +74,7 @@ func (s *Server) AddDisk(started register.Disk) {
 	s.removals.AddPlanner(removal.JobAnchorSweep, disk, newAnchorSweepPlanner(d))
 	s.removals.AddPlanner(removal.JobRecords, disk, newRecordsPlanner(d))
 	s.removals.AddPlanner(removal.JobFinishedBuckets, disk, newFinishedBucketsPlanner(d))
-	for _, rules := range []scanRules{cleanupRules, expiryRules, purgeRules} {
+	for _, rules := range []scanRules{cleanupRules, expiryRules, newExpiryRules, purgeRules} {
 		s.removals.AddPlanner(rules.job, disk, rules.newPlanner(d))
 	}
 }
