@@ -13,6 +13,8 @@ var removalGroups = []mutationGroup{
 		{"stored-evidence-omits-anchors", "domain/removal", "addToTrashValue", " && c.Owner.Kind() != catalog.KindAnchor", ""},
 		{"stored-evidence-omits-surplus", "domain/removal", "addToTrashValue", "c.reason == ReasonGarbage", "c.reason != ReasonOrphan"},
 		{"stored-evidence-awaits-rebuild", "domain/removal", "isExclusionFinal", " || !order.IsFinished", ""},
+		{"scan-seeks-to-prefixes", "domain/candidates", "makeRuleRanges", "; rule.IsEnabled {", "; true {"},
+		{"scan-follows-new-rules", "domain/candidates", "updateScan", "p.rules.awaitsNewRules && scan.Revision", "false && scan.Revision"},
 		{"batch-checks-permit", "domain/removal", "executeBatch", "r.checkCommit(permit)", "error(nil)"},
 		{"batch-repeats-dependent-refusal", "domain/object", "advanceRun", "case hasPaged && b.isRefused:",
 			"case hasPaged && isPagingRefusal(b.err):"},

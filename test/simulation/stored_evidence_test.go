@@ -78,6 +78,7 @@ func TestRebuildToAnOlderRecordTakesItsCopyOutOfTheTrash(t *testing.T) {
 }
 
 func TestTrashReadsTheRecordsAgainOnlyAfterARestore(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"no restore", "confirmed restore after the trashing", "unconfirmed restore before it"} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, ring.Cold, "trash-retention=1h", "tombstone-retention=1h", "orphan-age=1h")

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
@@ -100,6 +101,8 @@ type scanPlanner struct {
 	pageLength int
 	revisit    keyRevisit
 	pace       passPace
+	// passStartedAt is pace.startedAt in Unix milliseconds, or 0 between passes.
+	passStartedAt atomic.Int64
 	// startRevision is that of the catalog at the start of the device. Rules from before it are not new.
 	startRevision catalog.Revision
 	// No scan was due under idleRevision. While that is current, IsDue reads no bucket before idleUntil.
@@ -220,6 +223,7 @@ func (p *scanPlanner) startPass(m *catalog.Map) {
 	slices.Sort(partitions)
 	p.partitions, p.cursor = jobs.RotatePartitions(partitions, p.LoadProgress(p.rules.job).Partition), ""
 	p.pace = passPace{startedAt: p.Maps.ClusterTime(), partitionCount: len(partitions), phase: computePhase(p.ID)}
+	p.passStartedAt.Store(p.pace.startedAt.UnixMilli())
 }
 
 func (p *scanPlanner) FillPlan(m *catalog.Map, plan *removal.PendingPlan) (firstErr error) {
@@ -384,6 +388,7 @@ func (p *scanPlanner) finishPass(m *catalog.Map) (err error) {
 		scan.finishedAt, scan.hasFailed, scan.emptyPartitions = finishedAt, scan.hasFailed || err != nil, nil
 	}
 	p.pass = nil
+	p.passStartedAt.Store(0)
 	if p.rules.job == removal.JobCleanup {
 		p.saveCoverage()
 	}

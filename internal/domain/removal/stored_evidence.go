@@ -59,6 +59,7 @@ func (i *inspection) applyStoredEvidence(candidates []*candidate) {
 		stored, found := i.evidence[c.Name]
 		if found && stored.trashedAt == c.headers[0].TrashedAt && isEvidenceCurrent(i.m, i.placement.Partition, c.Owner, stored) {
 			c.finding, c.reason, c.recordVersion = findingRemove, stored.reason, stored.excludedBy
+			i.addToResult(0, jobs.RecordCost)
 		}
 	}
 }

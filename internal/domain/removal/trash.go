@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
@@ -63,6 +64,8 @@ type trashPlanner struct {
 	rewindAt time.Time
 	// window holds the entries that have been read and not planned, ordered by partition.
 	window []trashEntry
+	// windowTrashedAt is the TrashedAt of the oldest entry that the window has had, or 0 while no entry is due.
+	windowTrashedAt atomic.Int64
 }
 
 type trashEntry struct {
@@ -103,7 +106,20 @@ func (p *trashPlanner) IsDue(m *catalog.Map) (isDue bool) {
 		isDue = true
 		return false, nil
 	})
+	if !isDue {
+		p.windowTrashedAt.Store(0)
+	}
 	return isDue || err != nil
+}
+
+// MeasureBacklog tells the node's budget how late the queue is. It reaches 1 when the trash holds twice what it should.
+func (p *trashPlanner) MeasureBacklog(m *catalog.Map) float64 {
+	trashedAt, expectedAge := p.windowTrashedAt.Load(), m.Settings.TrashRetention+m.Settings.GetTrashDeferral()
+	if trashedAt == 0 {
+		return 0
+	}
+	delay := p.Maps.ClusterTime().Sub(time.UnixMilli(trashedAt)) - expectedAge
+	return min(max(delay.Seconds()/max(expectedAge, time.Minute).Seconds(), 0), 1)
 }
 
 // readWindow keeps the entries that precede an error.
@@ -119,6 +135,9 @@ func (p *trashPlanner) readWindow(m *catalog.Map) error {
 		p.window, size = append(p.window, entry), size+len(key)+len(value)
 		return size < trashWindowSize, nil
 	})
+	if len(p.window) > 0 {
+		p.windowTrashedAt.Store(parseTrashedAt(p.window[0].key))
+	}
 	slices.SortStableFunc(p.window, func(a, b trashEntry) int { return cmp.Compare(a.Partition, b.Partition) })
 	return err
 }

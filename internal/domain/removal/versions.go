@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/transport/rpc"
@@ -19,6 +20,8 @@ import (
 const (
 	// VersionBatchSize is the number of updates under one permit.
 	VersionBatchSize = 256
+	// batchedUpdateCost is the jobs.UpdateCost of a removal that shares its rounds.
+	batchedUpdateCost = jobs.UpdateCost / 4
 	// scheduledDayCount is the number of lifecycle days after its due time in which an expiry is on schedule.
 	scheduledDayCount = 2
 )
@@ -177,7 +180,24 @@ func (r *removal) executeBatch(batch versionBatch, permit controlapi.Permit) {
 			cause = nil
 		}
 	}
-	r.addToResult(0, len(batch.removals)*jobs.UpdateCost)
+	r.addToResult(0, r.computeCost(batch.removals))
+}
+
+// computeCost charges the rounds of an update once for each run of removals that has shared them.
+func (r *removal) computeCost(removals []object.Removal) (cost int) {
+	if r.request.Plan.Job == JobTransition || !r.m.ClusterVersion.Permits(rpc.GateVersion6) {
+		return len(removals) * jobs.UpdateCost
+	}
+	var previous ring.PartitionID
+	for index := range removals {
+		// The key has been located before.
+		placement, _ := r.m.Locate(removals[index].Key)
+		if index == 0 || placement.Partition != previous {
+			cost += jobs.UpdateCost - batchedUpdateCost
+		}
+		cost, previous = cost+batchedUpdateCost, placement.Partition
+	}
+	return cost
 }
 
 // executeTransitions applies the transitions of one key in order, and those of different keys concurrently.
