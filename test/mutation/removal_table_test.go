@@ -10,7 +10,7 @@ var removalGroups = []mutationGroup{
 		{"batch-restricts-retries", "replication/register", "attemptBatch", "attempt.recordOutcome(w, outcome.reply, outcome.err)", ""},
 	}},
 	{[]string{"internal/domain/removal"}, []mutation{
-		{"stored-evidence-omits-anchors", "domain/removal", "addToTrashValue", " && c.Owner.Kind() != catalog.KindAnchor", ""},
+		{"stored-evidence-omits-anchors", "domain/removal", "addToTrashValue", "!= catalog.KindAnchor", "!= catalog.KindIndex"},
 		{"stored-evidence-omits-surplus", "domain/removal", "addToTrashValue", "c.reason == ReasonGarbage", "c.reason != ReasonOrphan"},
 		{"stored-evidence-awaits-rebuild", "domain/removal", "isExclusionFinal", " || !order.IsFinished", ""},
 		{"scan-seeks-to-prefixes", "domain/candidates", "makeRuleRanges", "; rule.IsEnabled {", "; true {"},
