@@ -16,7 +16,7 @@ Each test binary ran by itself, with two to four of them sharing 4 cores of a bu
 | `s3`, `cli` | 199, 131 | 78, 98 | Real clusters, one at a time on 4 cores |
 | `controller`, `http1`, `rpc`, `node` | 98, 44, 34, 20 | 45, 2, 2, 2 | Real timers |
 
-The race detector multiplies the CPU time of the deterministic packages by 6 to 12: `object` takes 225 s, and `daemon` 549 s. A serial package thus
+The race detector multiplies the CPU time of the deterministic packages by 4 to 12: `object` takes 225 s, `listing` 487 s and `daemon` 549 s. A serial package thus
 set the length of its stage, while most cores were idle. Then came a mutant sample of up to 10 minutes for each package, and 240 nodes for over 4 minutes.
 
 ## Keeping simulations from delaying timed tests
@@ -50,9 +50,13 @@ alphabetical shards had divided that leak. Worlds now pass their coroutines on.
 | Package, with `-race -parallel 32` | Before | After |
 |---|---|---|
 | `daemon` | 10.5 GiB, 549 CPU s | 6.5 GiB, 592 CPU s |
-| `register` | 28 GiB after 746 CPU s, unfinished | 17 GiB after 1,286 CPU s; it reached my timeout of 20 minutes in its last test, on shared cores |
+| `register` | 28 GiB after 746 CPU s, unfinished | 16.5 GiB after 1,286 CPU s, with one test left at my timeout. That one passes alone in 57 CPU s |
 
 It saves no time, and memory still grows during a run. I have not found the second cause.
+Without the race detector, `test/simulation` reached 17.5 GiB with `-parallel 32` and `GOGC=600`, so these packages also have a soft limit of 6 GiB.
+
+By CPU time, the race tests of the deterministic packages and `storage` need about 4,500 s, or 140 s of 32 cores. That is an estimate:
+`removal` was not measured, and `storage` had used 522 s when I stopped it after 131 of its tests.
 
 ## Virtual time for the controllers
 
