@@ -24,4 +24,6 @@ The scores of `quorum.Hedge` stay. They cover what no statement can: a hung disk
 ## Wrong guesses
 
 - A slow node was to be named when it was slow again 5 s after the start. In the model of `loadsignal`, a node with a fifth of its CPU settled at one level within 5 s, and was never named.
+- The cause was that of the last excessive tick. A real node under a CPU quota was then named for its network: its calls come in the bursts that exhaust the quota, so they wait longer than a probe at a random time. The network now counts only while the processors are as prompt as those of the peers, and the cause changes by majority.
+- A gateway that shed refused after a wait of 100 ms, so an episode of a second caused errors. It now waits 1 s.
 - A test of a general overload raised the cost of all events equally. One node shed, rightly: it held the only listing shard, and was the only one that saturated.

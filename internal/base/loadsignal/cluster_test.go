@@ -111,8 +111,11 @@ func TestSlowNodeIsNamedWithItsCauseAndRecovers(t *testing.T) {
 	}{
 		"a fifth of the processors": {func(n *modelNode) { n.demand *= 5 }, Slowness{Cause: CauseCPU}},
 		"a busy gateway":            {func(n *modelNode) { n.demand = 1.05 }, Slowness{Cause: CauseCPU}},
-		"disk":                      {func(n *modelNode) { n.diskTime = 100 * time.Millisecond }, Slowness{Cause: CauseDisk, Device: 1}},
-		"network":                   {func(n *modelNode) { n.transit = 8 * time.Millisecond }, Slowness{Cause: CauseNetwork}},
+		"a quota that bursts exhaust": {
+			func(n *modelNode) { n.demand, n.transit = 12, 20*time.Millisecond }, Slowness{Cause: CauseCPU},
+		},
+		"disk":    {func(n *modelNode) { n.diskTime = 100 * time.Millisecond }, Slowness{Cause: CauseDisk, Device: 1}},
+		"network": {func(n *modelNode) { n.transit = 8 * time.Millisecond }, Slowness{Cause: CauseNetwork}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newModel(10)

@@ -97,8 +97,9 @@ type controller struct {
 	holdTime, episodeTime time.Duration
 	// hasFallen means that the last change was a fall.
 	hasFallen, isConfirmed bool
-	// evidence is the last comparison with sustained excessive delays.
-	evidence comparison
+	// evidence is the last comparison with sustained excessive delays and the prevailing cause, which leads by evidenceTime.
+	evidence     comparison
+	evidenceTime time.Duration
 }
 
 func (c *controller) update(elapsed time.Duration, current comparison) {
@@ -137,8 +138,18 @@ func (c *controller) raiseLevel(current comparison) {
 	if current.isSevere() {
 		c.level++
 	}
-	c.level, c.normalTime, c.hasFallen, c.evidence = min(c.level, MaxLevel), 0, false, current
+	c.level, c.normalTime, c.hasFallen = min(c.level, MaxLevel), 0, false
 	c.isConfirmed = c.episodeTime >= confirmationTime
+	c.recordEvidence(current)
+}
+
+// recordEvidence changes the cause only once the new one has been seen as often as the old one, or for confirmationTime.
+func (c *controller) recordEvidence(current comparison) {
+	if current.cause != c.evidence.cause && c.evidenceTime > 0 {
+		c.evidenceTime -= TickInterval
+		return
+	}
+	c.evidence, c.evidenceTime = current, min(c.evidenceTime+TickInterval, confirmationTime)
 }
 
 func (c *controller) lowerLevelIfDue() {

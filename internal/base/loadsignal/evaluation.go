@@ -60,6 +60,18 @@ func (m *Monitor) samplePeers(cluster Cluster) (samples []peerSample, transit ti
 	return samples, transit
 }
 
+// selectComparison returns the worse one. A lack of processor time lengthens the transit time by more than the probe shows, because
+// calls come in the bursts that exhaust a quota. So the network is the cause only if the processors are as prompt as those of the peers.
+func selectComparison(cpu, network comparison, sustainedCPUDelay time.Duration) comparison {
+	if cpu.isExcessive() || !cpu.isNormal() && !network.isExcessive() {
+		return cpu
+	}
+	if max(cpu.delay, sustainedCPUDelay) > max(2*cpu.reference, minSlowDelays[CauseNetwork]) {
+		network.cause = CauseCPU
+	}
+	return network
+}
+
 func (m *Monitor) evaluateNode(elapsed time.Duration, cluster Cluster) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -78,12 +90,8 @@ func (m *Monitor) evaluateNode(elapsed time.Duration, cluster Cluster) {
 	cpu := comparison{CauseCPU, cpuDelay, computeReference(cpuDelays)}
 	network := comparison{CauseNetwork, transit, computeReference(networkDelays)}
 	m.networkDelay.Store(int64(smoothDelay(time.Duration(m.networkDelay.Load()), transit, elapsed, statementSmoothingTime)))
-	// A lack of processor time also lengthens the transit time.
-	if cpu.isNormal() || network.isExcessive() && transit > cpuDelay && !cpu.isExcessive() {
-		m.controller.update(elapsed, network)
-	} else {
-		m.controller.update(elapsed, cpu)
-	}
+	m.sustainedCPUDelay = smoothDelay(m.sustainedCPUDelay, cpuDelay, elapsed, statementSmoothingTime)
+	m.controller.update(elapsed, selectComparison(cpu, network, m.sustainedCPUDelay))
 	m.nodeLevel.Store(uint32(m.controller.level))
 	m.gateway.updateShedding(elapsed, m.clientRequestCount.Swap(0), m.controller.level, peers, cpu.computeThreshold())
 	m.clientRate.Store(int64(m.gateway.clientRate))

@@ -69,6 +69,8 @@ type Monitor struct {
 	mutex      sync.Mutex
 	controller controller
 	gateway    gatewayState
+	// sustainedCPUDelay is a longer average than Delay.
+	sustainedCPUDelay time.Duration
 }
 
 // NewMonitor returns the Monitor of node, or that of a process without devices if node is 0.
