@@ -60,10 +60,10 @@ func TestLockedMirroredDeleteIsRefunded(t *testing.T) {
 	s := newSiteScenario(t)
 	ids := s.replicateVersions(1, 2)
 	retention := object.Retention{Mode: object.Governance, RetainUntil: s.world.Now().Add(time.Hour).UnixMilli()}
-	s.requireResult("", func() error { return s.objects.PutRetention(s.makeTarget(1, siteKey), ids[0], retention, false) })
-	s.removeVersion(0, ids[0])
-	s.requireReplicaTrash(0, false)
+	s.requireResult("", func() error { return s.objects.PutRetention(s.makeTarget(1, siteKey), ids[1], retention, false) })
 	s.removeVersion(0, ids[1])
+	s.requireReplicaTrash(0, false)
+	s.removeVersion(0, ids[0])
 	s.requireReplicaTrash(1, false)
 }
 
@@ -79,15 +79,15 @@ func TestMirroredDeleteRefusedAtItsCommitIsRefunded(t *testing.T) {
 		return time.Second / 2, false
 	}
 	s.sites.isCut = true
-	s.removeVersion(0, ids[0])
+	s.removeVersion(0, ids[1])
 	s.sites.isCut = false
 	if !s.world.RunUntil(time.Minute, func() bool { return isPermitRequested }) {
 		t.Fatal("the replica has requested no permit")
 	}
 	retention := object.Retention{Mode: object.Governance, RetainUntil: s.world.Now().Add(time.Hour).UnixMilli()}
-	s.requireResult("", func() error { return s.objects.PutRetention(s.makeTarget(1, siteKey), ids[0], retention, false) })
+	s.requireResult("", func() error { return s.objects.PutRetention(s.makeTarget(1, siteKey), ids[1], retention, false) })
 	s.requireReplicaTrash(0, false)
-	s.removeVersion(0, ids[1])
+	s.removeVersion(0, ids[0])
 	s.requireReplicaTrash(1, false)
 }
 

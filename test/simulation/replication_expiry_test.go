@@ -9,7 +9,6 @@ import (
 
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/object"
-	"ringstore/internal/testing/testutil"
 )
 
 // historyScenario is a siteScenario whose writes the model orders.
@@ -455,5 +454,33 @@ func TestBackfillKeepsDeletedVersionAboveLockedExpiredOne(t *testing.T) {
 	held := s.deferDeletionAboveLockedVersion()
 	s.setMode(1, controlapi.LinkMode{})
 	s.world.RunFor(time.Minute)
-	testutil.ExpectFailure(t, "a backfill makes a locked, expired version current", s.listVersions(1, siteKey)[0].VersionID == held)
+	if current := s.listVersions(1, siteKey)[0].VersionID; current == held {
+		t.Fatalf("version_id=%s is current at the replica, although the primary has expired it", held)
+	}
+	s.runRequest(func() error { return s.objects.PutLegalHold(s.makeTarget(1, siteKey), held, false) })
+	s.waitForVersions(1)
+}
+
+func TestReplicaKeepsDeletedVersionAboveLockedDeletedOne(t *testing.T) {
+	for _, order := range [][]int{{0, 1}, {1, 0}} {
+		t.Run(fmt.Sprint("order=", order), func(t *testing.T) {
+			s := newHistoryScenario(t)
+			ids := []object.VersionID{s.addVersion(0), s.addVersion(0)}
+			s.site.setLegalHold(ids[0], true)
+			s.waitForSite(1)
+			s.sites.isCut = true
+			s.site.setLegalHold(ids[0], false)
+			for _, index := range order {
+				s.deleteWrite(0, siteKey, ids[index])
+			}
+			s.sites.isCut = false
+			s.world.RunFor(time.Minute)
+			s.waitForVersions(1, ids...)
+			s.setMode(1, controlapi.LinkMode{})
+			s.world.RunFor(time.Minute)
+			s.waitForVersions(1, ids...)
+			s.runRequest(func() error { return s.objects.PutLegalHold(s.makeTarget(1, siteKey), ids[0], false) })
+			s.waitForVersions(1)
+		})
+	}
 }

@@ -437,7 +437,7 @@ func TestFormerPrimaryRemembersItsOwnDeletions(t *testing.T) {
 
 func TestMirroredDeleteRespectsLocksPausesAndTrash(t *testing.T) {
 	s := newSiteScenario(t)
-	held, free := s.writeVersion(s.putVersion, 0, ""), s.writeVersion(s.putVersion, 0, "")
+	free, held := s.writeVersion(s.putVersion, 0, ""), s.writeVersion(s.putVersion, 0, "")
 	s.waitForSite(1)
 	retention := object.Retention{Mode: object.Governance, RetainUntil: s.world.Now().Add(time.Hour).UnixMilli()}
 	s.requireResult("", func() error { return s.objects.PutRetention(s.makeTarget(1, siteKey), held, retention, false) })

@@ -39,6 +39,13 @@ func (k *KeyImport) isRemovedAtOtherSite(stored *machine.Descriptor, history []S
 	return !isOnlyHere && !k.isListed(stored, history)
 }
 
+// hasOnlyExpiredUnreplicatedWrites reports whether this primary has made writes that the other site lacks, and has expired all of them.
+func (k *KeyImport) hasOnlyExpiredUnreplicatedWrites() bool {
+	return k.hasExpiredUnreplicatedWrite(nil) && !slices.ContainsFunc(k.versions, func(stored *machine.Descriptor) bool {
+		return stored.Attributes.Source == nil && !stored.IsExpiryMarker() && k.isUnreplicated(stored.Timestamp, stored.ComputeSourceDigest(), nil)
+	})
+}
+
 // CheckMissedWrite returns a version of this primary that conflicts with expiredWrite, the History.ExpiredWrite of the other site.
 // No element of deletions may apply then. history is that of the other site.
 func (k *KeyImport) CheckMissedWrite(expiredWrite machine.LatestWrite, history []SourceVersion, deletions []SiteDeletion) (VersionID, error) {
@@ -47,6 +54,9 @@ func (k *KeyImport) CheckMissedWrite(expiredWrite machine.LatestWrite, history [
 	}
 	deletions = slices.DeleteFunc(slices.Clone(deletions), func(deletion SiteDeletion) bool { return k.IgnoresDeletion(deletion, expiredWrite) })
 	switch current, isMissed := k.findCurrentAfter(deletions), k.hasMissedWrite(expiredWrite); {
+	case isMissed && k.hasOnlyExpiredUnreplicatedWrites():
+		return "", machine.NewError(CodeImportConflict,
+			"both sites have written the key, and have expired those writes: restore the trash here, or overwrite the key")
 	case current == nil:
 	case isMissed && k.isListed(current, history) && history[len(history)-1].IsExpiry:
 		return current.FormatID(), machine.NewError(CodeImportConflict,

@@ -67,8 +67,8 @@ func (k *KeyImport) PlanVersionWithMetadata(history []SourceVersion, index int, 
 			"an earlier release has deleted or expired the version here, and it is current at the other site: copy it if you need it")
 	case err != nil:
 		return pending, err
-	case gap.presentUpper == math.MaxInt64 && k.hasExpiredUnreplicatedWrite(history[:index]):
-		return pending, machine.NewError(CodeImportConflict, "the version would become current, although a write here has replaced it and expired")
+	case (isPrimary && !gap.hasUnreplicatedWrite || gap.presentUpper == math.MaxInt64) && k.hasExpiredUnreplicatedWrite(history[:index]):
+		return pending, errExpiredUnreplicatedWrite
 	}
 	return pending, positionErr
 }
@@ -183,6 +183,11 @@ func (k *KeyImport) isUnreplicated(timestamp int64, digest uint64, older []Sourc
 	}
 	return !slices.ContainsFunc(older, func(listed SourceVersion) bool { return new(listed.MakeDescriptor()).ComputeSourceDigest() == digest })
 }
+
+// errExpiredUnreplicatedWrite also applies below the marker of an expiry. The other site never gets the expired write, so its restore
+// of the trash would remove that marker, and make the replaced version current.
+var errExpiredUnreplicatedWrite = machine.NewError(CodeImportConflict,
+	"the version could become current, although a write here has replaced it and expired: restore the trash here, or overwrite the key")
 
 // hasExpiredUnreplicatedWrite reports whether isUnreplicated holds for a write that a lifecycle rule has removed.
 func (k *KeyImport) hasExpiredUnreplicatedWrite(older []SourceVersion) bool {

@@ -68,7 +68,23 @@ func (k *KeyImport) CheckRetaggedExpiries(digests []uint64) (VersionID, error) {
 				"the other site may have changed the tags of the version, and has expired it: delete it here, or accept that it returns with its earlier tags")
 		}
 	}
-	return "", nil
+	return k.checkRetaggedTrash(digests)
+}
+
+// checkRetaggedTrash returns a version of digests that a rule of this site has expired too, while a restore can return its earlier tags.
+func (k *KeyImport) checkRetaggedTrash(digests []uint64) (VersionID, error) {
+	digests = slices.DeleteFunc(slices.Clone(digests), func(digest uint64) bool { return !k.value.HasOnlyLocalExpiry(digest) })
+	if len(digests) == 0 {
+		return "", nil
+	}
+	trash, err := k.request.readAllVersions(k.value.Trash, k.value.TrashPages)
+	for index := range trash {
+		if entry := &trash[index]; !entry.IsDeleteMarker && slices.Contains(digests, entry.ComputeSourceDigest()) {
+			return entry.FormatID(), machine.NewError(CodeImportConflict, "both sites have expired the version, and the other may have "+
+				"changed its tags: restore the trash there, or accept that a restore here returns its earlier tags")
+		}
+	}
+	return "", err
 }
 
 // NeedsSourceTags reports whether this primary has expired version, so that its plan needs the tags at the other site.

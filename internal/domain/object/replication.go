@@ -153,7 +153,7 @@ func (k *KeyImport) CheckDeletionOrder(deletion SiteDeletion, history []SourceVe
 		}
 		return nil
 	}
-	if (target.IsDeleteMarker || deletion.IsExpiry || expiredWrite.Digest != 0) && count > 1 {
+	if count > 1 {
 		exposedID := k.versions[count-2].FormatID()
 		switch index := slices.IndexFunc(history, func(version SourceVersion) bool { return version.ID == exposedID }); {
 		case index < 0:
