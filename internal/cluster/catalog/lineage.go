@@ -16,29 +16,32 @@ func (m *Map) CheckLineage(access Access) error {
 	return nil
 }
 
-// MarshalMsg implements msgp.Marshaler. It omits a LineageID of 0, because earlier releases accept only two elements.
+// MarshalMsg implements msgp.Marshaler. It omits the last fields if they are 0, because the previous release accepts at most three.
 func (a *Access) MarshalMsg(buffer []byte) ([]byte, error) {
-	buffer = msgp.AppendArrayHeader(buffer, 2+uint32(min(a.LineageID, 1)))
-	buffer = msgp.AppendUint64(msgp.AppendUint64(buffer, uint64(a.Tenant)), uint64(a.Revision))
-	if a.LineageID != 0 {
-		buffer = msgp.AppendUint64(buffer, a.LineageID)
+	fields, count := [...]uint64{uint64(a.Tenant), uint64(a.Revision), a.LineageID, uint64(a.SourceBucket)}, 4
+	for count > 2 && fields[count-1] == 0 {
+		count--
+	}
+	buffer = msgp.AppendArrayHeader(buffer, uint32(count))
+	for _, field := range fields[:count] {
+		buffer = msgp.AppendUint64(buffer, field)
 	}
 	return buffer, nil
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler.
 func (a *Access) UnmarshalMsg(encoded []byte) ([]byte, error) {
-	var fields [3]uint64
+	var fields [4]uint64
 	count, encoded, err := msgp.ReadArrayHeaderBytes(encoded)
-	if err == nil && count != 2 && count != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: count}
+	if err == nil && (count < 2 || count > 4) {
+		err = msgp.ArrayError{Wanted: 4, Got: count}
 	}
 	for index := uint32(0); err == nil && index < count; index++ {
 		fields[index], encoded, err = msgp.ReadUint64Bytes(encoded)
 	}
-	*a = Access{Tenant: TenantID(fields[0]), Revision: Revision(fields[1]), LineageID: fields[2]}
+	*a = Access{Tenant: TenantID(fields[0]), Revision: Revision(fields[1]), LineageID: fields[2], SourceBucket: BucketID(fields[3])}
 	return encoded, err
 }
 
 // Msgsize implements msgp.Sizer.
-func (a *Access) Msgsize() int { return msgp.ArrayHeaderSize + 3*msgp.Uint64Size }
+func (a *Access) Msgsize() int { return msgp.ArrayHeaderSize + 4*msgp.Uint64Size }

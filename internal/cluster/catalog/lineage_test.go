@@ -18,7 +18,7 @@ func TestAccessWithoutLineageHasTheEncodingOfEarlierReleases(t *testing.T) {
 			t.Errorf("access=%+v has encoded=%x decoded=%+v error=%v, expected encoded=%x", access, encoded, decoded, err, expected)
 		}
 	}
-	for _, encoded := range [][]byte{{}, {0x91, 1}, {0x93, 1, 2}, {0x94, 1, 2, 3, 4}} {
+	for _, encoded := range [][]byte{{}, {0x91, 1}, {0x93, 1, 2}, {0x95, 1, 2, 3, 4, 5}} {
 		if _, err := new(catalog.Access).UnmarshalMsg(encoded); err == nil {
 			t.Errorf("encoded=%x has no error", encoded)
 		}

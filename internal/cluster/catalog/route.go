@@ -30,10 +30,9 @@ type Access struct {
 	Revision Revision
 	// LineageID is the Map.Lineage.ID of that revision.
 	LineageID uint64
+	// SourceBucket, unless it is 0, is the other bucket from which a copy has read. It needs rpc.GateVersion6.
+	SourceBucket BucketID
 }
-
-// AnyTenant, from rpc.ClusterVersion3, is the Tenant of an Access that a restricting change of any tenant voids.
-const AnyTenant = ^TenantID(0)
 
 // AllBucketsFlag, from rpc.ClusterVersion3, marks the Tenant of an Access that a change of any bucket of that tenant voids.
 const AllBucketsFlag = TenantID(1) << 63
@@ -117,9 +116,12 @@ func (m *Map) CheckKey(route Route, key Key, access Access) error {
 		return m.refuseStale("request_revision=%d is far above revision=%d, and may be one that a restore has discarded", access.Revision, m.Revision)
 	}
 	required := bucket.Revision
-	if access.Tenant == AnyTenant {
-		required = max(required, m.LatestTenantRevision())
-	} else if access.Tenant&AllBucketsFlag != 0 && access.Revision < m.Revision {
+	if access.SourceBucket != 0 {
+		if source := m.FindBucket(access.SourceBucket); source != nil {
+			required = max(required, source.Revision)
+		}
+	}
+	if access.Tenant&AllBucketsFlag != 0 && access.Revision < m.Revision {
 		access.Tenant &^= AllBucketsFlag
 		required = max(required, m.findLatestBucketRevision(access.Tenant))
 	}

@@ -5,6 +5,7 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -18,14 +19,18 @@ func TestGuestAccessOlderThanOwnerChangeIsRefused(t *testing.T) {
 	}
 }
 
-func TestChangeOfAnotherTenantVoidsOnlyTheAccessOfAnyTenant(t *testing.T) {
+func TestChangeOfAnotherTenantOrBucketVoidsOnlyTheAccessOfACopyFromIt(t *testing.T) {
 	m, _ := catalogtest.AddTenant(catalogtest.NewMap(catalogtest.Options{PartitionCount: 1}), "other")
+	source := &catalog.Bucket{ID: m.GetHighestBucketID() + 1, Name: "source", Tenant: catalogtest.Tenant, Revision: m.Revision + 1}
+	m = catalogtest.Apply(m, catalog.Delta{Buckets: []*catalog.Bucket{source}})
 	for access, expected := range map[catalog.Access]rpc.Code{
-		{Tenant: catalogtest.Tenant, Revision: m.Revision - 1}: 0,
-		{Tenant: catalog.AnyTenant, Revision: m.Revision - 1}:  rpc.CodeStaleMap,
-		{Tenant: catalog.AnyTenant, Revision: m.Revision}:      0,
+		{Tenant: catalogtest.Tenant, Revision: m.Revision - 2}:                          0,
+		{Tenant: catalogtest.Tenant, Revision: m.Revision - 1, SourceBucket: source.ID}: rpc.CodeStaleMap,
+		{Tenant: catalogtest.Tenant, Revision: m.Revision, SourceBucket: source.ID}:     0,
 	} {
-		if err := m.CheckKey(catalog.Route{}, catalog.MakeObjectKey(catalogtest.HotBucket, "key"), access); rpc.GetCode(err) != expected {
+		var decoded catalog.Access
+		testutil.MustSucceed(decoded.UnmarshalMsg(testutil.MustSucceed(access.MarshalMsg(nil))))
+		if err := m.CheckKey(catalog.Route{}, catalog.MakeObjectKey(catalogtest.HotBucket, "key"), decoded); rpc.GetCode(err) != expected {
 			t.Errorf("access=%+v: error=%v, expected code=%v", access, err, expected)
 		}
 	}

@@ -59,11 +59,17 @@ func (c *controller) serveCredentials(mux *rpc.Mux) {
 		}
 		return created, err
 	})
-	controlapi.ListTokensMethod.Handle(mux, func(rpc.Peer, *rpc.Empty) (*controlapi.TokenList, error) {
+	controlapi.ListTokensMethod.Handle(mux, func(caller rpc.Peer, _ *rpc.Empty) (*controlapi.TokenList, error) {
+		if err := c.checkIdentity(queryLeader, caller); err != nil {
+			return nil, err
+		}
 		server.Tokens.RevokeByCreator(c.machine.getMap().IsRevoked)
 		return &controlapi.TokenList{Tokens: server.Tokens.ListTokens(time.Now())}, nil
 	})
 	controlapi.RevokeTokenMethod.Handle(mux, func(caller rpc.Peer, request *controlapi.TokenRevocation) (*controlapi.TokenList, error) {
+		if err := c.checkIdentity(queryLeader, caller); err != nil {
+			return nil, err
+		}
 		c.logger.Info("join token revocation", "caller", caller.String(), "token_id", fmt.Sprintf("%.64s", request.ID))
 		return &controlapi.TokenList{Tokens: server.Tokens.RevokeToken(request.ID)}, nil
 	})
@@ -92,7 +98,7 @@ func (c *controller) checkIdentity(queryLeader func(rpc.Peer) error, peer rpc.Pe
 	err := queryLeader(peer)
 	if rpc.GetCode(err) == rpc.CodeUnavailable {
 		redirect := rpc.ToError(c.makeRedirect())
-		redirect.Message = fmt.Sprintf("credentials are issued only while a majority of the controllers confirms that %v is not revoked", peer)
+		redirect.Message = fmt.Sprintf("credentials and tokens are served only while a majority of the controllers confirms that %v is not revoked", peer)
 		if l := c.leader.Load(); l != nil && l.isUnconfirmed() {
 			redirect.Message = rpc.ToError(controlapi.ErrUnconfirmed).Message
 		}

@@ -3,6 +3,7 @@ package controller
 import (
 	"crypto/ed25519"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -65,12 +66,23 @@ func TestTokenCallsOfRevokedAdministratorAtRestartedController(t *testing.T) {
 	c.stopControllers(c.listByRole()...)
 	c.startControllers(1)
 	endpoint := c.newEndpoint(revoked)
-	var err error
-	testutil.WaitUntil(t, testTimeout, "the controller answered", func() bool {
-		_, err = controlapi.ListTokensMethod.Call(sched.System{}, endpoint, controlapi.ControllerPeer(1), &rpc.Empty{}, time.Now().Add(testTimeout))
-		return err == nil || rpc.GetCode(err) == rpc.CodeForbidden
+	c.waitForProbe(2, 1, func(*probeReply) bool { return true })
+	sendCalls := func(endpoint *rpc.Endpoint) []rpc.Code {
+		peer, deadline := controlapi.ControllerPeer(1), time.Now().Add(testTimeout)
+		_, listErr := controlapi.ListTokensMethod.Call(sched.System{}, endpoint, peer, &rpc.Empty{}, deadline)
+		_, revokeErr := controlapi.RevokeTokenMethod.Call(sched.System{}, endpoint, peer, &controlapi.TokenRevocation{ID: "token"}, deadline)
+		return []rpc.Code{rpc.GetCode(listErr), rpc.GetCode(revokeErr)}
+	}
+	for _, code := range sendCalls(endpoint) {
+		if code != rpc.CodeNotLeader && code != rpc.CodeForbidden {
+			t.Errorf("code=%v without a majority, expected a refusal", code)
+		}
+	}
+	c.startControllers(2)
+	c.getStatus()
+	testutil.WaitUntil(t, testTimeout, "both calls were forbidden", func() bool {
+		return slices.Equal(sendCalls(endpoint), []rpc.Code{rpc.CodeForbidden, rpc.CodeForbidden})
 	})
-	testutil.ExpectFailure(t, "a controller that has restarted without a majority lists tokens for a revoked administrator", err == nil)
 }
 
 func TestTokenEndsWithTheRevocationOfItsCreator(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/service/s3/access"
+	"ringstore/internal/transport/rpc"
 )
 
 var (
@@ -105,7 +106,12 @@ func (a *authorizer) makeTarget() object.Target {
 }
 
 func (a *authorizer) Authorize(m *catalog.Map) (catalog.Access, error) {
-	return m.MakeAccess(a.requester.tenant()), a.checkCatalog(m)
+	granted := m.MakeAccess(a.requester.tenant())
+	if a.copySource != nil && a.copySource.reader.bucket.ID != a.bucket.ID && m.ClusterVersion.Permits(rpc.GateVersion6) {
+		// This gateway may have missed a change of that bucket.
+		granted.SourceBucket = a.copySource.reader.bucket.ID
+	}
+	return granted, a.checkCatalog(m)
 }
 
 func (a *authorizer) checkCatalog(m *catalog.Map) error {

@@ -182,7 +182,8 @@ func testCopyCommitAtStaleGateway(f *fixture) {
 		}).status == 200
 		guest.maps.pinned.Store(nil)
 	}
-	testutil.ExpectFailure(f, "a gateway that has missed the deletion of the source's policy commits a copy after it", isCommitted)
+	checkEqual(f, "is_committed after the deletion of the source's policy", isCommitted, false)
+	guest.send("HEAD", "/copy", "").expect("404")
 }
 
 func testKeepAliveDuringFirstSourceRead(f *fixture) {
