@@ -64,7 +64,14 @@ func TestRestoreAfterFailoverDuringTripNeedsUndelete(t *testing.T) {
 		t.Fatalf("error=%v output=%s, expected a failure that names --undelete", err, output)
 	}
 	b.waitForCondition("the key is still deleted", isDeleted)
-	if output, err := b.runAdminCommand("trash", "restore", linkedBucket, "--all", "--undelete", "--yes"); err != nil {
+	undelete := []string{"trash", "restore", linkedBucket, "--all", "--undelete", "--yes"}
+	if output, err := b.runAdminCommand(undelete...); err == nil || !strings.Contains(output, "pass --since") {
+		t.Fatalf("error=%v output=%s, expected a failure that names --since", err, output)
+	}
+	if output, err := b.runAdminCommand(append(undelete, "--since", "2100-01-01T00:00:00Z")...); err != nil || !strings.Contains(output, "Restored 0 ") {
+		t.Fatalf("error=%v output=%s, expected no restored version", err, output)
+	}
+	if output, err := b.runAdminCommand(append(undelete, "--since", "2020-01-01T00:00:00Z")...); err != nil {
 		t.Fatalf("restore with --undelete: %v\n%s", err, output)
 	}
 	for _, key := range keys {

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -218,48 +220,109 @@ func TestMarkerOfOtherSiteBlocksRestore(t *testing.T) {
 	testutil.ExpectFailure(t, "the other site's marker of an expiry counts as a missed write", len(s.listVersions(0, siteKey)) == 0)
 }
 
-// The failback puts the later write of site 0 below the expired one of site 1, which site 0 never gets.
-func TestRestoreMissesExpiredWriteWithEarlierDate(t *testing.T) {
-	s := newHistoryScenario(t)
-	s.sites.isCut = true
-	s.failOver()
-	missed := s.addVersion(1)
-	s.expireAt(1, 1, 0, missed, "expiry")
-	s.expireAt(1, 0, 1, "expiry")
-	replaced := s.addVersion(0)
-	s.failBack()
-	s.switchRoles()
-	s.waitForBothSites(replaced, "expiry")
-	s.restoreTrash(0)
-	s.restoreTrash(1)
-	s.waitForVersions(1, replaced, missed)
-	testutil.ExpectFailure(t, "a restore makes a replaced version current", s.listVersions(0, siteKey)[0].VersionID == replaced)
+// Site 0 never gets the expired write of site 1, so its restore would make its own, replaced write current.
+func TestFailbackStopsAtWriteBelowAnExpiredUnreplicatedOne(t *testing.T) {
+	for _, isExpired := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_replaced_write_expired=", isExpired), func(t *testing.T) {
+			s := newHistoryScenario(t)
+			s.sites.isCut = true
+			s.failOver()
+			missed := s.addVersion(1)
+			s.expireAt(1, 1, 0, missed, "expiry")
+			s.expireAt(1, 0, 1, "expiry")
+			expected := []object.VersionID{s.addVersion(0), missed}
+			if isExpired {
+				s.expireAt(0, 1, 1)
+				expected = expected[1:]
+			}
+			s.requireDeferredAdoption("restore the trash here, or overwrite the key")
+			s.waitForVersions(1, "expiry")
+			s.restoreTrash(1)
+			s.failBack()
+			s.waitForBothSites(expected...)
+			s.restoreTrash(0)
+			if current := s.listVersions(0, siteKey)[0].VersionID; current != missed {
+				t.Errorf("version_id=%s is current after a restore, expected %s", current, missed)
+			}
+		})
+	}
 }
 
-func TestRestoreReturnsEarlierTagsOfVersionThatBothSitesHaveExpired(t *testing.T) {
-	s := newHistoryScenario(t)
-	retagged, current := s.addVersion(0), s.addVersion(0)
-	s.setClassTag(0, retagged, "earlier")
-	s.waitForSite(1)
-	s.failOver()
-	s.setClassTag(0, retagged, "later")
-	s.expireAt(0, 0, 1, current)
-	s.expireAt(1, 0, 1, current)
-	s.failBack()
-	s.restoreTrash(1)
-	s.waitForVersions(1, retagged, current)
-	testutil.ExpectFailure(t, "the version returns with its earlier tags", s.listVersions(1, siteKey)[1].Tags[0].Value == "earlier")
+func TestFailbackStopsAtRetaggedVersionThatBothSitesHaveExpired(t *testing.T) {
+	for site := range 2 {
+		t.Run(fmt.Sprint("retagging_site=", site), func(t *testing.T) {
+			s := newHistoryScenario(t)
+			retagged, current := s.addVersion(0), s.addVersion(0)
+			s.setClassTag(0, retagged, "earlier")
+			s.waitForSite(1)
+			s.failOver()
+			s.setClassTag(site, retagged, "later")
+			s.expireAt(0, 0, 1, current)
+			s.expireAt(1, 0, 1, current)
+			s.adoptVersions()
+			if site == 1 {
+				s.changeMode(1, modePrimary)
+				s.changeMode(0, modeReplica)
+			}
+			s.world.RunFor(time.Minute)
+			if status, err := s.fetchLinkStatus(site); err != nil || status.Deferred == nil ||
+				!strings.Contains(status.LastError, string(retagged)) || !strings.Contains(status.LastError, "both sites have expired") {
+				t.Fatalf("status=%+v error=%v, expected a deferred conflict of version_id=%s", status, err, retagged)
+			}
+			s.restoreTrash(site)
+			s.world.RunFor(time.Minute)
+			s.requireClassTag(site, retagged, "later")
+			if site == 1 {
+				s.waitForBothSites(retagged, current)
+				s.requireClassTag(0, retagged, "later")
+			}
+		})
+	}
 }
 
-// The runbook for a tripped breaker needs --undelete for the deletes by ID, and cannot limit it to those.
-func TestUndeleteAtOtherSiteAlsoUndoesMissedDelete(t *testing.T) {
-	s := newHistoryScenario(t)
-	s.addVersion(0)
-	s.expireDuringOutage(func() { s.addWrite(s.putMarker, 0, siteKey) })
-	s.failOver()
+func (s historyScenario) undeleteAtNewPrimary(scope object.UndeleteScope) {
 	node, key := s.hosts[0].node, catalog.MakeObjectKey(s.sites.buckets[1], siteKey)
 	node.Run(time.Minute, func() {
-		testutil.MustSucceed(s.newUnobservedObjects(s.newClients(node)).Restore(key, true, object.RestoreCondition{}))
+		testutil.MustSucceed(s.newUnobservedObjects(s.newClients(node)).Restore(key, true, object.RestoreCondition{Scope: scope}))
 	})
-	testutil.ExpectFailure(t, "a version returns without the delete marker that hid it", len(s.listVersions(1, siteKey)) == 1)
+}
+
+func TestUndeleteLeavesVersionBelowMissedDelete(t *testing.T) {
+	for _, isDeletedByID := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_deleted_by_id=", isDeletedByID), func(t *testing.T) {
+			s := newHistoryScenario(t)
+			id := s.addVersion(0)
+			s.expireDuringOutage(func() {
+				s.addWrite(s.putMarker, 0, siteKey)
+				if isDeletedByID {
+					s.deleteWrite(0, siteKey, id)
+				}
+			})
+			s.failOver()
+			for _, scope := range []object.UndeleteScope{{}, {Since: 1}, {Since: 1, CurrentID: "other"}} {
+				s.undeleteAtNewPrimary(scope)
+				s.waitForVersions(1)
+			}
+			s.undeleteAtNewPrimary(object.UndeleteScope{Since: 1, CurrentID: id})
+			s.waitForVersions(1, id)
+		})
+	}
+}
+
+func TestUndeleteLeavesEarlierDeletes(t *testing.T) {
+	s := newHistoryScenario(t)
+	deleted, kept := s.addVersion(0), s.addVersion(0)
+	marker := s.addWrite(s.putMarker, 0, siteKey)
+	s.waitForSite(1)
+	s.deleteWrite(0, siteKey, deleted)
+	s.deleteWrite(0, siteKey, marker)
+	s.waitForVersions(1, kept)
+	s.world.RunFor(time.Minute)
+	since := s.getClusterTime()
+	s.world.RunFor(time.Minute)
+	s.deleteWrite(0, siteKey, kept)
+	s.waitForVersions(1)
+	s.failOver()
+	s.undeleteAtNewPrimary(object.UndeleteScope{Since: since})
+	s.waitForVersions(1, kept)
 }

@@ -43,7 +43,9 @@ func (s *Service) PlanRemovals(key catalog.Key, record *register.Record) ([]Remo
 	if err := planner.value.DecodeRecord(record); err != nil {
 		return nil, err
 	}
-	if planner.value.DropExpiredTrash(planner.clock.GetTrashCutoff(h.bucket.ID)) || planner.value.HasOnlyObsoleteMark(h.bucket) {
+	// The cutoff of a frozen trash is negative.
+	cutoff := planner.clock.GetTrashCutoff(h.bucket.ID)
+	if planner.value.IsTrashRetentionPending() && cutoff > 0 || planner.value.DropExpiredTrash(cutoff) || planner.value.HasOnlyObsoleteMark(h.bucket) {
 		planner.removals = append(planner.removals, Removal{Kind: EmptyTrash, Key: key})
 	}
 	planner.isPurging = machine.IsPurgeDue(h.bucket, planner.clock.ClusterTime)

@@ -41,7 +41,11 @@ type RestoreCondition struct {
 	Digest [16]byte
 	// Deadline is a reference time in Unix milliseconds.
 	Deadline int64
+	Scope    UndeleteScope
 }
+
+// UndeleteScope is machine.UndeleteScope.
+type UndeleteScope = machine.UndeleteScope
 
 // ReadRestoreDigest returns a digest of the versions and the trash of key.
 func (s *Service) ReadRestoreDigest(key catalog.Key) (digest [16]byte, err error) {
@@ -82,7 +86,7 @@ func (h *objectRequest) attemptRestore(undeletes bool, condition RestoreConditio
 		return RestoreOutput{}, err
 	}
 	planner := machine.RestorePlanner{
-		Value: &value, Undeletes: undeletes, UnverifiedThrough: value.GetUnverifiedThrough(read.Record),
+		Value: &value, Undeletes: undeletes, Scope: condition.Scope, UnverifiedThrough: value.GetUnverifiedThrough(read.Record),
 		FindDueRule: func(version *machine.Descriptor, newerCount int, isOnlyVersion bool) (string, bool) {
 			return h.findDueRule(&value, version, newerCount, isOnlyVersion)
 		},
@@ -98,7 +102,7 @@ func (h *objectRequest) attemptRestore(undeletes bool, condition RestoreConditio
 	machine.SortVersions(planner.Trash)
 	plan := planner.PlanRestore()
 	if len(plan.Restored) > 0 {
-		if condition != (RestoreCondition{}) && condition.Digest != value.ComputeRestoreDigest() {
+		if condition.Digest != [16]byte{} && condition.Digest != value.ComputeRestoreDigest() {
 			return RestoreOutput{}, rpc.Errorf(rpc.CodeConflict, "key=%v has changed since the restore was requested", h.key)
 		}
 		if err := h.commitRestore(&planner, plan, condition.Deadline); err != nil {

@@ -268,7 +268,7 @@ func TestRemovalThatIsCompletedLateGetsWholeRetention(t *testing.T) {
 	})
 }
 
-func TestRemovalThatIsCompletedAfterStoppedClocksGetsNoNewRetention(t *testing.T) {
+func TestRetentionOfRemovalThatIsCompletedAfterStoppedClocksStartsAtTheNextScan(t *testing.T) {
 	t.Parallel()
 	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
 		update := f.prepareUpdate("purge-version")
@@ -281,9 +281,20 @@ func TestRemovalThatIsCompletedAfterStoppedClocksGetsNoNewRetention(t *testing.T
 		}
 		f.runtime.Sleep(2 * trashRetention)
 		o.endOutage()
-		trash := f.readValue().Trash
-		checkEqual(t, "trash_count", len(trash), 1)
-		testutil.ExpectFailure(t, "the retention starts when the clocks have stopped", trash[0].TrashedAt <= stoppedAt.UnixMilli())
+		checkEqual(t, "trash_count", len(f.readValue().Trash), 1)
+		for _, id := range o.holders {
+			f.cluster.Node(id).Source.StoppedClusterTime, f.cluster.Node(id).Source.KeepsCatalogLease = time.Time{}, false
+		}
+		runScan := func(expectedCount int) {
+			t.Helper()
+			f.executeRemovals()
+			checkEqual(t, "trash_count", len(f.readValue().Trash), expectedCount)
+		}
+		runScan(1)
+		f.runtime.Sleep(trashRetention / 2)
+		runScan(1)
+		f.runtime.Sleep(trashRetention)
+		runScan(0)
 	})
 }
 

@@ -193,6 +193,9 @@ type restoreRequest struct {
 	// Digest and Deadline are those of object.RestoreCondition.
 	Digest   [16]byte
 	Deadline int64
+	// Since and CurrentID are those of object.UndeleteScope. They need rpc.GateVersion6.
+	Since     int64
+	CurrentID string
 }
 
 type digestReply struct{ Digest [16]byte }

@@ -1119,8 +1119,8 @@ func (z planRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *restoreRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -1134,6 +1134,8 @@ func (z *restoreRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, (z.Digest)[:])
 	o = msgp.AppendInt64(o, z.Deadline)
+	o = msgp.AppendInt64(o, z.Since)
+	o = msgp.AppendString(o, z.CurrentID)
 	return
 }
 
@@ -1186,6 +1188,22 @@ func (z *restoreRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Since, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CurrentID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CurrentID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1200,6 +1218,6 @@ func (z *restoreRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *restoreRequest) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.BoolSize + z.Revision.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size
+	s = 1 + z.Key.Msgsize() + msgp.BoolSize + z.Revision.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.CurrentID)
 	return
 }

@@ -22,11 +22,25 @@ var restoreBackoff = sched.Backoff{Initial: 2 * time.Millisecond, Max: 2 * time.
 // Restore undoes the expiries and purges in the trash of key, as object.Service.Restore does. It requires the
 // administrator's role. However long its request is delayed, it changes only the state that it has seen, and only within restoreTimeout.
 func (c Client) Restore(key catalog.Key, undeletes bool) (*RestoreResult, error) {
-	if err := c.Environment.Maps.Current().ClusterVersion.CheckMinimum(); err != nil {
+	return c.RestoreInScope(key, undeletes, object.UndeleteScope{})
+}
+
+// CheckUndeleteScope refuses a scope that a node of the previous release would ignore.
+func CheckUndeleteScope(m *catalog.Map, scope object.UndeleteScope) error {
+	if scope != (object.UndeleteScope{}) && !m.ClusterVersion.Permits(rpc.GateVersion6) {
+		return rpc.Errorf(rpc.CodeConflict, "a limited undelete needs cluster_version=%d, but %d is active: finish the upgrade",
+			rpc.GateVersion6, m.ClusterVersion)
+	}
+	return m.ClusterVersion.CheckMinimum()
+}
+
+// RestoreInScope is Restore with a limit on what undeletes returns.
+func (c Client) RestoreInScope(key catalog.Key, undeletes bool, scope object.UndeleteScope) (*RestoreResult, error) {
+	if err := CheckUndeleteScope(c.Environment.Maps.Current(), scope); err != nil {
 		return nil, err
 	}
 	for retryCount := 0; ; retryCount++ {
-		result, err := c.attemptRestore(key, undeletes)
+		result, err := c.attemptRestore(key, undeletes, scope)
 		if rpc.GetCode(err) != rpc.CodeConflict || retryCount == maxRestoreRetryCount {
 			return result, err
 		}
@@ -35,8 +49,8 @@ func (c Client) Restore(key catalog.Key, undeletes bool) (*RestoreResult, error)
 }
 
 // attemptRestore fails with rpc.CodeConflict if key changes during the call.
-func (c Client) attemptRestore(key catalog.Key, undeletes bool) (*RestoreResult, error) {
-	request := &restoreRequest{Key: key, Undeletes: undeletes}
+func (c Client) attemptRestore(key catalog.Key, undeletes bool, scope object.UndeleteScope) (*RestoreResult, error) {
+	request := &restoreRequest{Key: key, Undeletes: undeletes, Since: scope.Since, CurrentID: string(scope.CurrentID)}
 	if bucket := c.Environment.Maps.Current().FindBucket(key.Bucket()); bucket != nil {
 		request.Revision = bucket.Revision
 	}
@@ -67,7 +81,8 @@ func (s *Server) handleRestore(caller rpc.Peer, request *restoreRequest) (*Resto
 	if err := s.checkRestoreRevision(request); err != nil {
 		return nil, err
 	}
-	condition := object.RestoreCondition{Digest: request.Digest, Deadline: request.Deadline}
+	scope := object.UndeleteScope{Since: request.Since, CurrentID: object.VersionID(request.CurrentID)}
+	condition := object.RestoreCondition{Digest: request.Digest, Deadline: request.Deadline, Scope: scope}
 	output, err := s.Objects.Restore(request.Key, request.Undeletes, condition)
 	if err != nil {
 		return nil, fmt.Errorf("restore key=%v: %w", request.Key, err)

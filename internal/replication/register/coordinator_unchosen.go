@@ -30,7 +30,7 @@ type ProposalMachine interface {
 	// ListBlobs returns the blobs that state names directly.
 	ListBlobs(key catalog.Key, state State) ([]blob.Ref, error)
 	// Postpone returns state, the result of an internal update, with no period starting before clusterTime.
-	Postpone(key catalog.Key, state State, clusterTime time.Time) (State, error)
+	Postpone(m *catalog.Map, key catalog.Key, state State, clusterTime time.Time) (State, error)
 }
 
 // dropStaleProposals returns the latest view of key, from v down, that is chosen or is to be completed.
@@ -275,7 +275,7 @@ func (c *coordinator) postponeExecution(key catalog.Key, record *Record) (err er
 	if environment.Maps.HoldsCatalogLease() {
 		now = environment.Maps.ClusterTime()
 	}
-	record.State, err = machine.Postpone(key, record.State, now)
+	record.State, err = machine.Postpone(environment.Maps.Current(), key, record.State, now)
 	return err
 }
 

@@ -196,7 +196,7 @@ func (m *surveyHookMachine) ListBlobs(_ catalog.Key, state register.State) ([]bl
 	return nil, nil
 }
 
-func (*surveyHookMachine) Postpone(_ catalog.Key, state register.State, _ time.Time) (register.State, error) {
+func (*surveyHookMachine) Postpone(_ *catalog.Map, _ catalog.Key, state register.State, _ time.Time) (register.State, error) {
 	return state, nil
 }
 

@@ -27,7 +27,11 @@ const (
 )
 
 // TrashSelector names the key Key of a bucket or, if Key is empty, all of its keys that start with Prefix.
-type TrashSelector struct{ Bucket, Key, Prefix string }
+type TrashSelector struct {
+	Bucket, Key, Prefix string
+	// Scope applies to a restore with undeletes.
+	Scope object.UndeleteScope
+}
 
 // TrashedVersion is a version that expiry or purge has removed, and that can be restored.
 type TrashedVersion struct {
@@ -207,6 +211,13 @@ func (c *Client) RestoreTrash(
 		return nil, rpc.Errorf(rpc.CodeConflict, "bucket=%q is %v; only an active bucket can be restored, so cancel its purge first",
 			s.bucket.Name, s.bucket.State)
 	}
+	if undeletes && selector.Scope.Since == 0 && s.bucket.Import != nil && s.bucket.Import.Link != nil {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "the trash of bucket=%q also holds the intended deletes of another site: "+
+			"pass --since with the time of the first unintended one, which `trash list` shows", s.bucket.Name)
+	}
+	if err := removal.CheckUndeleteScope(s.Environment.Maps.Current(), selector.Scope); err != nil {
+		return nil, err
+	}
 	total, followsTrip := &Restoration{Errors: []string{}}, s.Environment.Maps.Current().HasFailedOverDuringTrip(s.bucket)
 	s.visitUnverifiedMarker = func(key catalog.Key) {
 		s.mutex.Lock()
@@ -215,7 +226,7 @@ func (c *Client) RestoreTrash(
 		total.addUnverifiedKey(key)
 	}
 	return total, s.visitKeys(ctx, reportProgress, func(key catalog.Key, _ []object.TrashedVersion) {
-		result, err := s.restoreKey(key, undeletes)
+		result, err := s.restoreKey(key, undeletes, selector.Scope)
 		if err == nil && result.HasUnverifiedMarker {
 			s.visitUnverifiedMarker(key)
 		}
@@ -238,13 +249,13 @@ func (c *Client) RestoreTrash(
 	})
 }
 
-func (s *trashScanner) restoreKey(key catalog.Key, undeletes bool) (result *removal.RestoreResult, err error) {
+func (s *trashScanner) restoreKey(key catalog.Key, undeletes bool, scope object.UndeleteScope) (result *removal.RestoreResult, err error) {
 	m := s.Environment.Maps.Current()
 	placement, _ := m.Locate(key)
 	devices := slices.DeleteFunc(slices.Clone(placement.Current), func(id ring.DeviceID) bool { return !s.Environment.IsReachable(m, id) })
 	err = rpc.Errorf(rpc.CodeUnavailable, "no device of partition=%v is reachable", placement.Partition)
 	for index := 0; err != nil && index < min(len(devices), restoreAttemptCount); index++ {
-		result, err = removal.Client{Environment: s.Environment, Node: m.FindDevice(devices[index]).Node}.Restore(key, undeletes)
+		result, err = removal.Client{Environment: s.Environment, Node: m.FindDevice(devices[index]).Node}.RestoreInScope(key, undeletes, scope)
 	}
 	return result, err
 }

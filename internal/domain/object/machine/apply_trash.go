@@ -81,8 +81,20 @@ func (v *Value) dropUnusedDeletedRanges() {
 	})
 }
 
+// pendingRetention is the Value.TrashRetainedSince from the completion of an earlier coordinator's update until the next EmptyTrash.
+const pendingRetention = -1
+
+// IsTrashRetentionPending reports whether an EmptyTrash must start the retention, now that the trash is known to be chosen.
+func (v *Value) IsTrashRetentionPending() bool {
+	return v.TrashRetainedSince == pendingRetention && v.HasTrash()
+}
+
 // DropExpiredTrash drops the versions, and the whole pages, that were trashed by cutoff. It reports whether there were any.
 func (v *Value) DropExpiredTrash(cutoff int64) bool {
+	if v.TrashRetainedSince == pendingRetention || v.TrashRetainedSince > cutoff {
+		return false
+	}
+	v.TrashRetainedSince = 0
 	previousCount := len(v.Trash) + len(v.TrashPages)
 	// The entry of an added marker stays with the version that the marker hid, so that a restore makes that version current.
 	// Only with markerOriginExpiry does NoncurrentSince prove which version that is.
@@ -101,6 +113,10 @@ func (v *Value) DropExpiredTrash(cutoff int64) bool {
 }
 
 func (u *update) emptyTrash() error {
+	if u.value.IsTrashRetentionPending() {
+		u.value.TrashRetainedSince = max(u.input.ClusterTime.UnixMilli(), u.command.Remove.Permit.ClusterTime)
+		return nil
+	}
 	cutoff := u.getClock().GetTrashCutoff(u.bucket.ID)
 	for index := range u.value.Trash {
 		if version := &u.value.Trash[index]; version.TrashedAt <= cutoff {

@@ -43,6 +43,9 @@ type Value struct {
 	// NoncurrentBound is nil unless a version has arrived with ImportCondition.FollowsUnlisted, or a failback has
 	// mirrored the DELETE of a noncurrent version.
 	NoncurrentBound *NoncurrentBound
+	// TrashRetainedSince, unless it is 0, is a cluster time in Unix milliseconds before which no retention of the trash has started,
+	// or pendingRetention. It needs rpc.GateVersion6.
+	TrashRetainedSince int64
 
 	// RecordVersion is that of the record from which the value was decoded.
 	RecordVersion version.Version `msg:"-"`

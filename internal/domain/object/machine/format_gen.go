@@ -1094,8 +1094,8 @@ func (z *UploadPageRef) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Value) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendInt64(o, z.LastTimestamp)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
 	for za0001 := range z.Versions {
@@ -1179,6 +1179,7 @@ func (z *Value) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.NoncurrentBound.Below)
 		o = msgp.AppendInt64(o, z.NoncurrentBound.Since)
 	}
+	o = msgp.AppendInt64(o, z.TrashRetainedSince)
 	return
 }
 
@@ -1541,6 +1542,14 @@ func (z *Value) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TrashRetainedSince, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TrashRetainedSince")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1589,6 +1598,7 @@ func (z *Value) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Int64Size + msgp.Int64Size
 	}
+	s += msgp.Int64Size
 	return
 }
 

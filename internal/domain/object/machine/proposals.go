@@ -8,6 +8,7 @@ import (
 	"ringstore/internal/domain/event"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/transport/rpc"
 )
 
 var _ register.ProposalMachine = (*Machine)(nil)
@@ -43,7 +44,7 @@ func (*Machine) ListBlobs(key catalog.Key, state register.State) (refs []blob.Re
 
 // Postpone implements register.ProposalMachine. It restarts the retention of the trash in the record, which
 // includes all that the update has added: only chosen entries move to a page.
-func (*Machine) Postpone(key catalog.Key, state register.State, clusterTime time.Time) (register.State, error) {
+func (*Machine) Postpone(m *catalog.Map, key catalog.Key, state register.State, clusterTime time.Time) (register.State, error) {
 	if key.Kind() != catalog.KindObject {
 		return state, nil
 	}
@@ -54,7 +55,11 @@ func (*Machine) Postpone(key catalog.Key, state register.State, clusterTime time
 	for index := range value.Trash {
 		value.Trash[index].TrashedAt = max(value.Trash[index].TrashedAt, clusterTime.UnixMilli())
 	}
-	// A TrashedAt keeps its encoded size.
+	if m.ClusterVersion.Permits(rpc.GateVersion6) {
+		// The clocks of this coordinator may have stopped, so that it does not know how old clusterTime is.
+		value.TrashRetainedSince = pendingRetention
+	}
+	// Neither change enlarges the encoding.
 	postponed := *value.EncodeState()
 	outbox, _ := event.SplitValue(state.Value)
 	postponed.Value = outbox.Attach(postponed.Value)

@@ -26,7 +26,7 @@ const (
 	PurgeUpload
 	// ClearPart replaces the record of a part of a closed upload with a tombstone.
 	ClearPart
-	// EmptyTrash drops the trashed versions of a key whose retention has passed.
+	// EmptyTrash drops the trashed versions of a key whose retention has passed, or starts a retention that is pending.
 	EmptyTrash
 	// ReleaseAnchor replaces the anchor of a blob that its object excludes with a tombstone.
 	ReleaseAnchor

@@ -8,12 +8,21 @@ import (
 	"ringstore/internal/cluster/catalog"
 )
 
+// UndeleteScope limits what a restore with undeletes returns. The zero value sets no limit in a bucket without a link.
+type UndeleteScope struct {
+	// Since is the lowest Descriptor.TrashedAt of an entry that returns although a client has deleted it.
+	Since int64
+	// CurrentID, unless it is empty, may become current although another write has replaced it.
+	CurrentID VersionID
+}
+
 // RestorePlanner computes the versions that a key would have without its expiries and purges. It performs no I/O.
 type RestorePlanner struct {
 	Value *Value
 	// Versions and trash are complete, and ordered newest first.
 	Versions, Trash []Descriptor
 	Undeletes       bool
+	Scope           UndeleteScope
 	// Link is that of the bucket, or nil.
 	Link *catalog.Link
 	// UnverifiedThrough is the result of objectValue.getUnverifiedThrough.
@@ -52,18 +61,24 @@ func (p *RestorePlanner) planTrash() *RestorePlan {
 		return entry.Timestamp == next.Timestamp && entry.TrashedBy == ExpireVersion
 	})
 	isExposed := next.NoncurrentSince == 0 || plan.undoneMarkers[next.NoncurrentSince]
-	wasCurrent := !wasHidden || isExposed && !p.Value.hasMissedSuccessor(next, next.NoncurrentSince)
+	hasMissedSuccessor := p.Value.hasMissedSuccessor(next, next.NoncurrentSince)
+	mayBeCurrent := !wasHidden || isExposed && !hasMissedSuccessor
+	if p.Undeletes {
+		// With a second site, the write that has replaced next may be an intended DELETE that this site has never held.
+		isLimited := p.Link != nil || p.Scope != UndeleteScope{}
+		mayBeCurrent = !isLimited || mayBeCurrent && !hasMissedSuccessor || next.FormatID() == p.Scope.CurrentID
+	}
 	next.NoncurrentSince = 0
 	ruleID, isDue := p.FindDueRule(next, 0, len(plan.Versions) == 1)
 	if len(plan.Versions) > 1 && plan.Versions[1].Timestamp > currentTimestamp {
 		// No rule is due for plan.versions[1], and it can return only below next. The rule expires next again later.
 		isDue = false
 	}
-	if next.Timestamp == currentTimestamp || (wasCurrent || p.Undeletes) && !isDue {
+	if next.Timestamp == currentTimestamp || mayBeCurrent && !isDue {
 		return plan
 	}
 	plan, excluded := p.planBelow(currentTimestamp)
-	if isDue && (wasCurrent || p.Undeletes) {
+	if isDue && mayBeCurrent {
 		plan.Due, plan.DueRuleID = append(plan.Due, excluded...), ruleID
 	} else {
 		plan.Superseded = append(plan.Superseded, excluded...)
@@ -92,7 +107,7 @@ func (p *RestorePlanner) planBelow(upperBound int64) (plan *RestorePlan, exclude
 	var merged []Descriptor
 	nullReplacedAt, hasNullVersion := p.getNullReplacedAt(), false
 	for _, version := range slices.Concat(p.Versions, entries) {
-		isTrashed := version.TrashedBy != 0
+		isTrashed, undeletes := version.TrashedBy != 0, p.Undeletes && version.TrashedAt >= p.Scope.Since
 		rangeIndex, isCovered := p.Value.FindDeletedRange(version.Timestamp)
 		isDeleted := isCovered && p.Value.DeletedRanges[rangeIndex].Oldest != 0
 		isDeleted = isDeleted || version.TrashedBy == MirrorDelete || p.Link.IsTrashUnordered(version.TrashedAt)
@@ -106,9 +121,9 @@ func (p *RestorePlanner) planBelow(upperBound int64) (plan *RestorePlan, exclude
 				plan.Restored = append(plan.Restored, version)
 			}
 			continue
-		case isTrashed && (isDeleted && !p.Undeletes || version.IsNull && hasNullVersion):
+		case isTrashed && (isDeleted && !undeletes || version.IsNull && hasNullVersion):
 			plan.Superseded = append(plan.Superseded, version)
-		case isTrashed && version.Timestamp <= p.UnverifiedThrough && !p.Undeletes:
+		case isTrashed && version.Timestamp <= p.UnverifiedThrough && !undeletes:
 			plan.Unverified = append(plan.Unverified, version)
 		default:
 			merged = append(merged, version)
