@@ -1,4 +1,4 @@
-# A gateway that missed a withdrawal commits a copy (open)
+# A gateway that missed a withdrawal commits a copy
 
 **Found by** the model that wrote [the check of a copy's source](copy-source-at-commit.md), by reading. It was not reproduced on separate processes.
 
@@ -9,3 +9,5 @@
 **Not fixed.** They would need the source's bucket in `Access`, which changes a message. A GET before the withdrawal and a PUT after it have the same result.
 
 **Test.** `testCopyCommitAtStaleGateway`, an expected failure.
+
+**Closed since** by a [refusal](../objects/refusals-for-open-losses.md), and its test asserts that.

@@ -1,4 +1,4 @@
-# A restarted controller serves the token calls of a revoked administrator (open)
+# A restarted controller serves the token calls of a revoked administrator
 
 **Found by** a model tester.
 
@@ -10,3 +10,5 @@
 The list holds no secret, and a restart ends that controller's tokens.
 
 **Test.** `TestTokenCallsOfRevokedAdministratorAtRestartedController`, an expected failure.
+
+**Closed since** by a [refusal](../objects/refusals-for-open-losses.md), and its test asserts that.

@@ -8,3 +8,5 @@ Each has an expected-failure test. None has had an attempt in code, because each
 | A [rebuild](rebuild-omitted-discarded-records.md) omits disks that are newer than the backup | A model, by reading | The catalog lacks their identities | Let such a device join with its data | `TestRebuildWithHoldersThatAreNewerThanTheBackup` |
 | It omits devices that are down if every voter is emptied | A model, by reading | No voter has a promise that shows the move | Mark the order from the reports of other devices. Waiting in every rebuild blocks that of an ordinary lost quorum | `TestRebuildWithEmptiedVotersAfterADiscardedMove` |
 | The tenant counter can be [below the IDs of lost tenants](bucket-ids-from-disks.md) | A model, by reading | No disk reports a tenant ID | Raise it together with the bucket counter | `TestForcedRestorePassesTheIDsOfEarlierRestores` |
+
+All but the second were closed later by [refusals](../objects/refusals-for-open-losses.md).

@@ -1,4 +1,4 @@
-# Open: a backfill exposes a locked version that the primary has expired
+# A backfill exposed a locked version that the primary has expired
 
 **Found by** a model tester of the fix that lets such a delete wait.
 
@@ -11,3 +11,5 @@ If a client has deleted both, the replica serves the locked one without any back
 **No fix was tried.** It was found too late for another tester, in code where most fixes had caused a new bug. The tester suggests that every deletion waits at a replica if it would expose a version that the primary lacks, as in a failback.
 
 **Test.** `TestBackfillKeepsDeletedVersionAboveLockedExpiredOne` expects the failure. The case of two deletes has no test.
+
+**Closed since** by a [refusal](../objects/refusals-for-open-losses.md), and its test asserts that.

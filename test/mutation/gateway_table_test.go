@@ -76,9 +76,7 @@ var gatewayGroups = []mutationGroup{
 			"return admission.MakeUnsignedID(bucket.Tenant)", "return tenant"},
 		{"copy-refuses-invalid-condition", "service/s3", "admitCopySource", "u.request.checkCopyConditions()", "nil"},
 	}},
-	{[]string{"internal/service/daemon"}, []mutation{
-		{"down-device-may-hold-blob", "replication/register", "isPermanentlyDown", "device.IsRemoved && ", ""},
-	}},
+	{[]string{"internal/service/daemon"}, []mutation{}},
 	{[]string{"internal/service/s3/sigv4"}, []mutation{
 		{"many-headers-are-indexed", "service/s3/sigv4", "maxScannedHeaderCount",
 			"maxScannedHeaderCount = 32", "maxScannedHeaderCount = 1 << 20"},

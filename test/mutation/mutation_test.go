@@ -20,7 +20,7 @@ type mutationGroup struct {
 }
 
 var groups = slices.Concat(downloadGroups, confirmationGroups, siteGroups,
-	reconfigurationGroups,
+	reconfigurationGroups, lossRuleGroups,
 	versionTableGroups,
 	proposalGroups, barrierGroups, registerGroups, startGroups, removalGroups, requestGroups, accessGroups,
 	controllerGroups, controlPlaneGroups, breakerGroups, verdictGroups, storageGroups, gatewayGroups, healthGroups, hangGroups,

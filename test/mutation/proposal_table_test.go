@@ -76,7 +76,7 @@ var proposalGroups = []mutationGroup{
 		{"drop-ignores-lost-disk", "replication/register", "fetchVote", " || !status.IsIntact", ""},
 		{"proposal-needs-readable-blob", "replication/register", "surveyIntroducedBlobs", "if !hasBlobs ||", "if hasBlobs ||"},
 		{"late-removal-restarts-retention", "replication/register", "postponeExecution", "if !hasPeriods {", "if hasPeriods || true {"},
-		{"restore-needs-seen-state", "domain/object", "attemptRestore", "condition != (RestoreCondition{})", "false"},
+		{"restore-needs-seen-state", "domain/object", "attemptRestore", "condition.Digest != [16]byte{}", "false"},
 		{"format-1-history-is-complete", "domain/object/machine", "rulesOutDeletion", "return isComplete && ", "return "},
 		{"expiry-keeps-null-version", "domain/object/machine", "addVersion", "keepsNullVersion := ", "keepsNullVersion := false && "},
 		{"retry-stamps-tombstone", "replication/register", "proposeDrafts", "if d.record.State.IsTombstone {", "if false {"},

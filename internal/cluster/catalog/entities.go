@@ -275,7 +275,7 @@ type RebuildOrder struct {
 	// LastBucket is the highest bucket ID at the time of the order, or 0 before rpc.ClusterVersion3.
 	// The listing indexes of the buckets through it need a rebuild.
 	LastBucket BucketID `msg:",omitempty"`
-	// IsAfterDiscard means that a restore has discarded a placement of Partition, so the rebuild waits for every device that may hold
+	// IsAfterDiscard means that a restore has discarded a placement of Partition, so a node of the previous release waits for every device that may hold
 	// its records. It needs rpc.GateDiscardedRecords.
 	IsAfterDiscard bool `msg:",omitempty"`
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -46,10 +47,16 @@ type Settings struct {
 
 	AuditPeriod time.Duration
 
+	// AcceptedRestoreEpoch needs rpc.GateVersion6.
+	AcceptedRestoreEpoch int64 `msg:",omitempty"`
+
 	// HotDeviceClass and ColdDeviceClass are changed with the membership, and not by Set. See GetDeviceClass.
 	HotDeviceClass  string `msg:",omitempty"`
 	ColdDeviceClass string `msg:",omitempty"`
 }
+
+// AcceptedRestoreSetting is the name of Settings.AcceptedRestoreEpoch.
+const AcceptedRestoreSetting = "accepted-restore-epoch"
 
 // SettingDescription is one setting in the form that Settings.Set accepts.
 type SettingDescription struct {
@@ -194,6 +201,8 @@ func (s *Settings) bindFields() []settingField {
 		bindCount("daily-expiry-percent", &s.DailyExpiryPercent, 0, 100, "share of the objects and bytes that may expire on schedule per day"),
 		bindDuration("removal-log-retention", &s.RemovalLogRetention, time.Second, "time for which the removals log keeps an entry"),
 		bindCount("removal-log-mib", &s.RemovalLogMiB, 1, maxSettingSize, "MiB of the removals log on each device, up to 1% of the device"),
+		bindCount(AcceptedRestoreSetting, &s.AcceptedRestoreEpoch, 0, math.MaxUint32,
+			"ring epoch of a forced restore after which disks start although its backup lacks a restore or rebuild that they have seen"),
 	}
 }
 

@@ -10,16 +10,20 @@ import (
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(27)
-	var zb0001Mask uint32 /* 27 bits */
+	zb0001Len := uint32(28)
+	var zb0001Mask uint32 /* 28 bits */
 	_ = zb0001Mask
-	if z.HotDeviceClass == "" {
+	if z.AcceptedRestoreEpoch == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.ColdDeviceClass == "" {
+	if z.HotDeviceClass == "" {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
+	}
+	if z.ColdDeviceClass == "" {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -102,11 +106,16 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xab, 0x41, 0x75, 0x64, 0x69, 0x74, 0x50, 0x65, 0x72, 0x69, 0x6f, 0x64)
 		o = msgp.AppendDuration(o, z.AuditPeriod)
 		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "AcceptedRestoreEpoch"
+			o = append(o, 0xb4, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x45, 0x70, 0x6f, 0x63, 0x68)
+			o = msgp.AppendInt64(o, z.AcceptedRestoreEpoch)
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "HotDeviceClass"
 			o = append(o, 0xae, 0x48, 0x6f, 0x74, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x43, 0x6c, 0x61, 0x73, 0x73)
 			o = msgp.AppendString(o, z.HotDeviceClass)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "ColdDeviceClass"
 			o = append(o, 0xaf, 0x43, 0x6f, 0x6c, 0x64, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x43, 0x6c, 0x61, 0x73, 0x73)
 			o = msgp.AppendString(o, z.ColdDeviceClass)
@@ -283,6 +292,12 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AuditPeriod")
 				return
 			}
+		case "AcceptedRestoreEpoch":
+			z.AcceptedRestoreEpoch, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AcceptedRestoreEpoch")
+				return
+			}
 		case "HotDeviceClass":
 			z.HotDeviceClass, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -309,6 +324,6 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 3 + 14 + msgp.DurationSize + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.DurationSize + 19 + msgp.DurationSize + 15 + msgp.DurationSize + 11 + msgp.DurationSize + 13 + msgp.DurationSize + 10 + msgp.DurationSize + 10 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 18 + msgp.Int64Size + 19 + msgp.Int64Size + 21 + msgp.Int64Size + 21 + msgp.Int64Size + 22 + msgp.Int64Size + 22 + msgp.Int64Size + 24 + msgp.Int64Size + 25 + msgp.Int64Size + 19 + msgp.Int64Size + 20 + msgp.DurationSize + 14 + msgp.Int64Size + 12 + msgp.DurationSize + 15 + msgp.StringPrefixSize + len(z.HotDeviceClass) + 16 + msgp.StringPrefixSize + len(z.ColdDeviceClass)
+	s = 3 + 14 + msgp.DurationSize + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.DurationSize + 19 + msgp.DurationSize + 15 + msgp.DurationSize + 11 + msgp.DurationSize + 13 + msgp.DurationSize + 10 + msgp.DurationSize + 10 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 18 + msgp.Int64Size + 19 + msgp.Int64Size + 21 + msgp.Int64Size + 21 + msgp.Int64Size + 22 + msgp.Int64Size + 22 + msgp.Int64Size + 24 + msgp.Int64Size + 25 + msgp.Int64Size + 19 + msgp.Int64Size + 20 + msgp.DurationSize + 14 + msgp.Int64Size + 12 + msgp.DurationSize + 21 + msgp.Int64Size + 15 + msgp.StringPrefixSize + len(z.HotDeviceClass) + 16 + msgp.StringPrefixSize + len(z.ColdDeviceClass)
 	return
 }

@@ -1,6 +1,10 @@
 package controlapi
 
 import (
+	"slices"
+	"strings"
+
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -24,7 +28,8 @@ func checkGatedUses(version rpc.ClusterVersion, uses ...gatedUse) error {
 // in a request and in its log. So Client checks before the call, and the leader before the append. It passes one
 // gatedUse for each such field.
 func (c *AdminChange) CheckGates(version rpc.ClusterVersion) error {
-	return checkGatedUses(version)
+	isAcceptance := func(assignment string) bool { return strings.HasPrefix(assignment, catalog.AcceptedRestoreSetting) }
+	return checkGatedUses(version, gatedUse{slices.ContainsFunc(c.ChangeSettings, isAcceptance), catalog.AcceptedRestoreSetting})
 }
 
 // checkActiveVersion applies checkGates to the active cluster version. It asks the leader only if the lowest version does not pass.

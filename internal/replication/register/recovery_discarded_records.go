@@ -54,7 +54,7 @@ func (s *Server) handleScanDiscarded(caller rpc.Peer, request *scanRequest) (*re
 
 // listPossibleHolders returns the devices, other than voters, that may hold records of a discarded placement. Both lists are empty
 // once a voter among statuses knows a checkpoint from after the latest restore. The devices in absent are down. A rebuild waits for them,
-// so they are listed only if a placement is known to be discarded.
+// because voters with empty disks cannot show whether a placement was discarded.
 func listPossibleHolders(m *catalog.Map, placement ring.Placement, statuses quorum.Votes[*statusReply]) (running, absent ring.List) {
 	if len(statuses) == 0 {
 		return nil, nil
@@ -63,14 +63,13 @@ func listPossibleHolders(m *catalog.Map, placement ring.Placement, statuses quor
 	if surveyed, _ := makeSurvey(statuses); surveyed.floor.Ballot.Epoch >= m.GetRestoreEpoch() {
 		return nil, nil
 	}
-	voters, order := placement.Voters(), m.FindRebuildOrder(placement)
-	isDiscarded := order != nil && order.IsAfterDiscard || isPlacementLost(m, placement, statuses)
+	voters := placement.Voters()
 	for device := range m.AllDevices() {
 		switch {
 		case slices.Contains(voters, device.ID) || device.Incarnation == 0 || device.IsDeclaredLost:
 		case !m.IsDeviceDown(device.ID):
 			running = append(running, device.ID)
-		case isDiscarded && !device.IsRemoved:
+		case !device.IsRemoved:
 			// The restore may also have discarded a later weight or approval of the device.
 			absent = append(absent, device.ID)
 		}

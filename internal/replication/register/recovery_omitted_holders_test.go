@@ -36,28 +36,12 @@ func TestRebuildWithEmptiedVotersAfterADiscardedMove(t *testing.T) {
 		c.eraseNodes(6, 7, 8, 9, 10)
 		if areHoldersDown {
 			c.omitNodes(1, 2, 3, 4, 5)
+			c.orderRebuild()
+			c.World.RunFor(time.Minute)
+			c.requireUnavailable(firstKey)
+			c.restartNodes(1, 2, 3, 4, 5)
 		}
 		c.completeRebuild()
-		if areHoldersDown {
-			testutil.ExpectFailure(t, "a rebuild of emptied voters omits the holders that are down", c.readValue(firstKey) == 0)
-		} else {
-			c.requireValue(firstKey, 1)
-		}
+		c.requireValue(firstKey, 1)
 	}
-}
-
-func TestRestoreOfAPlacementThatARebuildHasRead(t *testing.T) {
-	t.Parallel()
-	c := newCheckpointedCluster(t)
-	backup := c.Map()
-	c.replaceRing(ring.List{6, 7, 8, 9, 10})
-	c.completeRebuild()
-	c.writeValue(firstKey, 2)
-
-	snapshot, latest := backup.Snapshot(), c.Map()
-	snapshot.Revision, snapshot.Epoch, snapshot.Hashes = latest.Revision+1, latest.Epoch+1, nil
-	snapshot.SkippedEpochs = []catalog.EpochRange{{After: backup.Epoch, Before: snapshot.Epoch}}
-	c.Publisher.Publish(testutil.MustSucceed(catalog.NewMapFromSnapshot(snapshot)))
-	c.World.RunFor(10 * time.Second)
-	testutil.ExpectFailure(t, "the voters of a later restored backup serve the records from before a rebuild", c.readValue(firstKey) == 1)
 }

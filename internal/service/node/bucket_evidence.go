@@ -97,7 +97,7 @@ func (s *DiskSet) storeEvidence(current []catalog.BucketEvidence, disk register.
 			jobs.AddEvidence(batch, evidence)
 		}
 	}
-	if len(batch.Operations) == 0 {
+	if len(addRecoveryEpoch(batch, m).Operations) == 0 {
 		return stored, nil
 	}
 	return stored, storage.CommitAndWait(s.environment.Runtime, disk.Store, batch)
@@ -113,11 +113,11 @@ type EvidenceRecorder struct {
 	Disks      *DiskSet
 	Controller *controlapi.Client
 
-	// revision, restoreEpoch, evidence and devices are those of the latest complete pass.
-	revision     catalog.Revision
-	restoreEpoch ring.Epoch
-	evidence     []catalog.BucketEvidence
-	devices      []controlapi.DevicePosition
+	// revision, recoveryEpoch, evidence and devices are those of the latest complete pass.
+	revision      catalog.Revision
+	recoveryEpoch ring.Epoch
+	evidence      []catalog.BucketEvidence
+	devices       []controlapi.DevicePosition
 	// recoveredCount counts the dropped buckets that had returned then. Their evidence is missing, like that after a restore.
 	recoveredCount int
 	// lastDropped is the Map.LastDroppedBucket then. Only a dropped bucket has missing evidence of its end.
@@ -140,7 +140,8 @@ func (r *EvidenceRecorder) RecordEvidence() error {
 			recoveredCount++
 		}
 	}
-	hasSameHistory := m.GetRestoreEpoch() == r.restoreEpoch && m.LastDroppedBucket == r.lastDropped
+	recoveryEpoch := findRecoveryEpoch(m)
+	hasSameHistory := recoveryEpoch == r.recoveryEpoch && m.LastDroppedBucket == r.lastDropped
 	if !hasSameDevices || !slices.Equal(current, r.evidence) || recoveredCount != r.recoveredCount || !hasSameHistory {
 		for _, evidence := range current {
 			if evidence.ImportID == 0 && !evidence.IsFinished {
@@ -154,7 +155,7 @@ func (r *EvidenceRecorder) RecordEvidence() error {
 			return err
 		}
 	}
-	r.revision, r.restoreEpoch, r.evidence, r.devices, r.recoveredCount = m.Revision, m.GetRestoreEpoch(), current, devices, recoveredCount
+	r.revision, r.recoveryEpoch, r.evidence, r.devices, r.recoveredCount = m.Revision, recoveryEpoch, current, devices, recoveredCount
 	r.lastDropped = m.LastDroppedBucket
 	return nil
 }

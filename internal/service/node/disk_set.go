@@ -101,6 +101,7 @@ type foundDisk struct {
 	register.Disk
 	isStopped, wasCurrent bool
 	restoreEpoch          []byte
+	recoveryEpoch         []byte
 	// hasCorruptCopies means that the quarantine of the disk is not empty.
 	hasCorruptCopies bool
 	witnessed        []controlapi.DevicePosition
@@ -163,6 +164,9 @@ func (s *DiskSet) obtainIncarnations(controller *controlapi.Client, opened []reg
 	// The revision of the start then includes these changes, so no disk votes without them.
 	var evidence []catalog.BucketEvidence
 	for _, disk := range found {
+		if err := checkRecoveryEpoch(environment.Maps.Current(), disk); err != nil {
+			return nil, err
+		}
 		evidence = append(evidence, disk.evidence...)
 	}
 	if err := s.reportEvidence(controller, evidence); err != nil {
@@ -214,7 +218,7 @@ func (s *DiskSet) obtainIncarnations(controller *controlapi.Client, opened []reg
 		}
 	}
 	return s.commitToDisks(disks, func(disk register.Disk) *storage.Batch {
-		return s.addMasterKeyID(makeIncarnationBatch(disk, incarnationKey), disk.Store)
+		return s.addMasterKeyID(addRecoveryEpoch(makeIncarnationBatch(disk, incarnationKey), environment.Maps.Current()), disk.Store)
 	})
 }
 
@@ -282,12 +286,13 @@ func readDisk(disk register.Disk) (foundDisk, error) {
 	current, currentErr := register.ReadIncarnation(disk.Store, currentKey)
 	witnessed, witnessedErr := readWitnessed(disk.Store)
 	restoreEpoch, restoreErr := disk.Store.Get(restoreEpochKey)
+	recoveryEpoch, recoveryErr := disk.Store.Get(recoveryEpochKey)
 	disk.Incarnation = incarnation
 	found := foundDisk{
 		Disk: disk, isStopped: stopped != 0 && stopped == incarnation, wasCurrent: current == incarnation,
-		restoreEpoch: restoreEpoch, witnessed: witnessed,
+		restoreEpoch: restoreEpoch, recoveryEpoch: recoveryEpoch, witnessed: witnessed,
 	}
-	return found, errors.Join(incarnationErr, stoppedErr, currentErr, witnessedErr, restoreErr)
+	return found, errors.Join(incarnationErr, stoppedErr, currentErr, witnessedErr, restoreErr, recoveryErr)
 }
 
 // findCorruptCopies quarantines what the opening of disk has found, and reports whether any copy is quarantined.

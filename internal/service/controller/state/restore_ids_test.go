@@ -94,6 +94,7 @@ func TestForcedRestorePassesTheIDsOfEarlierRestores(t *testing.T) {
 				restoreBackup(backup, testCase.areAllForced)
 				tenant, bucket = d.CreateTenant(fmt.Sprint("lost-", index)), d.CreateBucket(1, fmt.Sprint("lost-", index))
 			}
+			earlierEpoch := d.Map().GetRestoreEpoch()
 			restoreBackup(firstBackup, true)
 			if testCase.isBackupRenewed && testCase.areAllForced {
 				// The gaps of these restores accumulate, so only the disks show the ID.
@@ -102,7 +103,10 @@ func TestForcedRestorePassesTheIDsOfEarlierRestores(t *testing.T) {
 				if !d.Map().IsBucketDropped(bucket) || d.CreateBucket(1, "later") <= bucket || d.ReduceReport(1, report) != nil {
 					t.Errorf("one report has not skipped bucket_id=%d", bucket)
 				}
-				testutil.ExpectFailure(t, "the tenant counter is below the ID of a lost tenant", d.CreateTenant("later") <= tenant)
+				// The tenant counter may be below a lost ID, so the disks that have seen the earlier restore must refuse this catalog.
+				if m := d.Map(); !m.IsEpochSkipped(earlierEpoch) && earlierEpoch <= m.Epoch {
+					t.Errorf("epoch=%d of the earlier restore is in the history of skipped_epochs=%v", earlierEpoch, m.SkippedEpochs)
+				}
 			} else if !d.Map().IsBucketDropped(bucket) || d.CreateTenant("later") <= tenant {
 				t.Errorf("the forced restore has not skipped both bucket_id=%d and tenant_id=%d", bucket, tenant)
 			}
