@@ -53,7 +53,7 @@ alphabetical shards had divided that leak. Worlds now pass their coroutines on.
 | `register` | 28 GiB after 746 CPU s, unfinished | 16.5 GiB after 1,286 CPU s, with one test left at my timeout. That one passes alone in 57 CPU s |
 
 It saves no time, and memory still grows during a run. I have not found the second cause.
-Without the race detector, `test/simulation` reached 17.5 GiB with `-parallel 32` and `GOGC=600`, so these packages also have a soft limit of 6 GiB.
+Without the race detector, `test/simulation` reached 17.5 GiB with `-parallel 32` and `GOGC=600`, so these packages also have a soft limit of 6 GiB. The same 239 tests then took 5.9 GiB.
 
 By CPU time, the race tests of the deterministic packages and `storage` need about 4,500 s, or 140 s of 32 cores. That is an estimate:
 `removal` was not measured, and `storage` had used 522 s when I stopped it after 131 of its tests.
