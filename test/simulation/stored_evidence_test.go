@@ -69,6 +69,13 @@ func TestRebuildToAnOlderRecordTakesItsCopyOutOfTheTrash(t *testing.T) {
 	}
 	s.applyChange(controlapi.AdminChange{OrderRebuild: order})
 	s.runUntil(time.Minute, s.checkNodesAreActive)
+	// The order would otherwise stay open until the repair has ended.
+	placement := testutil.MustSucceed(s.getMap().Locate(s.key))
+	report := &state.Report{FinishedRebuilds: []controlapi.PartitionEpoch{{Partition: placement.Partition, Epoch: placement.Epoch}}}
+	testutil.MustSucceed(s.cluster.controllers.applyCommand(state.Command{Node: s.findHost(0).id, Report: report}))
+	if s.getMap().FindRebuildOrder(placement) != nil {
+		t.Fatal("the rebuild has not finished")
+	}
 	s.world.RunFor(10 * time.Second)
 	s.endTrashRetention()
 	restoredCount, freedCount := s.countLoggedGarbage(holder, removal.ActionRestored), s.countLoggedGarbage(holder, removal.ActionRemoved)

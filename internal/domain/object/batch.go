@@ -9,6 +9,7 @@ import (
 	"ringstore/internal/domain/object/machine"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
+	"ringstore/internal/transport/rpc"
 )
 
 const (
@@ -44,6 +45,7 @@ func (s *Service) commitBatches(mutations []batchedMutation, concurrency int, st
 	type batchKey struct {
 		bucket    catalog.BucketID
 		partition ring.PartitionID
+		onlyKey   catalog.Key
 	}
 	var groups [][]int
 	groupIndexes, m := map[batchKey]int{}, s.maps.Current()
@@ -51,7 +53,11 @@ func (s *Service) commitBatches(mutations []batchedMutation, concurrency int, st
 		groupIndex := len(groups)
 		// A key that cannot be located stays alone, and its own steps report the error.
 		if placement, err := m.Locate(mutations[index].m.key); err == nil {
-			key := batchKey{mutations[index].m.key.Bucket(), placement.Partition}
+			key := batchKey{bucket: mutations[index].m.key.Bucket(), partition: placement.Partition}
+			if !m.ClusterVersion.Permits(rpc.GateVersion6) {
+				// Each update is then a request of its own, which concurrency must bound.
+				key.onlyKey = mutations[index].m.key
+			}
 			if _, found := groupIndexes[key]; !found {
 				groupIndexes[key] = groupIndex
 			}

@@ -101,3 +101,15 @@ func TestFreeingWithoutStoredEvidenceRaisesTheFenceOfAnAbsentKey(t *testing.T) {
 		requireEqual(c, "copy_count", len(c.listCopies(holder)), 0)
 	})
 }
+
+func TestFreeingSurplusCopyNeedsThePrimariesAgain(t *testing.T) {
+	runForPolicies(t, func(c *testCluster) {
+		primary, handoff := c.trashSurplusCopy()
+		c.stopDaemons()
+		c.corruptCopy(primary)
+		_, err := c.emptyTrash(handoff)
+		c.requireNoError(err)
+		requireEqual(c, "restored_count", len(c.queryLog(removal.ActionRestored, "")), 1)
+		requireEqual(c, "copy_count", len(c.listCopies(handoff)), 1)
+	})
+}

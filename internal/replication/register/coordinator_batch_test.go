@@ -108,10 +108,11 @@ func TestBatchWithoutReplyIsAppliedOnce(t *testing.T) {
 
 func TestBatchWaitsForWriteInProgress(t *testing.T) {
 	t.Parallel()
-	c := newScriptedCluster(t, swapMachine{})
+	c := newClusterWithConfirmation(t)
 	earlier, writes := c.beginWrite(firstKey), c.makeBatch(registertest.Authorizer{}, secondKey, firstKey)
 	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
-		if method.Name == "register.accept" {
+		// The earlier write has been evaluated, and waits for its confirmation.
+		if method.Name == "register.fetch" && c.countRequests("register.update_batch") == 0 {
 			return 50 * time.Millisecond, false
 		}
 		return 0, false
@@ -138,4 +139,23 @@ func TestBatchOfTwoBucketsIsRefused(t *testing.T) {
 		c.requireCode(write.Err, rpc.CodeInvalid)
 	}
 	c.requireValue(firstKey, 0)
+}
+
+func TestBatchWhoseRetriesFailHasUnknownOutcomes(t *testing.T) {
+	t.Parallel()
+	c := newScriptedCluster(t, swapMachine{})
+	writes, hasProposed := c.makeBatch(registertest.Authorizer{}, firstKey, secondKey), false
+	c.Network.Intercept = func(from, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		if method.Name == "register.accept" && !hasProposed {
+			hasProposed = true
+			c.World.Schedule(0, c.Node(1).Process.Pause)
+		}
+		return 0, hasProposed && from.Role == rpc.RoleGateway
+	}
+	c.commitBatch(c.gateway, writes)
+	c.Network.Intercept = nil
+	for _, write := range writes {
+		c.requireCode(write.Err, rpc.CodeUnavailable)
+		c.requireValue(write.Write.Key, 3)
+	}
 }
