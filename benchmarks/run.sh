@@ -7,6 +7,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 source benchmarks/cluster.sh
 source benchmarks/dense.sh
+source benchmarks/background.sh
 source benchmarks/faults.sh
 source benchmarks/listing.sh
 source benchmarks/outage.sh

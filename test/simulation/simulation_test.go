@@ -104,7 +104,7 @@ func (c *cluster) collectResult() (counts map[string]int, violation error) {
 		h.collectStatistics()
 	}
 	for method, count := range c.network.RequestCounts {
-		c.Counts["request."+method.Name] = count
+		c.Counts["request."+method.Name] += count
 	}
 	c.Counts["policy."+c.options.policy.String()], c.Counts["event"] = 1, int(c.world.EventCount())
 	return c.Counts, c.violation

@@ -31,6 +31,11 @@ func (s Samples) AddCounter(name, help string, value uint64) {
 	s.addMetric(name, help, prometheus.CounterValue, float64(value))
 }
 
+// AddSeconds is AddCounter for a time.
+func (s Samples) AddSeconds(name, help string, seconds float64) {
+	s.addMetric(name, help, prometheus.CounterValue, seconds)
+}
+
 // AddFlag adds a gauge that is 1 if isSet, and otherwise 0.
 func (s Samples) AddFlag(name, help string, isSet bool) {
 	value := 0.0

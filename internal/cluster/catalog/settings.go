@@ -50,6 +50,9 @@ type Settings struct {
 	// AcceptedRestoreEpoch needs rpc.GateVersion6.
 	AcceptedRestoreEpoch int64 `msg:",omitempty"`
 
+	// RepairReductionPercent is 100 minus GetRepairSharePercent, so that earlier catalogs have the default. It needs rpc.GateVersion6.
+	RepairReductionPercent int64 `msg:",omitempty"`
+
 	// HotDeviceClass and ColdDeviceClass are changed with the membership, and not by Set. See GetDeviceClass.
 	HotDeviceClass  string `msg:",omitempty"`
 	ColdDeviceClass string `msg:",omitempty"`
@@ -105,6 +108,12 @@ func DefaultSettings() Settings {
 		AuditPeriod: 30 * day,
 	}
 }
+
+// RepairShareSetting is the name of GetRepairSharePercent for Set.
+const RepairShareSetting = "repair-share-percent"
+
+// GetRepairSharePercent returns the part of each node's processors that repair may take. 0 pauses the moves.
+func (s Settings) GetRepairSharePercent() int64 { return 100 - s.RepairReductionPercent }
 
 // maxIntervalFactor bounds the result of ScaleCheckpointInterval.
 const maxIntervalFactor = 4
@@ -167,6 +176,19 @@ func bindCount(name string, field *int64, minimum, maximum int64, summary string
 	})
 }
 
+// bindComplement binds a percentage of which field holds the rest.
+func bindComplement(name string, field *int64, summary string) settingField {
+	percent := 100 - *field
+	bound := bindCount(name, &percent, 0, 100, summary)
+	parse := bound.parse
+	bound.parse = func(text string) error {
+		err := parse(text)
+		*field = 100 - percent
+		return err
+	}
+	return bound
+}
+
 func (s *Settings) bindFields() []settingField {
 	return []settingField{
 		bindDuration("node-down-after", &s.NodeDownAfter, 2*time.Second, "time without a heartbeat after which a node is marked down"),
@@ -184,6 +206,8 @@ func (s *Settings) bindFields() []settingField {
 		bindDuration("orphan-age", &s.OrphanAge, 0, "minimum age of an unreferenced blob that is collected"),
 		bindCount("move-limit", &s.MoveLimit, 1, maxSettingCount, "partitions that move at once in the cluster"),
 		bindCount("device-move-limit", &s.DeviceMoveLimit, 1, maxSettingCount, "partitions that move to one device at once"),
+		bindComplement(RepairShareSetting, &s.RepairReductionPercent,
+			"share of each node's processors that repair and moves may take, except for objects without a margin; 0 pauses the moves"),
 		bindCount("max-out-percent", &s.MaxOutPercent, 0, 100, "share of devices that may be down for automatic move-out to continue"),
 		bindCount("tenant-bucket-limit", &s.TenantBucketLimit, 1, maxSettingCount, "buckets that one tenant may have"),
 		bindCount("tenant-catalog-bytes", &s.TenantCatalogBytes, 1, maxSettingCount, "bytes of bucket entries and documents of one tenant"),

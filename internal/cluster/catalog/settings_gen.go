@@ -10,20 +10,24 @@ import (
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(28)
-	var zb0001Mask uint32 /* 28 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.AcceptedRestoreEpoch == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.HotDeviceClass == "" {
+	if z.RepairReductionPercent == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.ColdDeviceClass == "" {
+	if z.HotDeviceClass == "" {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
+	}
+	if z.ColdDeviceClass == "" {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -111,11 +115,16 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt64(o, z.AcceptedRestoreEpoch)
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "RepairReductionPercent"
+			o = append(o, 0xb6, 0x52, 0x65, 0x70, 0x61, 0x69, 0x72, 0x52, 0x65, 0x64, 0x75, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x50, 0x65, 0x72, 0x63, 0x65, 0x6e, 0x74)
+			o = msgp.AppendInt64(o, z.RepairReductionPercent)
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "HotDeviceClass"
 			o = append(o, 0xae, 0x48, 0x6f, 0x74, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x43, 0x6c, 0x61, 0x73, 0x73)
 			o = msgp.AppendString(o, z.HotDeviceClass)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "ColdDeviceClass"
 			o = append(o, 0xaf, 0x43, 0x6f, 0x6c, 0x64, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x43, 0x6c, 0x61, 0x73, 0x73)
 			o = msgp.AppendString(o, z.ColdDeviceClass)
@@ -298,6 +307,12 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AcceptedRestoreEpoch")
 				return
 			}
+		case "RepairReductionPercent":
+			z.RepairReductionPercent, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RepairReductionPercent")
+				return
+			}
 		case "HotDeviceClass":
 			z.HotDeviceClass, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -324,6 +339,6 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 3 + 14 + msgp.DurationSize + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.DurationSize + 19 + msgp.DurationSize + 15 + msgp.DurationSize + 11 + msgp.DurationSize + 13 + msgp.DurationSize + 10 + msgp.DurationSize + 10 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 18 + msgp.Int64Size + 19 + msgp.Int64Size + 21 + msgp.Int64Size + 21 + msgp.Int64Size + 22 + msgp.Int64Size + 22 + msgp.Int64Size + 24 + msgp.Int64Size + 25 + msgp.Int64Size + 19 + msgp.Int64Size + 20 + msgp.DurationSize + 14 + msgp.Int64Size + 12 + msgp.DurationSize + 21 + msgp.Int64Size + 15 + msgp.StringPrefixSize + len(z.HotDeviceClass) + 16 + msgp.StringPrefixSize + len(z.ColdDeviceClass)
+	s = 3 + 14 + msgp.DurationSize + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.DurationSize + 19 + msgp.DurationSize + 15 + msgp.DurationSize + 11 + msgp.DurationSize + 13 + msgp.DurationSize + 10 + msgp.DurationSize + 10 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 18 + msgp.Int64Size + 19 + msgp.Int64Size + 21 + msgp.Int64Size + 21 + msgp.Int64Size + 22 + msgp.Int64Size + 22 + msgp.Int64Size + 24 + msgp.Int64Size + 25 + msgp.Int64Size + 19 + msgp.Int64Size + 20 + msgp.DurationSize + 14 + msgp.Int64Size + 12 + msgp.DurationSize + 21 + msgp.Int64Size + 23 + msgp.Int64Size + 15 + msgp.StringPrefixSize + len(z.HotDeviceClass) + 16 + msgp.StringPrefixSize + len(z.ColdDeviceClass)
 	return
 }

@@ -107,7 +107,7 @@ type Gateway struct {
 type Daemon struct {
 	Process
 	Roles                    []string `toml:"roles,omitempty" help:"any of replicator, reconstructor, auditor, expirer and purger (default all)"`
-	BytesPerSecond           int      `toml:"bytes_per_second,omitempty" help:"limit of the background I/O of all roles (default 134217728, and none for scans, moves and the audit)"`
+	BytesPerSecond           int      `toml:"bytes_per_second,omitempty" help:"limit of the background I/O of all roles (default: 134217728 for the repair of changed keys, and none for other work)"`
 	RemovalDelayMilliseconds int      `toml:"removal_delay_ms,omitempty" help:"time between logging a plan of removals and requesting them (default 0)"`
 }
 

@@ -28,8 +28,11 @@ func checkGatedUses(version rpc.ClusterVersion, uses ...gatedUse) error {
 // in a request and in its log. So Client checks before the call, and the leader before the append. It passes one
 // gatedUse for each such field.
 func (c *AdminChange) CheckGates(version rpc.ClusterVersion) error {
-	isAcceptance := func(assignment string) bool { return strings.HasPrefix(assignment, catalog.AcceptedRestoreSetting) }
-	return checkGatedUses(version, gatedUse{slices.ContainsFunc(c.ChangeSettings, isAcceptance), catalog.AcceptedRestoreSetting})
+	checkSetting := func(name string) gatedUse {
+		isAssignment := func(assignment string) bool { return strings.HasPrefix(assignment, name) }
+		return gatedUse{isUsed: slices.ContainsFunc(c.ChangeSettings, isAssignment), name: name}
+	}
+	return checkGatedUses(version, checkSetting(catalog.AcceptedRestoreSetting), checkSetting(catalog.RepairShareSetting))
 }
 
 // checkActiveVersion applies checkGates to the active cluster version. It asks the leader only if the lowest version does not pass.

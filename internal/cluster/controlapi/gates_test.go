@@ -23,6 +23,13 @@ func TestEachFieldThatAReleaseLacksIsGated(t *testing.T) {
 	}
 }
 
+func TestRepairShareIsGated(t *testing.T) {
+	change := AdminChange{ChangeSettings: []string{"move-limit=1", "repair-share-percent=100"}}
+	if err, laterErr := change.CheckGates(rpc.ClusterVersion5), change.CheckGates(rpc.ClusterVersion6); err == nil || laterErr != nil {
+		t.Errorf("error=%v later_error=%v, expected a refusal only at cluster_version=5", err, laterErr)
+	}
+}
+
 func setNonzero(value reflect.Value) {
 	switch kind := value.Kind(); {
 	case kind == reflect.Pointer:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/budget"
 	"ringstore/internal/testing/sim"
 )
 
@@ -12,7 +13,7 @@ func TestTransferWindowFollowsLatency(t *testing.T) {
 	world := sim.NewWorld(1)
 	defer world.Close()
 	process := world.NewProcess()
-	window := newTransferWindow(process)
+	window := newTransferWindow(process, budget.New(process, func(time.Duration) budget.Load { return budget.Load{} }))
 	for _, phase := range []struct {
 		latency       time.Duration
 		expectedCount int

@@ -12,7 +12,6 @@ import (
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/removal"
-	"ringstore/internal/domain/repair"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 )
@@ -47,7 +46,7 @@ func (t *openTransition) getWeight() int64 {
 // holds the versions whose copies are verified. No task starts unless a daemon asks for a Plan.
 type transitionPlanner struct {
 	*Server
-	pacer object.TransitionPacer
+	window *transferWindow
 	// cursor is within the first entry of the backlog. scanAt delays the next page after a failure.
 	cursor catalog.Key
 	scanAt time.Time
@@ -61,11 +60,8 @@ type transitionPlanner struct {
 }
 
 func newTransitionPlanner(s *Server) *transitionPlanner {
-	countRequests := func() (uint64, error) { return s.Replicas.CountClientRequests(), nil }
-	pacer := repair.NewPacer(s.Runtime, repair.PacerOptions{CountClientRequests: countRequests})
 	return &transitionPlanner{
-		Server: s, results: sched.NewQueue[*openTransition](s.Runtime),
-		pacer: object.TransitionPacer{Throttle: newTransferWindow(s.Runtime), Pause: pacer.PauseAfterBulkStep},
+		Server: s, results: sched.NewQueue[*openTransition](s.Runtime), window: newTransferWindow(s.Runtime, s.Jobs.Budget),
 	}
 }
 
@@ -124,7 +120,7 @@ func (p *transitionPlanner) startTask(index int) {
 	p.Runtime.Go(func() {
 		isDue, err := p.Objects.IsTransitionDue(t.Transition.Transition)
 		if isDue {
-			err = p.removals.PrepareTransition(&t.Transition, p.pacer)
+			err = p.removals.PrepareTransition(&t.Transition, p.window)
 		}
 		t.isObsolete, t.err = !isDue && err == nil, err
 		p.results.Push(t)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -36,7 +37,7 @@ const (
 	TrashTag      = 't'
 )
 
-// The costs, in bytes, that the daemon's throttle charges.
+// The costs of the steps. The daemon charges them to its byte limit as bytes, and to the node's budget by EstimateCPUTime.
 const (
 	// RecordCost is that of one local record.
 	RecordCost = 512
@@ -45,6 +46,9 @@ const (
 	// UpdateCost is that of one update of a record.
 	UpdateCost = 32 << 10
 )
+
+// EstimateCPUTime converts the cost of a step that reads no contents of blobs.
+func EstimateCPUTime(cost int) time.Duration { return time.Duration(cost) * 25 * time.Nanosecond }
 
 // Disk is a device with the state that the jobs store on it.
 type Disk struct{ register.Disk }

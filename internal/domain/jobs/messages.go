@@ -24,7 +24,7 @@ type stepRequest struct{ Job Name }
 
 // StepResult is the outcome of one step of a job.
 type StepResult struct {
-	// Cost is the number of bytes that the daemon's throttle charges.
+	// Cost is what the daemon charges to the node's budget, and in bytes to its own limit.
 	Cost int
 	// IsIdle means that the job has no work.
 	IsIdle bool

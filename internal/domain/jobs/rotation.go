@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/budget"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/transport/rpc"
@@ -14,6 +15,13 @@ import (
 type Schedule interface {
 	// IsDue makes no request.
 	IsDue(m *catalog.Map) bool
+}
+
+// BacklogMeter is a Schedule whose backlog raises the floor of its job's class in the budget.
+type BacklogMeter interface {
+	// MeasureBacklog returns 0 for work that is on schedule, and up to 1 for work that will soon be lost or fill a disk.
+	// It never blocks, and may run during a step.
+	MeasureBacklog(m *catalog.Map) float64
 }
 
 // Rotation holds the members of one job, usually one for each device, and selects them in round-robin order.
@@ -75,6 +83,26 @@ func (r *Rotation[Member]) IsDue(m *catalog.Map) bool {
 	return index >= 0
 }
 
+// MeasureBacklog implements BacklogMeter with the highest backlog of a member. Collection on a disk under pressure has the
+// highest possible one.
+func (r *Rotation[Member]) MeasureBacklog(m *catalog.Map) (backlog float64) {
+	for _, entry := range r.listEntries() {
+		if entry.disk != nil && r.name.SelectClass() == budget.Collection && entry.disk.IsUnderPressure() {
+			return 1
+		}
+		if meter, hasBacklog := any(entry.member).(BacklogMeter); hasBacklog {
+			backlog = max(backlog, meter.MeasureBacklog(m))
+		}
+	}
+	return backlog
+}
+
+func (r *Rotation[Member]) listEntries() []rotationEntry[Member] {
+	r.entriesMutex.Lock()
+	defer r.entriesMutex.Unlock()
+	return r.entries
+}
+
 // SelectDueMember returns the next member that is due. The caller holds the lock.
 func (r *Rotation[Member]) SelectDueMember(m *catalog.Map) (member Member, isDue bool) {
 	member, index := r.findDueMember(m)
@@ -86,9 +114,7 @@ func (r *Rotation[Member]) SelectDueMember(m *catalog.Map) (member Member, isDue
 
 // findDueMember returns index -1 if no member is due.
 func (r *Rotation[Member]) findDueMember(m *catalog.Map) (member Member, index int) {
-	r.entriesMutex.Lock()
-	entries := r.entries
-	r.entriesMutex.Unlock()
+	entries := r.listEntries()
 	for offset := range entries {
 		index = (r.lastIndex + 1 + offset) % len(entries)
 		if entry := entries[index]; entry.member.IsDue(m) && (entry.disk == nil || !entry.disk.Store.Status().IsOffline) {

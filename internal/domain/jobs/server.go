@@ -1,7 +1,7 @@
 // Package jobs is a node's side of the background jobs that daemons drive.
 //
 // The node holds the progress of each job and does its work, one bounded step for each request. The daemon
-// polls for the jobs that are due, paces their steps, and publishes its own status. Packages scrub, usage,
+// polls for the jobs that are due, charges their steps to the node's budget, and publishes its own status. Packages scrub, usage,
 // candidates and removal implement the jobs.
 package jobs
 
@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"ringstore/internal/cluster/budget"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/transport/rpc"
@@ -21,7 +22,7 @@ const maxJobStatusCount = 64
 // Worker does the work of a job that removes no object data, for one device or for the node.
 type Worker interface {
 	Schedule
-	// RunStep does a bounded amount of work, and returns the number of bytes that the daemon's throttle charges.
+	// RunStep does a bounded amount of work, and returns its StepResult.Cost.
 	RunStep(m *catalog.Map) (cost int, err error)
 }
 
@@ -31,6 +32,8 @@ type Server struct {
 	catalog.Environment
 	// Node is the node that runs the Server.
 	Node ring.NodeID
+	// Budget, unless it is nil, learns the backlogs at each poll.
+	Budget *budget.Budget
 	// OnPoll is called at each poll, and must not block.
 	OnPoll func()
 	// CountActions returns NodeStatus.Counts.
@@ -100,6 +103,9 @@ func (s *Server) handlePoll(caller rpc.Peer, status *DaemonStatus) (*jobList, er
 	s.OnPoll()
 	m, reply := s.Maps.Current(), &jobList{}
 	for _, job := range s.jobs {
+		if meter, hasBacklog := job.schedule.(BacklogMeter); hasBacklog && s.Budget != nil {
+			s.Budget.RecordUrgency(job.name.SelectClass(), meter.MeasureBacklog(m))
+		}
 		if job.schedule.IsDue(m) {
 			reply.Jobs = append(reply.Jobs, job.name)
 		}

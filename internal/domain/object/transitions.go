@@ -6,7 +6,6 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
@@ -34,13 +33,6 @@ type Transition struct {
 	parts []machine.Part
 	// mayHaveCommitted means that a commit has succeeded, or has had an unknown outcome.
 	mayHaveCommitted bool
-}
-
-// TransitionPacer keeps the work of transitions behind that of clients.
-type TransitionPacer struct {
-	blob.Throttle
-	// Pause follows each chunk of work, and receives its duration.
-	Pause func(time.Duration)
 }
 
 // CopySize returns the number of bytes that t copies.
@@ -144,7 +136,7 @@ func (s *Service) IsTransitionDue(t *Transition) (bool, error) {
 
 // CopyTransition stores the bytes of t as anchored blobs. It copies ciphertext as it is, and so needs no key. After an error,
 // another call copies the remaining parts.
-func (s *Service) CopyTransition(t *Transition, pacer TransitionPacer) error {
+func (s *Service) CopyTransition(t *Transition, throttle blob.Throttle) error {
 	h, err := s.openKey(t.Key)
 	if err != nil || !t.needsCopy {
 		return err
@@ -176,7 +168,7 @@ func (s *Service) CopyTransition(t *Transition, pacer TransitionPacer) error {
 		err := t.CheckSpace(h.blobs.NewSpaceSurvey(), remainingBytes.Add(-int64(ref.Size))+int64(ref.Size))
 		var copied *blob.Upload
 		if err == nil {
-			copied, err = h.copyToAnchor(t, *ref, pacer)
+			copied, err = h.copyToAnchor(t, *ref, throttle)
 		}
 		if err != nil {
 			hasFailed.Store(true)
@@ -187,13 +179,13 @@ func (s *Service) CopyTransition(t *Transition, pacer TransitionPacer) error {
 	})
 }
 
-func (h *objectRequest) copyToAnchor(t *Transition, source blob.Ref, pacer TransitionPacer) (*blob.Upload, error) {
-	blobs, reader := h.blobs.NewBackgroundClient(), &pacedReader{runtime: h.runtime, pause: pacer.Pause}
-	reader.section = section{blobs: blobs, owner: h.key, refs: []blob.Ref{source}, length: int64(source.Size), throttle: pacer.Throttle}
-	defer reader.finishChunk()
+func (h *objectRequest) copyToAnchor(t *Transition, source blob.Ref, throttle blob.Throttle) (*blob.Upload, error) {
+	blobs, reader := h.blobs.NewBackgroundClient(), new(sectionReader)
+	reader.section = section{blobs: blobs, owner: h.key, refs: []blob.Ref{source}, length: int64(source.Size), throttle: throttle}
+	defer reader.releaseBuffer()
 	anchor := Anchor{Origin: t.origin, IsTransition: true, CompletedUpload: t.source.Upload}
 	id := h.generateBlobID()
-	copied, err := h.uploadAnchored(id, anchor, makeBlobCopier(blobs, source, reader, pacer.Throttle))
+	copied, err := h.uploadAnchored(id, anchor, makeBlobCopier(blobs, source, reader, throttle))
 	if _, mayHaveAnchor := errors.AsType[anchorError](err); mayHaveAnchor {
 		h.records.Abandon(register.Write{Key: h.key, ID: id, Origin: t.origin})
 	}
@@ -208,29 +200,6 @@ func makeBlobCopier(blobs *blob.Client, source blob.Ref, contents io.Reader, thr
 	}
 	return func(write register.Write) (*blob.Upload, error) {
 		return upload(write.Key, write.ID, write.Origin, contents, source.Size, throttle)
-	}
-}
-
-// pacedReader pauses between the chunks of a sectionReader.
-type pacedReader struct {
-	sectionReader
-	runtime        sched.Runtime
-	pause          func(time.Duration)
-	chunkStartedAt time.Time
-}
-
-func (r *pacedReader) Read(destination []byte) (int, error) {
-	if len(r.unread) == 0 && r.section.length > 0 {
-		r.finishChunk()
-		r.chunkStartedAt = r.runtime.Now()
-	}
-	return r.sectionReader.Read(destination)
-}
-
-func (r *pacedReader) finishChunk() {
-	r.releaseBuffer()
-	if !r.chunkStartedAt.IsZero() {
-		r.pause(r.runtime.Now().Sub(r.chunkStartedAt))
 	}
 }
 

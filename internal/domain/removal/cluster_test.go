@@ -17,7 +17,6 @@ import (
 	"ringstore/internal/domain/listing"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/removal"
-	"ringstore/internal/domain/repair"
 	"ringstore/internal/domain/scrub"
 	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
@@ -95,16 +94,18 @@ func (c *testCluster) createBucket() {
 func (c *testCluster) startServers(node *registertest.Node) {
 	objects, disks := object.NewService(node.Environment, node.Records, node.Blobs), []register.Disk{node.Disk}
 	controller := controllerClient{c, node.Process, node.ID}
-	repairs, err := repair.NewServer(repair.NewInspector(node.Environment, node.Records, node.Blobs, objects), node.Server, disks, controller)
-	c.requireNoError(err)
-	repairs.Register(node.Mux)
-	node.Disk.Blobs.OnCorruptCopy = func(blob.Address, error) {}
-	c.audits[node.ID] = testutil.MustSucceed(nodeservice.RegisterJobs(nodeservice.Dependencies{
+	dependencies := nodeservice.Dependencies{
 		Environment: node.Environment, Controller: controller, Blobs: node.Blobs, Records: node.Records, Objects: objects, Disks: disks,
 		GetUsage: func(catalog.BucketID) (listing.Usage, error) {
 			return listing.Usage{ObjectCount: int64(len(c.contents))}, nil
 		},
-	}, node.Server, repairs, node.Mux)).Audit
+	}
+	repairs, err := nodeservice.NewRepairServer(dependencies, node.Server)
+	c.requireNoError(err)
+	repairs.Register(node.Mux)
+	node.Mux.SetBudget(repairs.Budget)
+	node.Disk.Blobs.OnCorruptCopy = func(blob.Address, error) {}
+	c.audits[node.ID] = testutil.MustSucceed(nodeservice.RegisterJobs(dependencies, node.Server, repairs, node.Mux)).Audit
 }
 
 // replaceDaemon kills the daemon of a node, and returns a process with its identity.

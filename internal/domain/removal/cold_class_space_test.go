@@ -76,7 +76,7 @@ func TestCopiesOfTransitionWithUnknownOutcomeAreNotAbandoned(t *testing.T) {
 	node := c.Node(c.getNodeID(0))
 	objects := object.NewService(node.Environment, unansweredRecords{node.Records, key}, node.Blobs)
 	c.requireNoError(c.runTask(node.Process, func() error {
-		return objects.CopyTransition(transition, object.TransitionPacer{Pause: func(time.Duration) {}})
+		return objects.CopyTransition(transition, nil)
 	}))
 	err := c.runTask(node.Process, func() error { return objects.CommitTransition(transition, object.Permit{}) })
 	requireEqual(c, "code", object.GetCode(err), object.CodeServiceUnavailable)

@@ -77,6 +77,13 @@ type diskPlanner struct {
 	disk *jobs.Disk
 }
 
+func (p diskPlanner) MeasureBacklog(m *catalog.Map) float64 {
+	if meter, hasBacklog := p.Planner.(jobs.BacklogMeter); hasBacklog {
+		return meter.MeasureBacklog(m)
+	}
+	return 0
+}
+
 type job struct {
 	planners *jobs.Rotation[diskPlanner]
 	// pending changes only under the lock of planners.
@@ -86,6 +93,8 @@ type job struct {
 func (j *job) IsDue(m *catalog.Map) bool {
 	return !m.AreRemovalsPaused && (j.pending.Load() != nil || j.planners.IsDue(m))
 }
+
+func (j *job) MeasureBacklog(m *catalog.Map) float64 { return j.planners.MeasureBacklog(m) }
 
 // AddPlanner must add the first planner of a job before s serves requests. disk is nil for a planner of the whole node.
 func (s *Server) AddPlanner(name jobs.Name, disk *jobs.Disk, planner Planner) {

@@ -32,9 +32,9 @@ type Transition struct {
 }
 
 // PrepareTransition copies the bytes of t, and verifies the copies. It removes nothing, and may be repeated after an error.
-func (s *Server) PrepareTransition(t *Transition, pacer object.TransitionPacer) error {
+func (s *Server) PrepareTransition(t *Transition, throttle blob.Throttle) error {
 	t.isVerified = false
-	if err := s.Objects.CopyTransition(t.Transition, pacer); err != nil {
+	if err := s.Objects.CopyTransition(t.Transition, throttle); err != nil {
 		return err
 	}
 	for refs := range slices.Chunk(t.ListCopies(), verifiedPartCount) {
@@ -42,14 +42,13 @@ func (s *Server) PrepareTransition(t *Transition, pacer object.TransitionPacer) 
 		for _, ref := range refs {
 			size += int(ref.Size)
 		}
-		release, startedAt := pacer.AcquirePiece(size), s.Runtime.Now()
+		release := throttle.AcquirePiece(size)
 		err := s.surveyFragments(s.Maps.Current(), t.Key, refs, blob.SurveyOptions{PageTimeout: verifyTimeout, Verify: true})
 		release()
 		if err != nil {
 			// Repair cannot add the missing fragments to devices that have filled during the copy.
 			return cmp.Or(t.CheckSpace(s.Blobs.NewSpaceSurvey(), 0), err)
 		}
-		pacer.Pause(s.Runtime.Now().Sub(startedAt))
 	}
 	t.isVerified = true
 	return nil

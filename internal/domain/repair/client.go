@@ -47,17 +47,6 @@ func (c Client) SaveProgress(entries []Progress, token uint64, sequence *uint64)
 	return nil
 }
 
-// CountClientRequests returns the number of requests that the node has served for clients since its start.
-func (c Client) CountClientRequests() (uint64, error) {
-	runtime := c.Environment.Runtime
-	reply, err := countRequestsMethod.Call(runtime, c.Environment.Transport, rpc.NodePeer(c.Node), &rpc.Empty{},
-		runtime.Now().Add(countTimeout))
-	if err != nil {
-		return 0, err
-	}
-	return reply.Count, nil
-}
-
 // FinishMoves asks the node to verify joint placements of one policy and to report the complete ones to the
 // controller. The caller repeats it for as long as they stay joint. copyCount copies were added by the node.
 func (c Client) FinishMoves(moves []controlapi.PartitionEpoch) (copyCount int, firstErr error) {

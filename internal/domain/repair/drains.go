@@ -14,7 +14,7 @@ import (
 	"ringstore/internal/transport/rpc"
 )
 
-// maxDrainPageSize ends a page of owners by the size of their local copies, so that the Pacer spreads the reads.
+// maxDrainPageSize ends a page of owners by the size of their local copies, so that the budget spreads the reads.
 const maxDrainPageSize = 32 << 20
 
 // drainState is the verification that one partition no longer needs one device.
@@ -75,7 +75,8 @@ func (s *Server) finishDrain(m *catalog.Map, disk register.Disk) error {
 			if state.needsCheckpoint {
 				errs[index] = s.verifyCheckpoint(state)
 			} else {
-				errs[index] = s.pacer.RunStep(func() error { return s.verifyLocalCopies(disk.Blobs, state) })
+				s.steps.WaitForStep(0)
+				errs[index] = s.verifyLocalCopies(disk.Blobs, state)
 			}
 		}
 	})
@@ -140,14 +141,13 @@ func (s *Server) verifyLocalCopies(device *blob.Device, state *drainState) error
 		return err
 	}
 	var blockingErr error
-	s.pacer.RunTransfer(localSize, func() {
-		err = s.inspector.InspectKeys(state.placement, owners, depth, func(objects []Object) {
-			for index := range objects {
-				objects[index].Blobs = slices.DeleteFunc(objects[index].Blobs, func(status *blob.Status) bool { return !isLocal[status.Ref.ID] })
-			}
-			blockingErr = cmp.Or(blockingErr, s.requireRedundancy(objects))
-			state.recordHolders(objects)
-		})
+	s.steps.WaitForTransfer(localSize, false)
+	err = s.inspector.InspectKeys(state.placement, owners, depth, func(objects []Object) {
+		for index := range objects {
+			objects[index].Blobs = slices.DeleteFunc(objects[index].Blobs, func(status *blob.Status) bool { return !isLocal[status.Ref.ID] })
+		}
+		blockingErr = cmp.Or(blockingErr, s.requireRedundancy(objects))
+		state.recordHolders(objects)
 	})
 	if err = cmp.Or(err, blockingErr); err == nil {
 		state.cursor = next

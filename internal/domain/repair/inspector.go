@@ -266,7 +266,7 @@ func (i *Inspector) surveyBlobs(
 		for ; count < len(references) && size < maxPacedBatchSize; count++ {
 			size += max(int(references[count].Ref.Size), minCost)
 		}
-		i.throttle.WaitForBudget(size)
+		i.throttle.WaitForBytes(size)
 		statuses, references = append(statuses, i.blobs.Survey(placement, references[:count], options)...), references[count:]
 	}
 	return statuses
@@ -390,9 +390,11 @@ func (i *Inspector) scaleWeight(byteCount int64) int64 {
 // is set, handoffs receive copies only of blobs that lack more than one. It continues after a failure,
 // and returns the first.
 func (i *Inspector) RepairObjects(objects []Object, usesHandoffs bool, limiter Limiter) (copyCount int, err error) {
+	blobCount := 0
 	for _, inspected := range objects {
-		err = cmp.Or(err, inspected.Err)
+		err, blobCount = cmp.Or(err, inspected.Err), blobCount+len(inspected.Blobs)
 	}
+	limiter.RecordBatch(blobCount)
 	needsHandoffs := func(status *blob.Status) bool {
 		return usesHandoffs || status.ComputeMargin() < status.Placement.Partition.Policy().FaultTolerance()-1
 	}
@@ -402,7 +404,11 @@ func (i *Inspector) RepairObjects(objects []Object, usesHandoffs bool, limiter L
 		weight := i.scaleWeight(groups[index].weight)
 		i.repairMemory.Acquire(weight, time.Time{})
 		defer i.repairMemory.Release(weight)
-		count, err := i.blobs.Repair(groups[index].statuses, needsHandoffs, limiter.RunTransfer)
+		isUrgent := isMarginless(i.environment.Maps.Current(), groups[index].statuses[0])
+		count, err := i.blobs.Repair(groups[index].statuses, needsHandoffs, func(size int, transfer func()) {
+			limiter.WaitForTransfer(size, isUrgent)
+			transfer()
+		})
 		totalCount.Add(int64(count))
 		return err
 	})

@@ -21,8 +21,6 @@ const (
 	// A handler starts no further page after workTimeout, and continues at the next request.
 	workTimeout = 10 * time.Second
 	callTimeout = 30 * time.Second
-	// countTimeout is short, because every step of a Pacer waits for the count.
-	countTimeout = 500 * time.Millisecond
 )
 
 var (
@@ -84,6 +82,7 @@ type loadRequest struct{ Lower ring.PartitionID }
 
 type partitionList struct{ Partitions []ring.PartitionID }
 
+// requestCountReply serves the daemons of cluster version 5, which pace their steps by the number of the clients' requests.
 type requestCountReply struct{ Count uint64 }
 
 // movesRequest names partitions of one policy.

@@ -119,16 +119,25 @@ func (s *Server) finishMoves(states map[ring.PartitionID]*moveState, request *mo
 
 // verifyMoves returns the error of each of states.
 func (s *Server) verifyMoves(m *catalog.Map, states []*moveState, deadline time.Time) []error {
-	job := PartitionJob{Deadline: deadline, RunStep: func(index int) (hasMore bool, err error) {
-		if state := states[index]; state.cursor != "" {
-			err = s.pacer.RunPartitionStep(s.environment.Maps.Current(), state.placement, func() error { return s.verifyPage(state) })
-		}
-		return states[index].cursor != "", err
-	}}
-	for _, state := range states {
-		job.Placements = append(job.Placements, state.placement)
+	var unverified []int
+	job := PartitionJob{
+		Deadline: deadline, IsUrgent: func(placement ring.Placement) bool { return LacksMargin(m, placement) },
+		RunStep: func(position int, _ bool) (hasMore bool, err error) {
+			state := states[unverified[position]]
+			err = s.verifyPage(state)
+			return state.cursor != "", err
+		},
 	}
-	_, errs := s.pacer.RunPartitions(m, job)
+	for index, state := range states {
+		if state.cursor != "" {
+			unverified, job.Placements = append(unverified, index), append(job.Placements, state.placement)
+		}
+	}
+	_, stepErrs := s.steps.RunPartitions(m, job)
+	errs := make([]error, len(states))
+	for position, index := range unverified {
+		errs[index] = stepErrs[position]
+	}
 	return errs
 }
 
@@ -158,7 +167,7 @@ func (s *Server) verifyPage(state *moveState) error {
 }
 
 // flushListings follows the verification of all moves of a request. It waits for a primary that has just died, so within
-// a step it would lengthen the pauses of all others.
+// a step it would keep others from starting.
 func (s *Server) flushListings(state *moveState) (err error) {
 	if state.cursor == "" && !state.isFlushed && s.FlushListings != nil {
 		err = s.FlushListings(state.placement)
@@ -210,7 +219,7 @@ func (o *Object) omitBlobs(isSelected func(*blob.Status) bool) {
 // requireRedundancy fails unless objects are fully redundant on the target list. It first adds the
 // copies that are missing, so that a stream of writes with 10 fragments cannot starve a verification.
 func (s *Server) requireRedundancy(objects []Object) error {
-	copyCount, repairErr := s.inspector.RepairObjects(objects, true, s.pacer)
+	copyCount, repairErr := s.inspector.RepairObjects(objects, true, s.steps)
 	m := s.environment.Maps.Current()
 	if copyCount > 0 {
 		repaired := slices.IndexFunc(objects, func(inspected Object) bool { return len(inspected.Blobs) > 0 })

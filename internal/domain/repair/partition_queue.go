@@ -1,7 +1,7 @@
 package repair
 
 import (
-	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -10,80 +10,104 @@ import (
 	"ringstore/internal/cluster/ring"
 )
 
-const (
-	// After stallTimeout without a finished step, a further partition starts, so that one that waits for a timeout blocks no other.
-	stallTimeout = 3 * time.Second
-	// limitPollInterval separates the evaluations of the limit while a partition waits.
-	limitPollInterval = 50 * time.Millisecond
-)
-
 // PartitionJob is work on several partitions, each of which is a sequence of steps.
 type PartitionJob struct {
 	// Placements is in the order of priority.
 	Placements []ring.Placement
-	// Deadline, unless it is zero, ends the job, but not before some step has succeeded.
+	// Deadline ends the job, but not before some step has succeeded.
 	Deadline time.Time
-	// IsUrgent, if set, selects the partitions that start at once.
+	// IsUrgent selects the partitions that wait for no budget.
 	IsUrgent func(ring.Placement) bool
-	// RunStep runs the next step of Placements[index] under the Pacer. An error ends the work on that partition.
-	RunStep func(index int) (hasMore bool, err error)
+	// RunStep runs the next step of Placements[index]. An error ends the work on that partition.
+	RunStep func(index int, isUrgent bool) (hasMore bool, err error)
 }
 
 // partitionQueue is one run of a PartitionJob.
 type partitionQueue struct {
 	PartitionJob
-	pacer *Pacer
-	m     *catalog.Map
-	// startLock guards nextIndex. Its holder waits for finished.
-	startLock    *sched.Semaphore
-	nextIndex    int
-	finished     sched.Signal
-	runningCount atomic.Int32
+	runtime      sched.Runtime
+	errs         []error
+	results      *sched.Queue[stepResult]
 	hasSucceeded atomic.Bool
-	// progressTime is the Unix time in nanoseconds at which a partition last started or a step last ended.
-	progressTime atomic.Int64
+	// ready holds, in ascending order, the indexes of the partitions that have a next step and none in progress.
+	ready        []int
+	runningCount int
 }
 
-// RunPartitions finishes the partitions of job one after another, with only as many at once as the pace has steps. The
-// pauses of a Pacer alone would admit ever more steps as these get slower. It returns the error of each partition.
-func (p *Pacer) RunPartitions(m *catalog.Map, job PartitionJob) (hasSucceeded bool, errs []error) {
-	q := &partitionQueue{PartitionJob: job, pacer: p, m: m, startLock: sched.NewSemaphore(p.runtime, 1), finished: p.runtime.NewSignal()}
-	errs = make([]error, len(job.Placements))
-	sched.ForEach(p.runtime, len(errs), StepConcurrency, func(int) {
-		index := q.admitPartition()
-		for hasMore := true; hasMore && errs[index] == nil && !q.isExpired(); {
-			hasMore, errs[index] = job.RunStep(index)
-			q.hasSucceeded.CompareAndSwap(false, errs[index] == nil)
-			q.progressTime.Store(p.runtime.Now().UnixNano())
+type stepResult struct {
+	index   int
+	hasMore bool
+}
+
+// RunPartitions gives each step that the budget admits to the first partition that has none in progress. So partitions finish
+// one after another, and one that stalls blocks no other. It returns the error of each partition.
+func (r *StepRunner) RunPartitions(m *catalog.Map, job PartitionJob) (hasSucceeded bool, errs []error) {
+	q := &partitionQueue{
+		PartitionJob: job, runtime: r.runtime, errs: make([]error, len(job.Placements)), results: sched.NewQueue[stepResult](r.runtime),
+	}
+	for index := range job.Placements {
+		q.ready = append(q.ready, index)
+	}
+	for q.waitUntilStartable() {
+		position := slices.IndexFunc(q.ready, func(index int) bool { return job.IsUrgent(job.Placements[index]) })
+		if position < 0 {
+			r.WaitForStep(ComputeUrgency(m, job.Placements[q.ready[0]]))
+			q.collectResults()
 		}
-		q.runningCount.Add(-1)
-		q.finished.Notify()
-	})
-	return q.hasSucceeded.Load(), errs
+		q.startStep(max(position, 0), position >= 0)
+	}
+	return q.hasSucceeded.Load(), q.errs
 }
 
 func (q *partitionQueue) isExpired() bool {
-	return q.hasSucceeded.Load() && !q.Deadline.IsZero() && !q.pacer.runtime.Now().Before(q.Deadline)
+	return q.hasSucceeded.Load() && !q.runtime.Now().Before(q.Deadline)
 }
 
-// admitPartition returns the index of the next partition, once that may start or the job has expired.
-func (q *partitionQueue) admitPartition() int {
-	runtime := q.pacer.runtime
-	q.startLock.Acquire(1, time.Time{})
-	defer q.startLock.Release(1)
-	for !q.isExpired() && !q.mayStart(q.Placements[q.nextIndex]) {
-		q.finished.Wait(runtime.Now().Add(limitPollInterval))
+// waitUntilStartable returns false once the job has ended.
+func (q *partitionQueue) waitUntilStartable() bool {
+	q.collectResults()
+	for len(q.ready) == 0 || q.runningCount == StepConcurrency || q.isExpired() {
+		if q.runningCount == 0 {
+			return false
+		}
+		q.receiveResult(time.Time{})
 	}
-	q.runningCount.Add(1)
-	q.progressTime.Store(runtime.Now().UnixNano())
-	q.nextIndex++
-	return q.nextIndex - 1
+	return true
 }
 
-// mayStart does not count the partitions that may be in a large transfer, which has its own pace.
-func (q *partitionQueue) mayStart(placement ring.Placement) bool {
-	p := q.pacer
-	return q.runningCount.Load() == 0 || q.IsUrgent != nil && q.IsUrgent(placement) ||
-		p.runtime.Now().UnixNano()-q.progressTime.Load() >= int64(stallTimeout) ||
-		float64(q.runningCount.Load()-p.transferCount.Load()) < math.Ceil(p.computeConcurrency(p.selectPace(q.m, placement)))
+func (q *partitionQueue) collectResults() {
+	for hasResult := true; hasResult && q.runningCount > 0; {
+		hasResult = q.receiveResult(q.runtime.Now())
+	}
+}
+
+func (q *partitionQueue) receiveResult(deadline time.Time) bool {
+	result, isReceived := q.results.Pop(deadline)
+	if isReceived {
+		q.runningCount--
+	}
+	if result.hasMore {
+		position, _ := slices.BinarySearch(q.ready, result.index)
+		q.ready = slices.Insert(q.ready, position, result.index)
+	}
+	return isReceived
+}
+
+// startStep lets an urgent partition continue on its task, because the caller may wait for the budget of another.
+func (q *partitionQueue) startStep(position int, isUrgent bool) {
+	index := q.ready[position]
+	q.ready, q.runningCount = slices.Delete(q.ready, position, position+1), q.runningCount+1
+	q.runtime.Go(func() {
+		hasMore := q.runStep(index, isUrgent)
+		for hasMore && !q.isExpired() && q.IsUrgent(q.Placements[index]) {
+			hasMore = q.runStep(index, true)
+		}
+		q.results.Push(stepResult{index: index, hasMore: hasMore})
+	})
+}
+
+func (q *partitionQueue) runStep(index int, isUrgent bool) (hasMore bool) {
+	hasMore, q.errs[index] = q.RunStep(index, isUrgent)
+	q.hasSucceeded.CompareAndSwap(false, q.errs[index] == nil)
+	return hasMore && q.errs[index] == nil
 }

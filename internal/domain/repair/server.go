@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/budget"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
@@ -22,13 +23,15 @@ type Reporter interface {
 type Server struct {
 	// FlushListings, unless it is nil, is listing.Server.FlushDepartingPrimaries. It is set before the first request.
 	FlushListings func(joint ring.Placement) error
+	// Budget is that of the node. The Server lets the node's daemon wait for it.
+	Budget *budget.Budget
 
 	environment  catalog.Environment
 	inspector    *Inspector
 	replicas     *register.Server
 	node         ring.NodeID
 	reporter     Reporter
-	pacer        *Pacer
+	steps        *StepRunner
 	progress     *progressStore
 	substitutes  *substitutes
 	stopped      sched.Event
@@ -43,7 +46,9 @@ type Server struct {
 }
 
 // NewServer loads the repair progress from disks, which must not be empty.
-func NewServer(inspector *Inspector, replicas *register.Server, disks []register.Disk, reporter Reporter) (*Server, error) {
+func NewServer(
+	inspector *Inspector, replicas *register.Server, disks []register.Disk, reporter Reporter, nodeBudget *budget.Budget,
+) (*Server, error) {
 	environment := inspector.environment
 	progress, err := loadProgressStore(environment.Runtime, disks)
 	if err != nil {
@@ -52,11 +57,7 @@ func NewServer(inspector *Inspector, replicas *register.Server, disks []register
 	node := environment.Maps.Current().FindDevice(disks[0].ID).Node
 	return &Server{
 		environment: environment, inspector: inspector, replicas: replicas, node: node, reporter: reporter,
-		pacer: NewPacer(environment.Runtime, PacerOptions{
-			CountClientRequests: func() (uint64, error) { return replicas.CountClientRequests(), nil },
-			IsReachable:         environment.IsReachable,
-			CountDevices:        func() int { return max(len(progress.disks.ListIDs()), 1) },
-		}),
+		Budget: nodeBudget, steps: NewStepRunner(environment.Runtime, nodeBudget, nil),
 		progress: progress, drains: map[replicaKey]*drainState{},
 		substitutes: newSubstitutes(environment, node), lateSynchronizations: sched.NewSemaphore(environment.Runtime, StepConcurrency),
 	}, nil
@@ -76,6 +77,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	handleDaemon(s, mux, countRequestsMethod, func(*rpc.Empty) (*requestCountReply, error) {
 		return &requestCountReply{s.replicas.CountClientRequests()}, nil
 	})
+	handleDaemon(s, mux, budget.WaitMethod, s.Budget.HandleWait)
 	handleDaemon(s, mux, finishDrainsMethod, makeExclusive(s.finishDrains))
 	handleDaemon(s, mux, surveysMethod, s.handleExchangeSurveys)
 	degradedMethod.Handle(mux, s.handleListDegraded)
@@ -83,9 +85,6 @@ func (s *Server) Register(mux *rpc.Mux) {
 	substituteMethod.Handle(mux, s.substitutes.handleRequest)
 	s.environment.Runtime.Go(func() { s.substitutes.searchUntil(&s.stopped) })
 }
-
-// IsIdle reports whether the node serves no client. It may block.
-func (s *Server) IsIdle() bool { return s.pacer.IsIdle() }
 
 // Close ends the search for substitutes.
 func (s *Server) Close() { s.stopped.Set() }

@@ -7,22 +7,24 @@ import (
 )
 
 const (
-	// DefaultBytesPerSecond is the default rate of the jobs that have no Pacer.
+	// DefaultBytesPerSecond is the default rate of the repair of changed keys, which precedes checkpoints and so takes no budget.
 	DefaultBytesPerSecond = 128 << 20
 	// minCost is the number of bytes that stands for the fixed cost of a transfer.
 	minCost   = 16 << 10
 	burstSize = 16 << 20
 )
 
-// Limiter paces background I/O.
+// Limiter limits the work of Inspector.RepairObjects.
 type Limiter interface {
-	// WaitForBudget blocks until I/O of size bytes may start.
-	WaitForBudget(size int)
-	// RunTransfer calls transfer, which writes size bytes, when it may start.
-	RunTransfer(size int, transfer func())
+	// RecordBatch takes the number of blobs that a step has surveyed.
+	RecordBatch(blobCount int)
+	// WaitForBytes blocks until the byte limit admits size bytes.
+	WaitForBytes(size int)
+	// WaitForTransfer blocks until a transfer of size bytes may start. isUrgent means that a blob of it has no margin.
+	WaitForTransfer(size int, isUrgent bool)
 }
 
-// Throttle limits the rate of background I/O. It is safe for concurrent use.
+// Throttle is a byte limit that the operator has set or can set. A nil Throttle admits everything. It is safe for concurrent use.
 type Throttle struct {
 	runtime sched.Runtime
 	limiter *rate.Limiter
@@ -33,15 +35,15 @@ func NewThrottle(runtime sched.Runtime, bytesPerSecond int) *Throttle {
 	return &Throttle{runtime, rate.NewLimiter(rate.Limit(bytesPerSecond), burstSize)}
 }
 
-// RunTransfer implements Limiter.
-func (t *Throttle) RunTransfer(size int, transfer func()) {
-	t.WaitForBudget(size)
-	transfer()
-}
+// RecordBatch implements Limiter.
+func (*Throttle) RecordBatch(int) {}
 
-// WaitForBudget implements Limiter.
-func (t *Throttle) WaitForBudget(size int) {
-	for remaining := max(size, minCost); remaining > 0; remaining -= burstSize {
+// WaitForTransfer implements Limiter.
+func (t *Throttle) WaitForTransfer(size int, _ bool) { t.WaitForBytes(size) }
+
+// WaitForBytes implements Limiter.
+func (t *Throttle) WaitForBytes(size int) {
+	for remaining := max(size, minCost); t != nil && remaining > 0; remaining -= burstSize {
 		now := t.runtime.Now()
 		if delay := t.limiter.ReserveN(now, min(remaining, burstSize)).DelayFrom(now); delay > 0 {
 			t.runtime.Sleep(delay)

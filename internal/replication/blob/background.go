@@ -17,7 +17,7 @@ func (c *Client) NewBackgroundClient() *Client {
 
 func (c *Client) isBackground() bool { return c.priority != storage.PriorityClient }
 
-// selectBackgroundPriority bypasses the scheduler of an idle node, as selectPriority does. It may block if isBackground.
+// selectBackgroundPriority bypasses the scheduler of an idle node, as selectPriority does.
 func (s *Server) selectBackgroundPriority(isBackground bool) storage.Priority {
 	if isBackground && !s.IsNodeIdle() {
 		return storage.PriorityMaintenance

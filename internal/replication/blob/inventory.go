@@ -166,6 +166,7 @@ func (s *Server) verifyPage(device *Device, request *inventoryRequest, page *Inv
 			break
 		}
 		address := Address{Partition: request.Route.Partition, Owner: info.Owner, CopyID: info.Header.CopyID()}
+		page.verificationCost += estimateVerificationCost(&info)
 		switch err := verifier.VerifyCopy(address); {
 		case err == nil || rpc.GetCode(err) == rpc.CodeCorrupt:
 			info.IsCorrupt = err != nil

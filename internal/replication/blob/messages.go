@@ -1,6 +1,8 @@
 package blob
 
 import (
+	"time"
+
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/transport/rpc"
@@ -143,6 +145,8 @@ type InventoryPage struct {
 	SurplusRemovalCount uint64
 	// UsedBytes and FreeBytes are those of storage.Status, for Query.WithSpace.
 	UsedBytes, FreeBytes uint64
+	// verificationCost is the CPU time of Query.Verify. Only the server has it.
+	verificationCost time.Duration `msg:"-"`
 }
 
 // CopyInfo describes a stored copy.

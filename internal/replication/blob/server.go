@@ -10,7 +10,7 @@ import (
 
 // Server serves the blobs of the local devices.
 type Server struct {
-	// IsNodeIdle reports whether the node serves no client. It may block, and may be replaced before Register.
+	// IsNodeIdle reports whether the node serves no client. It may be replaced before Register.
 	IsNodeIdle func() bool
 
 	environment catalog.Environment

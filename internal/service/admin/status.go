@@ -271,6 +271,10 @@ func (r *Report) assessControls(m *catalog.Map) {
 	if removals.ArePaused {
 		r.addFinding(HealthAttention, "removals_paused", "removals are paused, so no space is freed", "run `ringstore removals resume`")
 	}
+	if m.Settings.GetRepairSharePercent() == 0 {
+		r.addFinding(HealthAttention, "moves_paused", "repair-share-percent is 0, so only partitions without a margin move",
+			"run `ringstore settings set repair-share-percent=100`")
+	}
 	if r.HasHeldMoves {
 		r.addFinding(HealthAttention, "moves_held", "an abort holds partition moves back", "run `ringstore ring resume`")
 	}

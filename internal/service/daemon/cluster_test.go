@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/budget"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/config"
@@ -49,6 +50,8 @@ type testCluster struct {
 	contents  map[string][]byte
 	// bytesPerSecond is that of the daemons that start next.
 	bytesPerSecond int
+	// isSaturated makes each node's budget see clients that leave no processor idle.
+	isSaturated bool
 	// comparisonReportCount counts the reports of controlapi.SurveyRecordsCompared.
 	comparisonReportCount int
 }
@@ -94,7 +97,16 @@ func newServices(client *registertest.Client) (*object.Service, *repair.Inspecto
 
 func (c *testCluster) startServer(node *registertest.Node) {
 	_, inspector := newServices(&node.Client)
-	server, err := repair.NewServer(inspector, node.Server, []register.Disk{node.Disk}, reporter{testCluster: c, node: node.ID})
+	meter := &budget.NodeMeter{Environment: node.Environment, Node: node.ID, CountClientRequests: node.Server.CountClientRequests}
+	nodeBudget := budget.New(node.Process, func(interval time.Duration) budget.Load {
+		load := meter.MeasureLoad(interval)
+		if c.isSaturated {
+			load.ClientRate, load.IdleShare = 1000, 0
+		}
+		return load
+	})
+	node.Mux.SetBudget(nodeBudget)
+	server, err := repair.NewServer(inspector, node.Server, []register.Disk{node.Disk}, reporter{testCluster: c, node: node.ID}, nodeBudget)
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/budget"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/ring"
@@ -48,8 +49,7 @@ type job struct {
 type Options struct {
 	Node  ring.NodeID
 	Roles []string
-	// BytesPerSecond limits the I/O of all roles for one node. 0 is repair.DefaultBytesPerSecond,
-	// which does not apply to scans and moves.
+	// BytesPerSecond limits the I/O of all roles for one node. With 0, only the repair of changed keys has a limit.
 	BytesPerSecond int
 	// Controller issues the leases. Without it, the daemon runs none of the nodeJobs.
 	Controller LeaseIssuer
@@ -62,31 +62,45 @@ type Options struct {
 // clients holds what the jobs of a process share, for all nodes for which it works.
 type clients struct {
 	environment catalog.Environment
-	blobs       *blob.Client
-	records     *register.Client
-	inspector   *repair.Inspector
-	leases      *leaseHolder
+	// The requests of repairClients are never deferred. The nodes charge those of background to their budgets.
+	repairClients
+	background repairClients
+	leases     *leaseHolder
 	// firstTickAt is random, so that daemons which start together do not call their peers together.
 	firstTickAt time.Time
+}
+
+type repairClients struct {
+	blobs     *blob.Client
+	records   *register.Client
+	inspector *repair.Inspector
+}
+
+func newRepairClients(environment catalog.Environment, node ring.NodeID) repairClients {
+	stack := client.NewStack(environment)
+	stack.Blobs.LocalNode = node
+	return repairClients{blobs: stack.Blobs, records: stack.Records, inspector: stack.Inspector.WithUndecidedKeys().WithPartialObjects()}
 }
 
 // Daemon holds the jobs for one node.
 type Daemon struct {
 	clients
-	options  Options
-	throttle *repair.Throttle
-	pacer    *repair.Pacer
-	stopped  sched.Event
-	statuses statusTable
+	options Options
+	budget  budget.Waiter
+	steps   *repair.StepRunner
+	// throttle is changesThrottle if options.BytesPerSecond is set, and otherwise nil.
+	throttle, changesThrottle *repair.Throttle
+	stopped                   sched.Event
+	statuses                  statusTable
 }
 
 // Start starts the jobs of options.Roles for options.Node, and later for each node that asks for a substitute.
 func Start(environment catalog.Environment, options Options) *Daemon {
 	options.Logger, options.Roles = cmp.Or(options.Logger, slog.Default()), slices.Compact(slices.Sorted(slices.Values(options.Roles)))
-	stack := client.NewStack(environment)
-	stack.Blobs.LocalNode = options.Node
-	inspector := stack.Inspector.WithUndecidedKeys().WithPartialObjects()
-	c := clients{environment: environment, blobs: stack.Blobs, records: stack.Records, inspector: inspector}
+	c := clients{
+		environment: environment, repairClients: newRepairClients(environment, options.Node),
+		background: newRepairClients(budget.WithClass(environment, budget.Repair), options.Node),
+	}
 	c.firstTickAt = environment.Runtime.Now().Add(-sched.Jitter(environment.Runtime, tickInterval))
 	c.leases = &leaseHolder{
 		runtime: environment.Runtime, issuer: options.Controller, name: strings.Join(options.Roles, ","),
@@ -99,16 +113,12 @@ func Start(environment catalog.Environment, options Options) *Daemon {
 
 func startJobs(c clients, options Options) *Daemon {
 	environment, d := c.environment, &Daemon{clients: c, options: options}
-	d.throttle = repair.NewThrottle(environment.Runtime, cmp.Or(options.BytesPerSecond, repair.DefaultBytesPerSecond))
-	pacerOptions := repair.PacerOptions{
-		CountClientRequests: repair.Client{Environment: environment, Node: options.Node}.CountClientRequests,
-		CountDevices:        func() int { return len(environment.Maps.Current().ListNodeDevices(options.Node)) },
-		IsReachable:         environment.IsReachable,
-	}
+	d.changesThrottle = repair.NewThrottle(environment.Runtime, cmp.Or(options.BytesPerSecond, repair.DefaultBytesPerSecond))
 	if options.BytesPerSecond != 0 {
-		pacerOptions.Throttle = d.throttle
+		d.throttle = d.changesThrottle
 	}
-	d.pacer = repair.NewPacer(environment.Runtime, pacerOptions)
+	d.budget = budget.NewClient(environment, options.Node)
+	d.steps = repair.NewStepRunner(environment.Runtime, d.budget, d.throttle)
 	for _, role := range options.Roles {
 		newJobs := roles[role]
 		if newJobs == nil {

@@ -1,17 +1,16 @@
 package daemon
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"ringstore/internal/cluster/budget"
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/candidates"
 	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/removal"
-	"ringstore/internal/domain/repair"
 	"ringstore/internal/domain/scrub"
 	"ringstore/internal/domain/usage"
 )
@@ -21,8 +20,10 @@ const (
 	// busyPollInterval applies for busyDuration after a job was due.
 	busyPollInterval = time.Second
 	busyDuration     = 10 * time.Second
-	// slowRateDivisor gives the jobs that read all records their share of Options.BytesPerSecond.
-	slowRateDivisor = 4
+	// A job that has waited for the budget for maxLateness without catching up has the highest urgency.
+	maxLateness = 30 * time.Minute
+	// A job pays in parts of maxPayment, so that it waits for its own cost, and the jobs of one class alternate.
+	maxPayment = 10 * time.Millisecond
 )
 
 // nodeJobs holds the jobs that each role makes its node run.
@@ -37,32 +38,24 @@ var nodeJobs = map[string][]jobs.Name{
 	config.RolePurger:        {removal.JobPurge, removal.JobFinishedBuckets},
 }
 
-// bulkJobs look up the records of whole partitions, and nothing urgent waits for them.
-var bulkJobs = []jobs.Name{
-	removal.JobSweep, removal.JobAnchorSweep, removal.JobCleanup, removal.JobSurplusReplicas, removal.JobSurplusFragments,
-}
-
 // jobRunner drives the nodeJobs. The node holds their progress, so a kill loses none.
 type jobRunner struct {
 	*Daemon
-	node         jobs.Client
-	slowThrottle *repair.Throttle
-	jobs         []*nodeJob
+	node jobs.Client
+	jobs []*nodeJob
 }
 
 type nodeJob struct {
 	*passRecorder
 	name      jobs.Name
 	isRunning atomic.Bool
+	// lateness is the time that the job has waited for the budget since it was last idle. It belongs to the running task.
+	lateness time.Duration
 }
 
 func newJobRunner(d *Daemon) *jobRunner {
-	runtime, roles := d.environment.Runtime, d.options.Roles
-	r := &jobRunner{
-		Daemon: d, node: jobs.Client{Environment: d.environment, Node: d.options.Node},
-		slowThrottle: repair.NewThrottle(runtime, max(cmp.Or(d.options.BytesPerSecond, repair.DefaultBytesPerSecond)/slowRateDivisor, 1)),
-	}
-	for _, role := range roles {
+	r := &jobRunner{Daemon: d, node: jobs.Client{Environment: d.environment, Node: d.options.Node}}
+	for _, role := range d.options.Roles {
 		for _, name := range nodeJobs[role] {
 			r.jobs = append(r.jobs, &nodeJob{passRecorder: d.newPassRecorder(role, string(name)), name: name})
 		}
@@ -101,27 +94,33 @@ func (r *jobRunner) pollNode() {
 func (r *jobRunner) runUntilIdle(j *nodeJob) {
 	defer j.isRunning.Store(false)
 	for !r.stopped.IsSet() {
-		startedAt := r.environment.Runtime.Now()
 		step, err := r.runStep(j)
 		if err == nil && step.IsIdle {
+			j.lateness = 0
 			return
 		}
 		j.recordPass(err)
 		if err != nil {
 			return
 		}
-		if (j.name == scrub.Job || j.name == removal.JobTransition) && r.options.BytesPerSecond == 0 {
-			// The node paces the audit by its period, and both jobs by its clients.
-			continue
-		}
-		if slices.Contains(bulkJobs, j.name) {
-			r.pacer.PauseAfterBulkStep(r.environment.Runtime.Now().Sub(startedAt))
-		}
-		if j.name == removal.JobSweep || j.name == removal.JobAnchorSweep || j.name == removal.JobCleanup {
-			r.slowThrottle.WaitForBudget(step.Cost)
-		}
-		r.throttle.WaitForBudget(step.Cost)
+		r.payForStep(j, step.Cost)
 	}
+}
+
+// payForStep follows a step, so the node holds no lock or permit for it, and the next plan begins with a recent ring epoch.
+func (r *jobRunner) payForStep(j *nodeJob, cost int) {
+	runtime, step, remaining := r.environment.Runtime, budget.Step{Class: j.name.SelectClass()}, jobs.EstimateCPUTime(cost)
+	if j.name == scrub.Job || j.name == removal.JobTransition {
+		// Their cost is mostly that of stored bytes. The node charges the transfers of a transition while it runs.
+		step.IsTransfer, remaining = true, time.Duration(cost)*budget.ByteCost/2
+	}
+	for ; remaining > 0 && !r.stopped.IsSet(); remaining -= maxPayment {
+		startedAt := runtime.Now()
+		step.Cost, step.Urgency = min(remaining, maxPayment), min(float64(j.lateness)/float64(maxLateness), 1)
+		r.budget.WaitForStep(step)
+		j.lateness += max(runtime.Now().Sub(startedAt), 0)
+	}
+	r.throttle.WaitForBytes(cost)
 }
 
 func (r *jobRunner) runStep(j *nodeJob) (*jobs.StepResult, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
@@ -22,6 +23,8 @@ type repairRole struct {
 	node       repair.Client
 	backlog    *backlog
 	placements ring.PlacementCache
+	// marginless holds each ring.PartitionID in which a blob without a margin was found since the start of its last step.
+	marginless sync.Map
 }
 
 func newRepairJobs(d *Daemon, policy ring.Policy) []job {
@@ -64,19 +67,22 @@ func (r *repairRole) listOwnedPlacements(m *catalog.Map) (owned []ring.Placement
 }
 
 // makeRepairer returns a visitor that repairs objects and notes in the backlog those that stay incomplete.
-func (r *repairRole) makeRepairer(placement ring.Placement, usesHandoffs bool, limiter repair.Limiter) func([]repair.Object) {
-	return r.makeFilteringRepairer(placement, usesHandoffs, limiter, func(repair.Health) bool { return true })
+func (r *repairRole) makeRepairer(placement ring.Placement, usesHandoffs bool, means repairMeans) func([]repair.Object) {
+	return r.makeFilteringRepairer(placement, usesHandoffs, means, func(repair.Health) bool { return true })
 }
 
 // makeFilteringRepairer is makeRepairer, but notes only the results for which isRecorded holds.
 func (r *repairRole) makeFilteringRepairer(
-	placement ring.Placement, usesHandoffs bool, limiter repair.Limiter, isRecorded func(repair.Health) bool,
+	placement ring.Placement, usesHandoffs bool, means repairMeans, isRecorded func(repair.Health) bool,
 ) func([]repair.Object) {
 	firstMap := r.environment.Maps.Current()
 	began := r.backlog.makeAttempt(r.digestAvailability(firstMap, placement))
 	return func(objects []repair.Object) {
-		copyCount, err := r.inspector.RepairObjects(objects, usesHandoffs, limiter)
-		if err := cmp.Or(err, r.inspector.RepairUnanchoredBlobs(objects, limiter)); err != nil {
+		if repair.ContainsMarginlessBlob(r.environment.Maps.Current(), objects) {
+			r.marginless.Store(placement.Partition, true)
+		}
+		copyCount, err := means.inspector.RepairObjects(objects, usesHandoffs, means.limiter)
+		if err := cmp.Or(err, means.inspector.RepairUnanchoredBlobs(objects, means.limiter)); err != nil {
 			r.options.Logger.Info("repair is incomplete and will be repeated", "partition", placement.Partition, "error", err)
 		}
 		r.limitDelayAfterTimeout(firstMap, placement, objects, err)
@@ -100,26 +106,46 @@ func (r *repairRole) makeFilteringRepairer(
 				r.backlog.recordHealth(placement.Partition, inspected.Key, health, inspected.IsUnconfirmed(r.environment, m), began)
 			}
 		}
-		limiter.WaitForBudget(len(objects) * inspectionCost)
+		means.limiter.WaitForBytes(len(objects) * inspectionCost)
 	}
 }
 
-// isUrgent reports whether one more failure could cost data.
-func isUrgent(m *catalog.Map, placement ring.Placement) bool {
-	return countImpairedPrimaries(m, placement, false) >= placement.Partition.Policy().FaultTolerance()
+// isUrgent reports whether one more failure could cost data, so that the partition waits for no budget.
+func (r *repairRole) isUrgent(placement ring.Placement) bool {
+	_, hasMarginlessBlob := r.marginless.Load(placement.Partition)
+	return hasMarginlessBlob || repair.LacksMargin(r.environment.Maps.Current(), placement)
 }
 
-// advancePartition runs one step, which waits for the pacer unless the partition is urgent.
-func (r *repairRole) advancePartition(m *catalog.Map, placement ring.Placement, step func(ring.Placement) error) (err error) {
-	if isUrgent(m, placement) {
-		err = step(placement)
-	} else {
-		err = r.pacer.RunPartitionStep(m, placement, func() error { return step(placement) })
+// repairMeans is how a step reaches the nodes, and what it waits for.
+type repairMeans struct {
+	inspector *repair.Inspector
+	limiter   repair.Limiter
+}
+
+func (r *repairRole) selectMeans(isUrgent bool) repairMeans {
+	if isUrgent {
+		return repairMeans{inspector: r.inspector, limiter: r.throttle}
 	}
-	if err != nil {
-		return fmt.Errorf("partition=%v: %w", placement.Partition, err)
-	}
-	return nil
+	return repairMeans{inspector: r.background.inspector, limiter: r.steps}
+}
+
+// runPartitions is repair.StepRunner.RunPartitions for up to passDuration.
+func (r *repairRole) runPartitions(
+	m *catalog.Map, placements []ring.Placement, passDuration time.Duration, runStep func(ring.Placement, repairMeans) (hasMore bool, err error),
+) (hasProgress bool, err error) {
+	hasProgress, errs := r.steps.RunPartitions(m, repair.PartitionJob{
+		Placements: placements, Deadline: r.environment.Runtime.Now().Add(passDuration), IsUrgent: r.isUrgent,
+		RunStep: func(index int, isUrgent bool) (hasMore bool, err error) {
+			// Only what this step finds makes the next one urgent.
+			r.marginless.Delete(placements[index].Partition)
+			hasMore, err = runStep(placements[index], r.selectMeans(isUrgent))
+			if err != nil {
+				err = fmt.Errorf("partition=%v: %w", placements[index].Partition, err)
+			}
+			return hasMore, err
+		},
+	})
+	return hasProgress, cmp.Or(errs...)
 }
 
 // digestAvailability changes when a repair that has failed may succeed. It is never 0.

@@ -253,7 +253,7 @@ func (j *changesJob) processChanges(state *changedPartition, deadline time.Time)
 			state.skippedAvailability = cmp.Or(state.skippedAvailability, j.digestAvailability(m, placement))
 		}
 		if err := j.inspector.InspectKeys(placement, page.Keys, repair.ReadIndexes,
-			j.makeFilteringRepairer(placement, true, j.throttle, isRecorded)); err != nil {
+			j.makeFilteringRepairer(placement, true, repairMeans{inspector: j.inspector, limiter: j.changesThrottle}, isRecorded)); err != nil {
 			return err
 		}
 		state.cursor, hasMore = page.Through, page.HasMore

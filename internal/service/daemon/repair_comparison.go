@@ -77,8 +77,9 @@ func (b *backlog) listDueComparisons() []ring.PartitionID {
 
 func (j *comparisonJob) comparePartition(placement ring.Placement) error {
 	for cursor := catalog.Key(""); ; {
-		j.throttle.WaitForBudget(repair.PageLength * inspectionCost)
-		keys, next, err := j.records.FindDivergentKeys(placement, cursor)
+		j.steps.WaitForStep(0)
+		j.throttle.WaitForBytes(repair.PageLength * inspectionCost)
+		keys, next, err := j.background.records.FindDivergentKeys(placement, cursor)
 		if len(keys) > 0 {
 			j.options.Logger.Error("primaries differ below their checkpoint", "partition", placement.Partition, "keys", keys)
 			divergentRecordCounter.WithLabelValues(j.policy.String()).Add(float64(len(keys)))

@@ -60,10 +60,10 @@ func (f faultSet) needsHandoffs(placement ring.Placement) bool {
 	})
 }
 
-// countImpairedPrimaries counts those that are down and, if includesLosses is set, that have lost data.
-func countImpairedPrimaries(m *catalog.Map, placement ring.Placement, includesLosses bool) (count int) {
+// countImpairedPrimaries counts those that are down or have lost data.
+func countImpairedPrimaries(m *catalog.Map, placement ring.Placement) (count int) {
 	for _, device := range placement.BlobPrimaries() {
-		if entry := m.FindDevice(device); m.IsDeviceDown(device) || includesLosses && entry.LostIncarnation == entry.Incarnation {
+		if entry := m.FindDevice(device); m.IsDeviceDown(device) || entry.LostIncarnation == entry.Incarnation {
 			count++
 		}
 	}
@@ -73,7 +73,7 @@ func countImpairedPrimaries(m *catalog.Map, placement ring.Placement, includesLo
 // sortByMargin puts first the placements with the most impaired primaries.
 func sortByMargin(m *catalog.Map, placements []ring.Placement) {
 	slices.SortStableFunc(placements, func(a, b ring.Placement) int {
-		return countImpairedPrimaries(m, b, true) - countImpairedPrimaries(m, a, true)
+		return countImpairedPrimaries(m, b) - countImpairedPrimaries(m, a)
 	})
 }
 

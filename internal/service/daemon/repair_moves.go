@@ -83,6 +83,9 @@ func (j *movesJob) advanceMoves(m *catalog.Map) (hasMore bool, err error) {
 			j.cursors[makeMoveID(placement)] = cmp.Or(previous[makeMoveID(placement)], new(selectFirstCursor(placement)))
 		}
 	}
+	if m.Settings.GetRepairSharePercent() == 0 {
+		joint = slices.DeleteFunc(joint, func(placement ring.Placement) bool { return !j.isUrgent(placement) })
+	}
 	sortByMargin(m, joint)
 	var copied []controlapi.PartitionEpoch
 	for _, placement := range joint {
@@ -100,34 +103,24 @@ func (j *movesJob) advanceMoves(m *catalog.Map) (hasMore bool, err error) {
 // copyPartitions copies placements in order for up to copyPassDuration. It finishes some before it begins others, so that
 // their verification overlaps the copying.
 func (j *movesJob) copyPartitions(m *catalog.Map, placements []ring.Placement) (hasProgress bool, err error) {
-	hasProgress, errs := j.pacer.RunPartitions(m, repair.PartitionJob{
-		Placements: placements, Deadline: j.environment.Runtime.Now().Add(copyPassDuration),
-		IsUrgent: func(placement ring.Placement) bool { return isUrgent(m, placement) },
-		RunStep: func(index int) (hasMore bool, err error) {
-			move := makeMoveID(placements[index])
-			cursor := j.cursors[move]
-			err = j.advancePartition(m, placements[index], func(placement ring.Placement) (err error) {
-				*cursor, err = j.copyPage(placement, *cursor)
-				return err
-			})
-			if err == nil && *cursor == "" {
-				j.verifications.addMove(move)
-			}
-			return *cursor != "", err
-		},
+	return j.runPartitions(m, placements, copyPassDuration, func(placement ring.Placement, means repairMeans) (hasMore bool, err error) {
+		cursor := j.cursors[makeMoveID(placement)]
+		*cursor, err = j.copyPage(placement, *cursor, means)
+		if err == nil && *cursor == "" {
+			j.verifications.addMove(makeMoveID(placement))
+		}
+		return *cursor != "", err
 	})
-	return hasProgress, cmp.Or(errs...)
 }
 
 // copyPage surveys all primaries only if the current list lacks copies, or a transfer fails.
-func (j *movesJob) copyPage(placement ring.Placement, cursor catalog.Key) (next catalog.Key, err error) {
-	lacksMargin := isUrgent(j.environment.Maps.Current(), placement)
-	limiter := j.pacer.SelectLimiter(lacksMargin)
-	// The node paces all of its steps, and knows no byte limit.
-	next, copyCount, isCopied := j.inspector.CopyPage(placement, cursor, limiter, !lacksMargin && j.options.BytesPerSecond == 0)
+func (j *movesJob) copyPage(placement ring.Placement, cursor catalog.Key, means repairMeans) (next catalog.Key, err error) {
+	// The node knows no byte limit, and may defer the requests of its verification.
+	skipsSmall := !repair.LacksMargin(j.environment.Maps.Current(), placement) && j.options.BytesPerSecond == 0
+	next, copyCount, isCopied := means.inspector.CopyPage(placement, cursor, means.limiter, skipsSmall)
 	repairedCopyCounter.WithLabelValues(j.policy.String()).Add(float64(copyCount))
 	if isCopied {
 		return next, nil
 	}
-	return j.inspector.InspectPage(placement, cursor, repair.ReadIndexes, j.makeRepairer(placement, true, limiter))
+	return means.inspector.InspectPage(placement, cursor, repair.ReadIndexes, j.makeRepairer(placement, true, means))
 }

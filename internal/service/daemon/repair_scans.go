@@ -14,8 +14,9 @@ import (
 const (
 	// idlePollInterval separates the requests with which an idle job asks its node for work.
 	idlePollInterval = 5 * time.Second
-	// maxPassLength is the number of partitions after which priorities are evaluated again.
-	maxPassLength = 64
+	// Priorities are evaluated again after maxPassLength partitions, or scanPassDuration.
+	maxPassLength    = 64
+	scanPassDuration = 5 * time.Second
 	// deferredRetryDelay is the least delay of a retry that is unlikely to add a copy.
 	deferredRetryDelay = 30 * time.Second
 	// sampleDelay is how long a device is down before its partitions are sampled. Each sampled page is surveyed again when the device
@@ -73,14 +74,14 @@ func (j *scansJob) runPass() (hasMore bool, err error) {
 		due = j.recoveries.omitRecovering(due, recovering, j.environment.Runtime.Now())
 	}
 	sortByMargin(m, due)
-	hasProgress, errs := j.pacer.RunPartitions(m, repair.PartitionJob{
-		Placements: due[:min(len(due), maxPassLength)], IsUrgent: func(placement ring.Placement) bool { return isUrgent(m, placement) },
-		RunStep: func(index int) (hasMore bool, err error) {
-			return false, j.advancePartition(m, due[index], func(placement ring.Placement) error { return j.repairPage(m, placement) })
-		},
-	})
+	hasProgress, err := j.runPartitions(m, due[:min(len(due), maxPassLength)], scanPassDuration,
+		func(placement ring.Placement, means repairMeans) (hasMore bool, err error) {
+			hasMore, err = j.repairPage(m, placement, means)
+			// An urgent partition must not advance at the pace of the others in the pass.
+			return hasMore && j.isUrgent(placement), err
+		})
 	hasSampled := j.samplePartitions()
-	return hasProgress || hasSampled, cmp.Or(cmp.Or(errs...), j.backlog.save())
+	return hasProgress || hasSampled, cmp.Or(err, j.backlog.save())
 }
 
 // selectRetryPolicy avoids the retries that would repeat the work of a move, or wait for the same down primary.
@@ -142,14 +143,13 @@ func (j *scansJob) samplePartitions() (hasSampled bool) {
 		m := j.environment.Maps.Current()
 		placement, _ := m.FindPlacement(sample.partition)
 		// A move inspects all objects anyway.
-		if placement.IsJoint() || countImpairedPrimaries(m, placement, false) == 0 || isMoveExpected(m, placement) {
+		if placement.IsJoint() || repair.CountDownPrimaries(m, placement) == 0 || isMoveExpected(m, placement) {
 			return nil
 		}
-		return j.pacer.RunStep(func() error {
-			_, err := j.inspector.InspectPage(placement, repair.FirstCursor, repair.ReadIndexes,
-				j.makeRepairer(placement, false, j.throttle))
-			return err
-		})
+		j.steps.WaitForStep(repair.ScanUrgency)
+		means := j.selectMeans(false)
+		_, err := means.inspector.InspectPage(placement, repair.FirstCursor, repair.ReadIndexes, j.makeRepairer(placement, false, means))
+		return err
 	})
 	return len(batch) > 0
 }
@@ -194,18 +194,18 @@ func targetCurrentList(placement ring.Placement) ring.Placement {
 	return placement
 }
 
-// repairPage scans one page, or retries the incomplete objects.
-func (j *scansJob) repairPage(m *catalog.Map, placement ring.Placement) (err error) {
+// repairPage scans one page, or retries the incomplete objects. hasMore means that the scan has a further page.
+func (j *scansJob) repairPage(m *catalog.Map, placement ring.Placement, means repairMeans) (hasMore bool, err error) {
 	defer func() { j.limitDelayAfterTimeout(m, placement, nil, err) }()
-	repairObjects := j.makeRepairer(placement, j.faults.needsHandoffs(placement), j.pacer.SelectLimiter(isUrgent(m, placement)))
+	repairObjects := j.makeRepairer(placement, j.faults.needsHandoffs(placement), means)
 	cursor, keys := j.backlog.beginAttempt(placement.Partition, j.digestAvailability(m, placement))
 	placement = targetCurrentList(placement)
 	if cursor == "" {
-		return j.inspector.InspectKeys(placement, keys, repair.ReadIndexes, repairObjects)
+		return false, means.inspector.InspectKeys(placement, keys, repair.ReadIndexes, repairObjects)
 	}
-	next, err := j.inspector.InspectPage(placement, cursor, repair.ReadIndexes, repairObjects)
+	next, err := means.inspector.InspectPage(placement, cursor, repair.ReadIndexes, repairObjects)
 	if err == nil {
 		j.backlog.advanceScan(placement.Partition, next)
 	}
-	return err
+	return next != "", err
 }

@@ -94,6 +94,7 @@ func (m monitor) collectMetrics(samples telemetry.Samples) {
 	samples.AddGauge("listing_backlog_changes", "Changes that are not yet durable in the listing index.", float64(m.feeder.Backlog()))
 	samples.AddFlag("listing_backlogged", "Whether the listing backlog is large enough to refuse writes.", m.feeder.IsBacklogged())
 	m.collectPlainCopyMetrics(samples)
+	m.repairs.Budget.CollectMetrics(samples)
 	m.devices.services.collectEventMetrics(m.connection.Follower.Current(), samples)
 	for _, setting := range m.devices.listSettings() {
 		d, deviceSamples := m.devices.findRunning(setting.Name), samples.WithLabel("device", setting.Name)

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"ringstore/internal/base/cpuload"
 	"ringstore/internal/cluster/config"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/member"
@@ -89,7 +90,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 		return disks.loadServices(Dependencies{
 			Environment: connection.Environment, Controller: connection.Client, Blobs: c.Blobs, Records: c.Records, Objects: c.Objects,
 			GetUsage: c.Listings.GetUsage, PlainCopyBytes: cmp.Or(settings.ReadCacheBytes, blob.DefaultReadCacheBytes) / 2,
-			ConfiguredDiskCount: len(settings.Devices), OpenConsumer: c.openConsumer,
+			ConfiguredDiskCount: len(settings.Devices), OpenConsumer: c.openConsumer, MeasureUsage: cpuload.NewUsageMeter().MeasureUsage,
 		}, &object.Machine{ProjectClusterTime: connection.Follower.ProjectedClusterTime, HadVersioning: disks.hadVersioning}, mux)
 	})
 	if err != nil {

@@ -2,7 +2,10 @@ package node
 
 import (
 	"errors"
+	"time"
 
+	"ringstore/internal/base/cpuload"
+	"ringstore/internal/cluster/budget"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/ring"
@@ -57,6 +60,8 @@ type Dependencies struct {
 	// ConfiguredDiskCount includes the disks that open after the start, which share PlainCopyBytes too.
 	ConfiguredDiskCount int
 
+	// MeasureUsage is budget.NodeMeter.MeasureUsage.
+	MeasureUsage func(interval time.Duration) cpuload.Usage
 	// GetUsage is listing.Client.GetUsage.
 	GetUsage func(bucket catalog.BucketID) (listing.Usage, error)
 	// OpenConsumer is called only in a cluster with targets.
@@ -77,8 +82,7 @@ func NewServices(
 		return nil, err
 	}
 	s.Records.Outboxes = s.Events
-	if s.Repairs, err = repair.NewServer(repair.NewInspector(d.Environment, d.Records, d.Blobs, d.Objects), s.Records,
-		d.Disks, d.Controller); err != nil {
+	if s.Repairs, err = NewRepairServer(d, s.Records); err != nil {
 		return nil, err
 	}
 	if s.jobs, err = RegisterJobs(d, s.Records, s.Repairs, mux); err != nil {
@@ -90,29 +94,33 @@ func NewServices(
 		blobDevices = append(blobDevices, disk.Blobs)
 	}
 	s.blobs = blob.NewServer(d.Environment, blobDevices)
-	s.blobs.IsNodeIdle = s.Repairs.IsIdle
+	s.blobs.IsNodeIdle = s.Repairs.Budget.IsIdle
+	mux.SetBudget(s.Repairs.Budget)
 	rpc.RegisterStatementHandler(mux)
 	s.blobs.Register(mux)
 	s.Records.Register(mux)
 	s.Records.RegisterDroppedBuckets(mux)
 	s.Repairs.Register(mux)
 	s.shards = listing.NewServer(d.Environment, s.Records, d.Records, mux, shardOptions)
-	s.queues = stream.NewServer(d.Environment, d.Maps.Current().FindDevice(d.Disks[0].ID).Node, s.Records, d.Records, d.OpenConsumer, mux)
+	s.queues = stream.NewServer(d.Environment, d.findNode(), s.Records, d.Records, d.OpenConsumer, mux)
 	s.Repairs.FlushListings = s.shards.FlushDepartingPrimaries
 	return s, nil
 }
 
 // RegisterJobs adds the handlers of the removals, the audit and the usage counts to mux.
 func RegisterJobs(d Dependencies, replicas *register.Server, repairs *repair.Server, mux *rpc.Mux) (*Jobs, error) {
-	server := jobs.NewServer(d.Environment, d.Maps.Current().FindDevice(d.Disks[0].ID).Node, repairs.IsSubstitute)
+	server := jobs.NewServer(d.Environment, d.findNode(), repairs.IsSubstitute)
+	server.Budget = repairs.Budget
+	blobs, records := d.newBackgroundClients(budget.Collection)
 	removals, err := removal.NewServer(removal.Dependencies{
-		Environment: d.Environment, Controller: d.Controller, Blobs: d.Blobs, Records: d.Records, Objects: d.Objects,
+		Environment: d.Environment, Controller: d.Controller, Blobs: blobs, Records: records, Objects: d.Objects,
 		Replicas: replicas, Jobs: server,
 	}, d.Disks)
 	if err != nil {
 		return nil, err
 	}
 	j := &Jobs{removals: removals, candidates: candidates.NewServer(removals, d.Disks), Audit: scrub.AddJob(removals, d.Disks)}
+	j.candidates.Blobs, j.candidates.Records = d.newBackgroundClients(budget.Maintenance)
 	j.candidates.Register(mux)
 	usage.AddJob(server, usage.Dependencies{
 		Environment: d.Environment, Controller: d.Controller, IsNew: d.Disks[0].IsNew, GetUsage: d.GetUsage,
@@ -171,9 +179,11 @@ func (s *Services) RemoveDisk(disks *DiskSet, id ring.DeviceID) {
 	s.Records.RemoveDisk(id)
 }
 
-// MakeHeartbeat returns the node's heartbeat, and supervises the queues. The caller repeats it every controlapi.HeartbeatInterval.
+// MakeHeartbeat returns the node's heartbeat, supervises the queues, and samples the load for the budget. The caller repeats it
+// every controlapi.HeartbeatInterval.
 func (s *Services) MakeHeartbeat(disks *DiskSet) controlapi.Heartbeat {
 	s.queues.Supervise()
+	s.Repairs.Budget.SampleLoad()
 	heartbeat := disks.makeHeartbeat()
 	for index, entry := range heartbeat.Devices {
 		heartbeat.Devices[index].AuditedAt, heartbeat.Devices[index].IsAuditOverdue = s.jobs.Audit.DescribeDisk(entry.Device)

@@ -2,17 +2,17 @@ package rpc
 
 import (
 	"cmp"
+	"sync"
 	"time"
 )
 
 // Class is a kind of background work, or 0 for all other work. It travels in the high bits of a MethodID, and needs GateVersion6.
 type Class uint8
 
-const (
-	// MaxClass is the highest Class.
-	MaxClass   Class = 3
-	classShift       = 13
-)
+// MaxClass is the highest Class.
+const MaxClass Class = 3
+
+const classShift = 13
 
 // CostEstimator is a request that background work may send with a Class, or a reply to such a request. The handler of
 // the request waits for no other process.
@@ -29,11 +29,23 @@ type Budget interface {
 	ChargeCost(class Class, cost time.Duration)
 }
 
+// variants maps each variantKey to its *Descriptor, because a method is identified by that pointer too.
+var variants sync.Map
+
+type variantKey struct {
+	method *Descriptor
+	class  Class
+}
+
 // WithClass returns the variant of d for background work. The request type of d must be a CostEstimator.
 func (d *Descriptor) WithClass(class Class) *Descriptor {
-	variant := *d
-	variant.ID, variant.Class = d.ID|MethodID(class)<<classShift, class
-	return &variant
+	known, isKnown := variants.Load(variantKey{d, class})
+	if !isKnown {
+		variant := *d
+		variant.ID, variant.Class = d.ID|MethodID(class)<<classShift, class
+		known, _ = variants.LoadOrStore(variantKey{d, class}, &variant)
+	}
+	return known.(*Descriptor)
 }
 
 // SetBudget is called before the first request is served. Without it, no request is deferred.
