@@ -26,3 +26,17 @@ The threshold is reasoned, and not measured. Nodes with cached keys keep the sav
 - That more hedges would cut the tail. They gained nothing that the noise did not hide.
 
 The runs with 5 disk reads per operation, instead of 3, overlapped the garbage scan that follows a start.
+
+## A threshold of 1,400
+
+Once [only one voter read](version-tables.md), a node at the archive's rate made about 1,100 disk reads a second with collection, and 540 without. That was still above 400, so it never batched.
+The threshold is now just below the rates at which batching lengthened the tail above. Deleting the state was rejected, because that measurement still stands.
+
+`dense-rate` with collection ran for 14 s on an idle machine with 32 vCPUs, alternately three times. No request failed.
+
+| Threshold | Time batched | Node CPU µs per operation | All operations: p50; p99 of each run, ms | p99 of the slowest kind |
+|---|---|---|---|---|
+| 400 | 0% | 1,974; 2,005; 2,009 | 1.8; 25, 30, 28 | 54, 63, 69 |
+| **1,400 (chosen)** | 86% to 89% | 1,096; 1,119; 1,011 | 4.5; 45, 43, 36 | 95, 88, 67 |
+
+It saves 45% of the CPU time, and adds about 15 ms to the p99, which stays below 50 ms. **It has not been compared on separate machines,** where the earlier result differed from that of one machine.

@@ -38,6 +38,8 @@ The first row is within the noise. The two parts of the second row were not time
 | Overwrite or DELETE of a checkpointed key | 4; 6 | 1 |
 | PUT of a new key | 0 once the filter was complete | 0 |
 
+With collection, 10 s with 52,000 GETs had 101 to 169 fetches of an omitted record, and at most 6 repeated probes. Those counts include background reads.
+
 **Cached keys lose nothing.** `archive` with 10,000 keys and 64 connections, on 4 cores of a shared machine, took 952, 890 and 1,136 µs per operation before both changes, and 897, 863 and 958 after.
 
 **A start.** A node with 1.5 million records voted after 0.6 s with the tables, and after 0.6 and 0.7 s without. Its tables took 17.8 MiB.
@@ -52,7 +54,7 @@ The latency of clients during the scan was not measured.
 ## What remains
 
 - **1.45 disk reads per GET, against a target of 1.3.** The source reads the record and then the blob's index entry, and the coordinator reads the record of each overwrite.
-- **86% of the CPU time, against a target of 40%.** The prototype also gained 16% from its table, and the rest from [batching](batching-of-uncached-reads.md).
+- **86% of the CPU time, against a target of 40%.** Most of the rest goes to waking threads, which [batching](batching-of-uncached-reads.md#a-threshold-of-1400) reduces.
 
 **Wrong guesses.**
 

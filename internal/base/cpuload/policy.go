@@ -12,7 +12,7 @@ const (
 	// processors cost a fifth more CPU time and do not shorten the tail (journal/performance/batching-during-repair.md).
 	maxRepairItemRate = 1000
 	// Each uncached read costs its request another round of the poller (journal/performance/batching-of-uncached-reads.md).
-	maxUncachedReadRate = 400
+	maxUncachedReadRate = 1400
 	// maxCoreCount leaves the two processors some slack.
 	maxCoreCount = 1.7
 	// A poller that is suspended this often needs more processors, also if it waits in system calls and uses no CPU.

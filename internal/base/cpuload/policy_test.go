@@ -36,7 +36,7 @@ func TestPolicyFollowsTheLoad(t *testing.T) {
 			started, {sample{requestRate: 3000, closedLoopRate: 2000, activeClientCount: 10, coreCount: 0.8, repairItemRate: 5000}, 100, busyTiming},
 		},
 		"uncached reads": {
-			started, {sample{requestRate: 3000, coreCount: 0.8, uncachedReadRate: 100}, 100, busyTiming},
+			started, {sample{requestRate: 3000, coreCount: 0.8, uncachedReadRate: 1200}, 100, busyTiming},
 			{sample{requestRate: 3000, coreCount: 0.8, uncachedReadRate: 1500}, 1, nil}, started,
 		},
 		"share of the closed loop": {
