@@ -67,6 +67,7 @@ func (c *clients) collectCacheMetrics(samples telemetry.Samples) {
 
 // RunGateway serves S3 without any device until ctx ends.
 func RunGateway(ctx context.Context, settings config.Gateway) error {
+	applyMemoryLimit().fitGateway(&settings.S3)
 	return member.RunStateless(ctx, settings.Cluster, rpc.RoleGateway, func(ctx context.Context, connection *member.Connection) error {
 		return runConnectedGateway(ctx, connection, settings)
 	})

@@ -35,6 +35,7 @@ func Run(ctx context.Context, settings config.Node, allowEmpty bool, reloads Rel
 	if err := checkNeverSuperseded(settings.StateDirectory); err != nil {
 		return err
 	}
+	applyMemoryLimit().fitNode(&settings)
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.RPCAddress)
 	if err != nil {
 		return fmt.Errorf("listen on rpc_address: %w", err)

@@ -17,6 +17,9 @@ import (
 	"ringstore/internal/cluster/trace"
 )
 
+// DefaultMaxBufferedBytes is the default of Limits.MaxBufferedBytes.
+const DefaultMaxBufferedBytes = 2 << 30
+
 const (
 	// shareFactor limits a tenant to this multiple of the free requests or memory. One busy tenant therefore
 	// leaves a quarter of the capacity free, and n of them leave 1/(3n+1).
@@ -45,7 +48,7 @@ const (
 type Limits struct {
 	// MaxRequests bounds the requests in progress. The default is 4,096.
 	MaxRequests int64
-	// MaxBufferedBytes bounds the object bytes that they hold in memory. The default is 2 GiB.
+	// MaxBufferedBytes bounds the object bytes that they hold in memory. The default is DefaultMaxBufferedBytes.
 	// A transfer that needs more runs alone.
 	MaxBufferedBytes int64
 	// MaxWait is how long a request waits for memory before it is refused. The default is 20 s.
@@ -94,7 +97,7 @@ func NewController(limits Limits) *Controller {
 		maxWait:  cmp.Or(limits.MaxWait, 20*time.Second),
 		tenants:  map[catalog.TenantID]*Tenant{},
 		requests: pool{capacity: cmp.Or(limits.MaxRequests, 4096)},
-		memory:   pool{capacity: cmp.Or(limits.MaxBufferedBytes, 2<<30), canGrant: canGrantMemory},
+		memory:   pool{capacity: cmp.Or(limits.MaxBufferedBytes, DefaultMaxBufferedBytes), canGrant: canGrantMemory},
 		slots:    slotPool{pool: pool{privateAmount: privateSlotCount, canGrant: canGrantSlots}, isShedding: limits.IsShedding},
 		pieces:   newPiecePool(),
 		updates:  pool{capacity: maxUpdateCount, canGrant: canGrantUpdates},
