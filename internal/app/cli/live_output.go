@@ -103,6 +103,7 @@ func quoteUnprintable(name string) string {
 
 func writeIncompleteNodes(writer io.Writer, names []string) {
 	if len(names) > 0 {
-		fmt.Fprintf(writer, "These nodes have left a poll unanswered, so their requests may be missing: %s\n", strings.Join(names, ", "))
+		fmt.Fprintf(writer,
+			"Requests of these nodes may be missing, because they were silent or restarted, or this command was stalled: %s\n", strings.Join(names, ", "))
 	}
 }

@@ -123,6 +123,8 @@ type Batch struct {
 	Rows                        []Row
 	// Remainder sums the rows that exceeded the limit of a Batch.
 	Remainder Row
+	// IsFirst means that this poll has started the subscription, so nothing was recorded before it.
+	IsFirst bool
 }
 
 type batchList struct{ Batches []Batch }

@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.SubscriptionID)
 	o = msgp.AppendInt64(o, z.Clock)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Requests)))
@@ -53,6 +53,7 @@ func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Remainder")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsFirst)
 	return
 }
 
@@ -206,6 +207,14 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsFirst, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFirst")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -232,7 +241,7 @@ func (z *Batch) Msgsize() (s int) {
 	for za0003 := range z.Rows {
 		s += z.Rows[za0003].Msgsize()
 	}
-	s += z.Remainder.Msgsize()
+	s += z.Remainder.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -73,7 +73,7 @@ func (r *Recorder) takeBatch(subscription Subscription) (Batch, *Table, error) {
 		if len(r.subscribers) >= maxSubscriberCount {
 			return Batch{}, nil, rpc.Errorf(rpc.CodeOverloaded, "%d other trace or top commands are running", maxSubscriberCount)
 		}
-		s = &subscriber{Subscription: subscription, table: NewTable(maxRowCount)}
+		s = &subscriber{Subscription: subscription, batch: Batch{IsFirst: true}, table: NewTable(maxRowCount)}
 		s.expiry = time.AfterFunc(subscriptionTimeout, func() { r.unsubscribe(subscription.ID) })
 		r.subscribers = append(r.subscribers, s)
 		r.isActive.Store(true)

@@ -42,6 +42,9 @@ type poller struct {
 
 type polledNode struct {
 	pendingCount int
+	hasAnswered  bool
+	// hasGap means that the node has restarted or that the subscription has expired there.
+	hasGap bool
 	// err is that of the latest poll that has failed.
 	err   error
 	clock clockEstimate
@@ -126,6 +129,7 @@ func (p *poller) finishPoll(id ring.NodeID, sentAt time.Time, batch *trace.Batch
 		node.err = err
 		return
 	}
+	node.hasGap, node.hasAnswered = node.hasGap || batch.IsFirst && node.hasAnswered, true
 	node.clock.addSample(sentAt, time.Now(), batch.Clock)
 	p.batches = append(p.batches, NodeBatch{batch, id})
 	batch.ShiftTimes(node.clock.offset)
@@ -163,16 +167,16 @@ func (p *poller) takeBatches() []NodeBatch {
 	return batches
 }
 
-// takeIncompleteNodes returns the names of the nodes at which a poll has failed since its last call, or is still pending.
+// takeIncompleteNodes returns the names of the nodes with a failed poll or a gap since its last call, or with a pending poll.
 func (p *poller) takeIncompleteNodes() []string {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	names := []string{}
 	for id, node := range p.nodes {
-		if node.err != nil || node.pendingCount > 0 {
+		if node.err != nil || node.hasGap || node.pendingCount > 0 {
 			names = append(names, getNodeName(p.environment.Maps.Current(), id))
 		}
-		node.err = nil
+		node.err, node.hasGap = nil, false
 	}
 	slices.Sort(names)
 	return names

@@ -18,7 +18,7 @@ type Summary struct {
 	// Gateways counts each request wholly for the gateway that has received it.
 	Gateways   []Share `json:"gateways"`
 	Operations []Share `json:"operations"`
-	// IncompleteNodes have left a poll unanswered, so some of their requests may be missing.
+	// IncompleteNodes have left a poll unanswered or stopped recording, so some of their requests may be missing.
 	IncompleteNodes []string `json:"incomplete_nodes"`
 }
 

@@ -2,7 +2,9 @@ package tracer
 
 import (
 	"maps"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
@@ -56,6 +58,31 @@ func requireShares(t *testing.T, shares []Share, expected map[string]Millisecond
 	if !maps.Equal(actual, expected) {
 		t.Errorf("shares=%v, expected %v", actual, expected)
 	}
+}
+
+type constantSource struct{ catalog.Source }
+
+func (constantSource) Current() *catalog.Map {
+	return &catalog.Map{Nodes: []*catalog.Node{1: {ID: 1, Name: "node"}}}
+}
+
+func TestExpiredSubscriptionMakesItsNodeIncomplete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var recorder trace.Recorder
+		p := &poller{environment: catalog.Environment{Maps: constantSource{}}, nodes: map[ring.NodeID]*polledNode{}}
+		for _, step := range []struct {
+			delay    time.Duration
+			expected []string
+		}{{0, nil}, {time.Second, nil}, {time.Minute, []string{"node"}}, {time.Second, nil}} {
+			time.Sleep(step.delay)
+			p.beginPoll(1)
+			batch, err := recorder.Poll(p.subscription)
+			p.finishPoll(1, time.Now(), batch, err)
+			if names := p.takeIncompleteNodes(); !slices.Equal(names, step.expected) {
+				t.Errorf("incomplete_nodes=%v after delay=%v, expected %v", names, step.delay, step.expected)
+			}
+		}
+	})
 }
 
 func TestWaitIndexIsBounded(t *testing.T) {
