@@ -21,6 +21,48 @@ Each node measures its own delays, compares them with the statements in its peer
 
 The scores of `quorum.Hedge` stay. They cover what no statement can: a hung disk, one bad link, and the time before the first level.
 
+## Measurements
+
+`KEYS=10000 DURATION=6 PEAK_WARMUP=4 FAULT_DURATION=20 benchmarks/run.sh slow-cpu`, alternately on 32 quiet cores: 2 of 20 nodes get a fifth of their quota at 70% of the peak.
+The figures are those of the other gateways, and include the onset. 67fb3971 also has the version tables and the background budget, whose shares were not separated.
+
+| Code | p99 of all operations, against the healthy one | The same for the slowest operation | Worst, s | Errors | Both named after |
+|---|---|---|---|---|---|
+| b96b50ed | 9.4, 13.0, 9.4 | 16, 68, 49 | 10.3, 14.9, 8.5 | 7, 16, 14 | Never |
+| 67fb3971 | 1.41, 1.94, 1.56 | 5.9, 6.6, 1.6 | 0.9, 5.7, 0.7 | 0, 2, 0 | 6.5, 6.5, 7 s |
+
+The target is 1.5, 2 s and no error, so one run of three meets it. Two things stand in the way:
+
+- **The onset.** The first level takes 0.75 s, and the starved node must then hand over its partitions and its listing shard. Locally the tail lasted 2 to 3 s. The run with 5.7 s was not traced.
+- **A gateway without a load balancer.** The generator ignores readiness. With 16 slots the slow gateways still served three quarters of their requests and refused none, on the processors that the handover needs.
+
+14 nodes on 4 cores of a busy machine, at 1,000 ops/s. Each figure is the p99 of all operations in ms, healthy and then impaired. Only large differences mean anything.
+
+| Fault of one node | b96b50ed | With the signals | Named for |
+|---|---|---|---|
+| 5.5% of a core, at a listing shard; two runs | 10, 492; 10, 991 | 8, 28; 11, 41 | `cpu` |
+| 10 disk writes a second; one run | 18, 39 | 25, 41 | `disk` |
+| 10% packet loss; one run | 6, 16 | 9, 15 | `network` |
+
+Hedges already hid most of a slow disk. The loss added 3 ms to the mean transit time, which is close to the minimum of 2 ms, and below the threshold where the usual round trip is 2 ms.
+
+**Cost.** Against the same commit without the probe, the ticks and the reports, three alternating runs of 6 nodes on that machine: an idle node used 0.010 to 0.014 cores instead of 0.007.
+At 3,000 ops/s the CPU time was 492 to 581 µs per operation, against 544 to 648, which is noise.
+
+### Early hedges
+
+They spent their whole budget by design. `BenchmarkCallDelays`, one seed, virtual time:
+
+| Cost of an early hedge | Further calls per operation | p99, ms |
+|---|---|---|
+| 1, as before | 0.40 | 62.1 |
+| **3** | 0.13 | 66.2 |
+| 4, with which `TestEarlyHedgesShortenTailWithinBudget` fails | 0.10 | 66.7 |
+| 8 | 0.05 | 68.5 |
+| No early hedges | 0 | 76.3 |
+
+Hedges and inventories were not counted at full size. Locally, a write that avoided a node cost about 3 inventories for each copy on a handoff, which is an upper bound.
+
 ## Wrong guesses
 
 - A slow node was to be named when it was slow again 5 s after the start. In the model of `loadsignal`, a node with a fifth of its CPU settled at one level within 5 s, and was never named.
