@@ -13,4 +13,6 @@
 | A rebuild omits devices that are down | After a restore it waits for all of them | Evidence of a move, which emptied voters lack |
 | A backup from before a restore or a rebuild lets outdated voters serve | Each disk stores the epoch of the latest one, and does not start under a catalog that has skipped it | A refusal by `controller restore`: nodes without a catalog cannot open their disks, so it has no evidence. A refusal without a way to accept, which would lose a cluster that has no later backup |
 
+**Wrong guess.** The acceptance first named the restore's ring epoch. After a restore with a late clock, the first node that started made the leader raise that epoch, and the others were refused again. It now names a revision.
+
 **Still open.** A forced restore of an ordinary older backup lacks the disks that have joined since, and a rebuild cannot read them.

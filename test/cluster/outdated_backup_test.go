@@ -50,7 +50,7 @@ func TestDisksRefuseBackupFromBeforeAnEarlierRestore(t *testing.T) {
 	testutil.RequireNoError(t, cluster.WaitUntilReady(t.Context()))
 
 	restoreWithoutCatalogs(t, cluster, directory, first)
-	acceptance := fmt.Sprint(catalog.AcceptedRestoreSetting, "=", testutil.MustSucceed(cluster.Admin.GetStatus()).Epoch)
+	acceptance := fmt.Sprint(catalog.AcceptedRestoreSetting, "=", testutil.MustSucceed(cluster.Admin.FetchMap(t.Context())).Lineage.Revision)
 	for _, node := range cluster.Nodes() {
 		testutil.WaitUntil(t, time.Minute, node.Name+" named the cause", func() bool { return strings.Contains(node.ReadLogTail(), acceptance) })
 	}

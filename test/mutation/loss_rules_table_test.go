@@ -31,6 +31,6 @@ var lossRuleGroups = []mutationGroup{
 	}},
 	{[]string{"internal/service/node"}, []mutation{
 		{"disk-refuses-skipped-recovery", "service/node", "checkRecoveryEpoch", " || m.IsEpochSkipped(seen)", ""},
-		{"acceptance-covers-one-restore", "service/node", "checkRecoveryEpoch", "== int64(restoreEpoch)", "!= 0"},
+		{"acceptance-covers-one-restore", "service/node", "checkRecoveryEpoch", "m.Lineage.Revision <= accepted", "0 < accepted"},
 	}},
 }

@@ -47,8 +47,8 @@ type Settings struct {
 
 	AuditPeriod time.Duration
 
-	// AcceptedRestoreEpoch needs rpc.GateVersion6.
-	AcceptedRestoreEpoch int64 `msg:",omitempty"`
+	// AcceptedRestoreRevision needs rpc.GateVersion6.
+	AcceptedRestoreRevision int64 `msg:",omitempty"`
 
 	// RepairReductionPercent is 100 minus GetRepairSharePercent, so that earlier catalogs have the default. It needs rpc.GateVersion6.
 	RepairReductionPercent int64 `msg:",omitempty"`
@@ -58,8 +58,8 @@ type Settings struct {
 	ColdDeviceClass string `msg:",omitempty"`
 }
 
-// AcceptedRestoreSetting is the name of Settings.AcceptedRestoreEpoch.
-const AcceptedRestoreSetting = "accepted-restore-epoch"
+// AcceptedRestoreSetting is the name of Settings.AcceptedRestoreRevision.
+const AcceptedRestoreSetting = "accepted-restore-revision"
 
 // SettingDescription is one setting in the form that Settings.Set accepts.
 type SettingDescription struct {
@@ -225,8 +225,8 @@ func (s *Settings) bindFields() []settingField {
 		bindCount("daily-expiry-percent", &s.DailyExpiryPercent, 0, 100, "share of the objects and bytes that may expire on schedule per day"),
 		bindDuration("removal-log-retention", &s.RemovalLogRetention, time.Second, "time for which the removals log keeps an entry"),
 		bindCount("removal-log-mib", &s.RemovalLogMiB, 1, maxSettingSize, "MiB of the removals log on each device, up to 1% of the device"),
-		bindCount(AcceptedRestoreSetting, &s.AcceptedRestoreEpoch, 0, math.MaxUint32,
-			"ring epoch of a forced restore after which disks start although its backup lacks a restore or rebuild that they have seen"),
+		bindCount(AcceptedRestoreSetting, &s.AcceptedRestoreRevision, 0, math.MaxInt64,
+			"revision since a forced restore, under which disks start although its backup lacks a restore or rebuild that they have seen"),
 	}
 }
 

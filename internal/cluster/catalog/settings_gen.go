@@ -13,7 +13,7 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	zb0001Len := uint32(29)
 	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
-	if z.AcceptedRestoreEpoch == 0 {
+	if z.AcceptedRestoreRevision == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
@@ -110,9 +110,9 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xab, 0x41, 0x75, 0x64, 0x69, 0x74, 0x50, 0x65, 0x72, 0x69, 0x6f, 0x64)
 		o = msgp.AppendDuration(o, z.AuditPeriod)
 		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
-			// string "AcceptedRestoreEpoch"
-			o = append(o, 0xb4, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x45, 0x70, 0x6f, 0x63, 0x68)
-			o = msgp.AppendInt64(o, z.AcceptedRestoreEpoch)
+			// string "AcceptedRestoreRevision"
+			o = append(o, 0xb7, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendInt64(o, z.AcceptedRestoreRevision)
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "RepairReductionPercent"
@@ -301,10 +301,10 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AuditPeriod")
 				return
 			}
-		case "AcceptedRestoreEpoch":
-			z.AcceptedRestoreEpoch, bts, err = msgp.ReadInt64Bytes(bts)
+		case "AcceptedRestoreRevision":
+			z.AcceptedRestoreRevision, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "AcceptedRestoreEpoch")
+				err = msgp.WrapError(err, "AcceptedRestoreRevision")
 				return
 			}
 		case "RepairReductionPercent":
@@ -339,6 +339,6 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 3 + 14 + msgp.DurationSize + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.DurationSize + 19 + msgp.DurationSize + 15 + msgp.DurationSize + 11 + msgp.DurationSize + 13 + msgp.DurationSize + 10 + msgp.DurationSize + 10 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 18 + msgp.Int64Size + 19 + msgp.Int64Size + 21 + msgp.Int64Size + 21 + msgp.Int64Size + 22 + msgp.Int64Size + 22 + msgp.Int64Size + 24 + msgp.Int64Size + 25 + msgp.Int64Size + 19 + msgp.Int64Size + 20 + msgp.DurationSize + 14 + msgp.Int64Size + 12 + msgp.DurationSize + 21 + msgp.Int64Size + 23 + msgp.Int64Size + 15 + msgp.StringPrefixSize + len(z.HotDeviceClass) + 16 + msgp.StringPrefixSize + len(z.ColdDeviceClass)
+	s = 3 + 14 + msgp.DurationSize + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 19 + msgp.DurationSize + 19 + msgp.DurationSize + 15 + msgp.DurationSize + 11 + msgp.DurationSize + 13 + msgp.DurationSize + 10 + msgp.DurationSize + 10 + msgp.Int64Size + 16 + msgp.Int64Size + 14 + msgp.Int64Size + 18 + msgp.Int64Size + 19 + msgp.Int64Size + 21 + msgp.Int64Size + 21 + msgp.Int64Size + 22 + msgp.Int64Size + 22 + msgp.Int64Size + 24 + msgp.Int64Size + 25 + msgp.Int64Size + 19 + msgp.Int64Size + 20 + msgp.DurationSize + 14 + msgp.Int64Size + 12 + msgp.DurationSize + 24 + msgp.Int64Size + 23 + msgp.Int64Size + 15 + msgp.StringPrefixSize + len(z.HotDeviceClass) + 16 + msgp.StringPrefixSize + len(z.ColdDeviceClass)
 	return
 }

@@ -35,18 +35,20 @@ func addRecoveryEpoch(batch *storage.Batch, m *catalog.Map) *storage.Batch {
 // checkRecoveryEpoch refuses disk while m is restored from a backup that precedes a restore or rebuild which disk has seen.
 // rpc.CodeUnavailable makes the node wait for the administrator's decision.
 func checkRecoveryEpoch(m *catalog.Map, disk foundDisk) error {
-	stored, restoreEpoch := disk.recoveryEpoch, m.GetRestoreEpoch()
+	stored, accepted := disk.recoveryEpoch, catalog.Revision(m.Settings.AcceptedRestoreRevision)
 	if stored == nil {
 		// The previous release has stored only this one.
 		stored = disk.restoreEpoch
 	}
-	if len(stored) != 8 || restoreEpoch == 0 || m.Settings.AcceptedRestoreEpoch == int64(restoreEpoch) {
+	// The epoch of a restore would not identify it, because the leader raises that if a disk has promised a later one.
+	isAccepted := m.Lineage.Revision <= accepted && accepted <= m.Revision
+	if len(stored) != 8 || isAccepted || !m.ClusterVersion.Permits(rpc.GateVersion6) {
 		return nil
 	}
 	if seen := ring.Epoch(binary.BigEndian.Uint64(stored)); seen > m.Epoch || m.IsEpochSkipped(seen) {
 		return rpc.Errorf(rpc.CodeUnavailable, "device=%d has seen a restore or rebuild at epoch=%d, which the restored backup lacks: "+
 			"restore a later backup, or accept that old and deleted objects can return with `ringstore settings set %s=%d`",
-			disk.ID, seen, catalog.AcceptedRestoreSetting, restoreEpoch)
+			disk.ID, seen, catalog.AcceptedRestoreSetting, m.Lineage.Revision)
 	}
 	return nil
 }

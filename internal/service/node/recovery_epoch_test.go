@@ -13,9 +13,9 @@ import (
 func TestDiskStartsOnlyUnderACatalogThatHasItsLatestRecovery(t *testing.T) {
 	encodeEpoch := func(epoch uint64) []byte { return binary.BigEndian.AppendUint64(nil, epoch) }
 	for name, testCase := range map[string]struct {
-		disk          foundDisk
-		acceptedEpoch int64
-		isRefused     bool
+		disk             foundDisk
+		acceptedRevision int64
+		isRefused        bool
 	}{
 		"no recovery":              {},
 		"in the backup":            {disk: foundDisk{recoveryEpoch: encodeEpoch(10)}},
@@ -23,11 +23,13 @@ func TestDiskStartsOnlyUnderACatalogThatHasItsLatestRecovery(t *testing.T) {
 		"skipped":                  {disk: foundDisk{recoveryEpoch: encodeEpoch(11)}, isRefused: true},
 		"after a wrong clock":      {disk: foundDisk{recoveryEpoch: encodeEpoch(101)}, isRefused: true},
 		"of the previous release":  {disk: foundDisk{restoreEpoch: encodeEpoch(50)}, isRefused: true},
-		"accepted":                 {disk: foundDisk{recoveryEpoch: encodeEpoch(11)}, acceptedEpoch: 100},
-		"accepted for another one": {disk: foundDisk{recoveryEpoch: encodeEpoch(11)}, acceptedEpoch: 50, isRefused: true},
+		"accepted":                 {disk: foundDisk{recoveryEpoch: encodeEpoch(11)}, acceptedRevision: 1000},
+		"accepted in advance":      {disk: foundDisk{recoveryEpoch: encodeEpoch(11)}, acceptedRevision: 5000, isRefused: true},
+		"accepted for another one": {disk: foundDisk{recoveryEpoch: encodeEpoch(11)}, acceptedRevision: 50, isRefused: true},
 	} {
 		m := &catalog.Map{Epoch: 100, SkippedEpochs: []catalog.EpochRange{{After: 10, Before: 100}}}
-		m.Settings.AcceptedRestoreEpoch = testCase.acceptedEpoch
+		m.ClusterVersion, m.Revision, m.Lineage = rpc.ClusterVersion6, 1001, catalog.Lineage{ID: 1, Revision: 1000}
+		m.Settings.AcceptedRestoreRevision = testCase.acceptedRevision
 		if err := checkRecoveryEpoch(m, testCase.disk); (err != nil) != testCase.isRefused {
 			t.Errorf("%s: error=%v, expected is_refused=%t", name, err, testCase.isRefused)
 		}
