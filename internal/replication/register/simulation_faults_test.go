@@ -20,7 +20,7 @@ func (s *simulation) isRecovering(node *registertest.Node) bool {
 
 // drawNode prefers the voters.
 func (s *simulation) drawNode() ring.NodeID {
-	if peer := s.faults.GetFocusPeer(); peer.Role == rpc.RoleNode && s.World.DrawBool(0.5) {
+	if peer := s.faults.GetFocusPeer(); peer.Role == rpc.RoleNode && int(peer.ID) <= len(s.Nodes) && s.World.DrawBool(0.5) {
 		return ring.NodeID(peer.ID)
 	}
 	if voters := s.getPlacement().Voters(); s.World.DrawBool(0.8) {

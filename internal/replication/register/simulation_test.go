@@ -118,13 +118,8 @@ func (s *simulation) runGateway(gateway *registertest.Client) {
 	for !s.faults.IsStopped() {
 		// The last key is rarely used, so its records outlive checkpoints and moves.
 		o := operation{keyIndex: s.World.Random.IntN(4*keyCount-3) / 4}
-		o.isWrite = s.World.DrawBool(0.5) && s.unknownCounts[o.keyIndex] < maxUnknownCount
-		if o.isWrite {
-			o.isConditional, o.expected = s.World.DrawBool(0.3), seenValues[o.keyIndex]
-			if s.World.DrawBool(0.7) {
-				s.lastValue++
-				o.value = s.lastValue
-			}
+		if s.World.DrawBool(0.5) && s.unknownCounts[o.keyIndex] < maxUnknownCount {
+			o = s.drawWrite(o.keyIndex, seenValues[o.keyIndex])
 		}
 		seenValues[o.keyIndex], _ = s.runOperation(gateway, o)
 		gateway.Process.Sleep(s.World.DrawDuration(s.faults.TimeScale / 2))
@@ -132,11 +127,27 @@ func (s *simulation) runGateway(gateway *registertest.Client) {
 	s.activeGateways--
 }
 
-// runOperation adds o to the history, unless it was refused: a refused write must never be seen.
+// drawWrite returns a write of a new value or a delete. Either may have the condition that the key has the value expected.
+func (s *simulation) drawWrite(keyIndex int, expected uint64) operation {
+	o := operation{keyIndex: keyIndex, isWrite: true, isConditional: s.World.DrawBool(0.3), expected: expected}
+	if s.World.DrawBool(0.7) {
+		s.lastValue++
+		o.value = s.lastValue
+	}
+	return o
+}
+
 func (s *simulation) runOperation(gateway *registertest.Client, o operation) (uint64, error) {
 	s.clock++
-	entry := porcupine.Operation{Input: o, Call: s.clock}
+	calledAt := s.clock
 	value, err := executeOperation(gateway, s.keys[o.keyIndex], o)
+	s.recordOperation(o, calledAt, value, err)
+	return value, err
+}
+
+// recordOperation adds o to the history, unless it was refused: a refused write must never be seen.
+func (s *simulation) recordOperation(o operation, calledAt int64, value uint64, err error) {
+	entry := porcupine.Operation{Input: o, Call: calledAt}
 	s.faults.Tracef("operation %d %+v: value=%d err=%v", entry.Call, o, value, err)
 	s.clock++
 	switch {
@@ -148,10 +159,9 @@ func (s *simulation) runOperation(gateway *registertest.Client, o operation) (ui
 		s.unknownCounts[o.keyIndex]++
 		s.faults.Counts["unknown"]++
 	default:
-		return 0, err
+		return
 	}
 	s.histories[o.keyIndex] = append(s.histories[o.keyIndex], entry)
-	return value, err
 }
 
 func executeOperation(gateway *registertest.Client, key catalog.Key, o operation) (uint64, error) {
