@@ -20,6 +20,7 @@ var versionTableGroups = []mutationGroup{
 		{"table-follows-removals", "replication/register", "removeRecordLocked", "&Entry{Key: key}, held", "&Entry{Key: key}, version.Version{}"},
 		{"table-of-stored-replica-needs-scan", "replication/register", "getReplica", "d.hasAllReplicas.Load()", "true"},
 		{"table-scan-reads-all-pages", "replication/register", "buildTable", "catalog.Key(key), true", "catalog.Key(key), false"},
+		{"table-needs-whole-scan", "replication/register", "buildTable", "if err != nil {", "if false && err != nil {"},
 		{"table-of-offline-device-is-unused", "replication/register", "findTableVersion", " && r.device.Store.IsOnline()", ""},
 		{"omission-needs-version-6", "replication/register", "mayOmitRecords", "rpc.GateVersion6", "rpc.Gate(0)"},
 		{"omitted-vote-has-its-version", "replication/register", "readForProbe", "heldRecord{Version: held, IsOmitted: !held.IsZero()}",

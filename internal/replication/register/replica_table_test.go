@@ -9,6 +9,8 @@ import (
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
+	"ringstore/internal/cluster/ring"
+	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/register/registertest"
 	"ringstore/internal/replication/register/versiontable"
 	"ringstore/internal/storage"
@@ -147,4 +149,21 @@ func (s *simulation) failDisk() bool {
 		}
 	})
 	return true
+}
+
+// A table from the part of the scan before an error would report all later keys as absent.
+func TestFailedScanLeavesNoTable(t *testing.T) {
+	t.Parallel()
+	c := newScriptedCluster(t, swapMachine{})
+	c.writeValue(firstKey, 1)
+	c.writeValue(secondKey, 2)
+	c.requireNoError(c.takeCheckpoint())
+	for id := ring.NodeID(1); id <= 3; id++ {
+		c.overwriteStoredRecord(id, register.MakeRecordKey(hotPartition, firstKey), []byte("no record"))
+	}
+	c.restartAfterCrash(1, 2, 3)
+	if count := c.countMissingTables(); count != 3 {
+		t.Errorf("missing_table_count=%d, expected those of the 3 primaries", count)
+	}
+	c.requireValue(secondKey, 2)
 }
