@@ -61,6 +61,8 @@ var registerGroups = []mutationGroup{
 		{"copy-credit-is-spent", "replication/register", "chargeCopy", "c.byteCount -= size", ""},
 		{"missed-record-tombstone-leaves-reserve", "replication/register", "isSpareTombstone", "held.Version.IsZero()", "false"},
 		{"handoff-accepts-every-tombstone", "replication/register", "isSpareTombstone", "isPrimary || isAbsentKey", "true || isAbsentKey"},
+		{"spare-tombstone-marks-its-batch", "replication/register", "freesNoSpace", "len(r.Accesses) > 0 || ", ""},
+		{"refused-batch-is-split", "replication/register", "proposeDrafts", "half > 0 &&", "false &&"},
 		{"copied-live-record-leaves-reserve", "replication/register", "storeCopies", "(entry.Record.State.IsTombstone ||", "(true ||"},
 		{"clear-complete", "replication/register", "ExecuteRecordRemoval", "if plan.Reason == ReasonSurplus {", "if false {"},
 		{"drop-after-floor", "replication/register", "PlanRecordRemoval", "case held.CompleteThrough.Less(held.Floor):", "default:"},

@@ -207,3 +207,23 @@ func TestDeleteOfANoncurrentNullVersionNeedsNoSpace(t *testing.T) {
 		f.applyCommand(machine.Command{Delete: &machine.DeleteCommand{}}, "")
 	}
 }
+
+// The request also names keys that never existed, whose delete markers hide nothing and so may not use the reserve.
+func TestDeleteManyHidesVersionBesideRefusedMarkersOnFullDevices(t *testing.T) {
+	t.Parallel()
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		f.putVersions(1, 0)
+		f.setDevicesFull(true)
+		deletions := make([]Deletion, 40)
+		for index := range deletions {
+			deletions[index].Input.Target = f.target
+			deletions[index].Input.Name += strings.Repeat("a", index)
+		}
+		f.gateway.DeleteMany(deletions)
+		checkCode(t, deletions[0].Err, "")
+		checkEqual(t, "version_count", len(f.listVersions()), 2)
+		for _, deletion := range deletions[1:] {
+			checkCode(t, deletion.Err, CodeSlowDown)
+		}
+	})
+}

@@ -275,6 +275,12 @@ func (c *coordinator) proposeDrafts(drafts []*draft, isConfirmed bool) {
 		// No device has stored the proposals. A delete waits in the retries of its client, where it delays no election.
 		err = rpc.Errorf(rpc.CodeConflict, "%v", err)
 	}
+	if half := len(drafts) / 2; half > 0 && rpc.GetCode(err) == rpc.CodeNoSpace {
+		// No device has stored the proposals, and the reserve may have space for some of them.
+		c.proposeDrafts(drafts[:half], isConfirmed)
+		c.proposeDrafts(drafts[half:], isConfirmed)
+		return
+	}
 	for index, d := range drafts {
 		if rpc.HasUnknownOutcome(err) {
 			c.retainAfterFailure(request.Proposals[index], d.current.record)

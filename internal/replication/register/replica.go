@@ -420,13 +420,15 @@ func (r *replica) accept(request *acceptRequest, isPrimary bool, check func() er
 	}
 	r.chargeResolutionLocked(batch, request)
 	r.progress.recordAccept(request)
-	batch.FreesNoSpace = len(request.Proposals) > 0
+	spareCount := 0
 	for _, p := range request.Proposals {
 		held, heldBlob, err := r.readReplacedLocked(p)
 		if err != nil {
 			return err
 		}
-		batch.FreesNoSpace = batch.FreesNoSpace && isSpareTombstone(p, held, isPrimary)
+		if isSpareTombstone(p, held, isPrimary) {
+			spareCount++
+		}
 		if held.Version == p.Record.Version {
 			continue
 		}
@@ -442,6 +444,7 @@ func (r *replica) accept(request *acceptRequest, isPrimary bool, check func() er
 			r.device.Blobs.EvictSmallCopy(r.partition, p.Key.Owner(), heldBlob)
 		}
 	}
+	batch.FreesNoSpace = request.freesNoSpace(spareCount)
 	r.storeProgressLocked(batch, request)
 	return r.commitLocked(batch, done)
 }

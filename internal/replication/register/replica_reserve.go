@@ -112,3 +112,9 @@ func isSpareTombstone(p proposal, held heldRecord, isPrimary bool) bool {
 	isAbsentKey := p.Predecessor != nil && p.Predecessor.IsZero()
 	return p.Record.State.IsTombstone && held.Version.IsZero() && (isPrimary || isAbsentKey)
 }
+
+// freesNoSpace returns storage.Batch.FreesNoSpace for a request with spareCount spare tombstones. One of those suffices in a
+// round of updates, whose coordinator or clients can propose the others without it. Re-proposals have no such alternative.
+func (r *acceptRequest) freesNoSpace(spareCount int) bool {
+	return spareCount > 0 && (len(r.Accesses) > 0 || spareCount == len(r.Proposals))
+}
