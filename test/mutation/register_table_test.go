@@ -62,6 +62,7 @@ var registerGroups = []mutationGroup{
 		{"missed-record-tombstone-leaves-reserve", "replication/register", "isSpareTombstone", "held.Version.IsZero()", "false"},
 		{"handoff-accepts-every-tombstone", "replication/register", "isSpareTombstone", "isPrimary || isAbsentKey", "true || isAbsentKey"},
 		{"spare-tombstone-marks-its-batch", "replication/register", "freesNoSpace", "len(r.Accesses) > 0 || ", ""},
+		{"intent-leaves-space-of-reads", "replication/register", "chargeResolutionLocked", "p.Record.IsIntent()", "false"},
 		{"refused-batch-is-split", "replication/register", "proposeDrafts", "half > 0 &&", "false &&"},
 		{"copied-live-record-leaves-reserve", "replication/register", "storeCopies", "(entry.Record.State.IsTombstone ||", "(true ||"},
 		{"clear-complete", "replication/register", "ExecuteRecordRemoval", "if plan.Reason == ReasonSurplus {", "if false {"},

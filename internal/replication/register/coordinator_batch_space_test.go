@@ -7,6 +7,7 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/register/registertest"
+	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -73,4 +74,60 @@ func TestBatchDeletesRecordAfterVotersRefuseSpareTombstone(t *testing.T) {
 	c.requireNoError(c.deleteInBatch(firstKey, secondKey)[0].Err)
 	c.requireValue(firstKey, 0)
 	c.requireValue(secondKey, 0)
+}
+
+// prepareInternalBatch returns internal updates of checkpointed keys that have the value 1.
+func prepareInternalBatch(t *testing.T) (*scriptedCluster, []register.BatchedWrite) {
+	c := newScriptedCluster(t, swapMachine{})
+	keys := make([]catalog.Key, 8)
+	for index := range keys {
+		keys[index] = makeOutageKey(index)
+		c.writeValue(keys[index], 1)
+	}
+	c.requireNoError(c.takeCheckpoint())
+	return c, c.makeBatch(nil, keys...)
+}
+
+func (c *scriptedCluster) exhaustReserves() {
+	for _, node := range c.Nodes {
+		node.Store.ExhaustReserve()
+	}
+}
+
+// A key with an intent is readable only after another proposal, for which the share of reads would not suffice.
+func TestIntentsLeaveSpaceOfReads(t *testing.T) {
+	t.Parallel()
+	c, writes := prepareInternalBatch(t)
+	c.exhaustReserves()
+	c.commitBatch(&c.Node(4).Client, writes)
+	for _, write := range writes {
+		c.requireCode(write.Err, rpc.CodeNoSpace)
+		c.requireValue(write.Write.Key, 1)
+	}
+}
+
+// The reserve ends between the two proposals of a batch. The share of reads then resolves only the first few intents of a ballot.
+func TestReadsOfBatchThatExhaustsReserveWithItsIntents(t *testing.T) {
+	t.Parallel()
+	c, writes := prepareInternalBatch(t)
+	hasIntents := false
+	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+		hasIntents = hasIntents || method.Name == "register.accept"
+		if method.Name == "register.fetch" && hasIntents {
+			c.exhaustReserves()
+		}
+		return 0, false
+	}
+	c.commitBatch(&c.Node(4).Client, writes)
+	failureCount := 0
+	for _, write := range writes {
+		c.requireCode(write.Err, rpc.CodeNoSpace)
+		if c.runTask(c.gateway, func() error {
+			_, err := executeOperation(c.gateway, write.Write.Key, operation{})
+			return err
+		}) != nil {
+			failureCount++
+		}
+	}
+	testutil.ExpectFailure(t, "keys with an intent are unreadable while the reserve is exhausted", failureCount > 0)
 }

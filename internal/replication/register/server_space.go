@@ -1,6 +1,7 @@
 package register
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -115,9 +116,11 @@ func (s *Server) checkQuorum(m *catalog.Map, placement ring.Placement, needsSpac
 }
 
 // chargeResolutionLocked decides whether an accept may use the space that is kept for reads. A re-proposal
-// looks like the internal proposals of listings and daemons, which must not use that space up.
+// looks like the internal proposals of listings and daemons, which must not use that space up. An intent gets none of it,
+// because a read of its key would need another proposal.
 func (r *replica) chargeResolutionLocked(batch *replicaBatch, request *acceptRequest) {
-	batch.RestoresReads = request.UsesReserve && len(request.Accesses) == 0 && r.resolutionBudget > 0
+	batch.RestoresReads = request.UsesReserve && len(request.Accesses) == 0 && r.resolutionBudget > 0 &&
+		!slices.ContainsFunc(request.Proposals, func(p proposal) bool { return p.Record.IsIntent() })
 	if batch.RestoresReads {
 		r.resolutionBudget--
 	}
