@@ -33,6 +33,7 @@ var storageClassGroups = []mutationGroup{
 		{"both-rings-confirm-at-once", "replication/blob", "refreshBothRings", "len(sets), len(sets)", "0, 1"},
 		{"fenced-upload-is-copied", "domain/object", "sendStreamedCommand", "copyCount < maxFencedCopyCount", "false"},
 		{"read-follows-transition", "domain/object", "readSegment", "d.section.followTransition()", "false"},
+		{"buffered-read-follows-transition", "domain/object", "writeStoredBytes", "s.followTransition()", "false"},
 		{"anchored-blobs-are-repaired", "domain/repair", "selectLiveObjects", "i.followsAnchors && ", ""},
 	}},
 	{[]string{"internal/service/controller/scheduler"}, []mutation{

@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/object/lifecycle"
+	"ringstore/internal/replication/blob"
 	"ringstore/internal/replication/register"
 	"ringstore/internal/replication/register/registertest"
 	"ringstore/internal/testing/sim"
@@ -98,13 +99,40 @@ func TestSlowReadOutlastsRemovalOfItsReplicas(t *testing.T) {
 	body := callGateway(c, func() (object.GetOutput, error) { return c.objects.Get(input) }).Body
 	c.configureTransitions()
 	c.startDaemons()
-	writer := stallingWriter{stall: func() {
-		for c.countCopies().replicaCount > ring.Hot.CopyCount() {
-			c.gateway.Process.Sleep(time.Second)
-		}
-	}}
+	writer := stallingWriter{stall: func() { c.waitForReplicaCount(ring.Hot.CopyCount()) }}
 	callGateway(c, func() (int64, error) { return body.WriteTo(&writer) })
 	requireEqual(c, "has_contents", bytes.Equal(writer.contents, c.contents[name][150:]), true)
+}
+
+// waitForReplicaCount runs on the gateway.
+func (c *testCluster) waitForReplicaCount(maxCount int) {
+	for c.countCopies().replicaCount > maxCount {
+		c.gateway.Process.Sleep(time.Second)
+	}
+}
+
+// delayedReservation runs between the read of a version and that of its blobs.
+type delayedReservation func()
+
+func (wait delayedReservation) ReserveMemory(ring.Policy, int64) (blob.ReadAheadBudget, error) {
+	wait()
+	return nil, nil
+}
+
+func TestBufferedReadOutlastsRemovalOfItsReplicas(t *testing.T) {
+	t.Parallel()
+	c, name := newTestCluster(t, 1, ring.Hot), makeName(0)
+	c.changeSettings("trash-retention=1s")
+	c.putVersion(name, 3<<20, object.Attributes{})
+	c.configureTransitions()
+	c.startDaemons()
+	input := object.GetInput{
+		Target: c.makeTarget(name), Range: &object.Range{First: 50, Last: 299_999}, Memory: delayedReservation(func() { c.waitForReplicaCount(0) }),
+	}
+	output := callGateway(c, func() (object.GetOutput, error) { return c.objects.Get(input) })
+	requireEqual(c, "storage_class", output.StorageClass, lifecycle.Standard)
+	actual, _ := output.Body.Bytes()
+	requireEqual(c, "has_contents", bytes.Equal(actual, c.contents[name][50:300_000]), true)
 }
 
 // pauseTransition returns once the node of the first transition has sent its requestCount-th request since the first fragment,
