@@ -3,6 +3,7 @@ package mutation_test
 var gatewayGroups = []mutationGroup{
 	{[]string{"internal/app/cli"}, []mutation{
 		{"trace-redacts-the-key", "service/s3", "finishTrace", "_, key, _ := c.getLoggedResource(result)", "key := r.key"},
+		{"trace-redacts-url-in-key", "service/s3", "finishTrace", "accesslog.RedactSecretURL(key)", "key"},
 	}},
 	{[]string{"internal/cluster/trace"}, []mutation{
 		{"trace-batch-is-bounded", "cluster/trace", "addRequest", "len(s.batch.Requests) >= maxRequestCount", "false"},

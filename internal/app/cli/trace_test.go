@@ -104,15 +104,20 @@ func checkTraceOfUploads(s *shell, presigned string) {
 		ids = append(ids, s.sendRequest("PUT", presigned, io.MultiReader(strings.NewReader("a"), delayedReader(200*time.Millisecond),
 			strings.NewReader("b")), 2))
 		// A miscopied URL has its signature in the key.
-		s.sendRequest("GET", strings.Replace(presigned, "?", "%3F", 1), nil, 0)
+		for _, separator := range []string{"%3F", "&", ""} {
+			s.sendRequest("GET", strings.Replace(presigned, "?", separator, 1), nil, 0)
+		}
+		// A short signature fits into the traced part of a bucket name, and its slash moves the rest into the key.
+		s.sendRequest("GET", presigned[:strings.Index(presigned, "/hot/")]+"/hot&Signature=SECRET/SECRET", nil, 0)
 	}
-	document.repeatUntil(upload, `"phase":"socket"`, `"phase":"body"`, `"method":"register.accept"`, `"result":"AccessDenied"`)
+	document.repeatUntil(upload, `"phase":"socket"`, `"phase":"body"`, `"method":"register.accept"`, `"result":"AccessDenied"`,
+		`"result":"InvalidBucketName"`)
 	text.repeatUntil(upload, "200 OK, request", "of dev at node-0", "body")
 	signature := testutil.MustSucceed(url.Parse(presigned)).Query().Get("X-Amz-Signature")
 	outputs := []string{document.stop(), text.stop()}
 	for _, output := range outputs {
 		s.requirePrintable(output)
-		if strings.Contains(output, signature) {
+		if strings.Contains(output, signature) || strings.Contains(output, "SECRET") {
 			s.Fatalf("the output has the signature of a presigned URL:\n%s", output)
 		}
 	}

@@ -15,7 +15,7 @@ func (c *call) logAccess(operationName, result string, duration time.Duration) {
 	_, key, versionID := c.getLoggedResource(result)
 	entry := accesslog.Entry{
 		StartedAt: r.startedAt, Duration: duration, RequestID: r.id, RemoteAddress: r.exchange.RemoteAddress, ProxyAddress: r.proxyAddress,
-		Method: r.Method, Operation: operationName, Bucket: accesslog.RedactURL(r.bucketName), Key: key, VersionID: versionID,
+		Method: r.Method, Operation: operationName, Bucket: accesslog.RedactBucketName(r.bucketName), Key: key, VersionID: versionID,
 		Status: c.response.status, Result: result, ReceivedBytes: r.exchange.ReceivedBytes, SentBytes: c.response.sentBytes,
 		UserAgent: r.header("user-agent"), Authentication: r.describeAuthentication(),
 	}
@@ -49,7 +49,7 @@ func (c *call) getLoggedResource(result string) (rawPath, key, versionID string)
 	if c.requester.isAuthenticated || result == resultOK {
 		return r.exchange.RawPath, r.key, r.parameter("versionId")
 	}
-	if accesslog.RedactURL(r.bucketName) != r.bucketName {
+	if accesslog.RedactBucketName(r.bucketName) != r.bucketName {
 		// The key is the rest of a query.
 		return accesslog.RedactURL(r.exchange.RawPath), "", ""
 	}
@@ -61,7 +61,7 @@ func (c *call) getLoggedCopySource() (bucketName, key, versionID string, err err
 	bucketName, key, namedID, err := parseCopySource(c.request.header(copySourceHeader))
 	// A source that the copy has not read may be a presigned URL.
 	if !c.response.hasObjectSize {
-		if redacted := accesslog.RedactURL(bucketName); redacted != bucketName {
+		if redacted := accesslog.RedactBucketName(bucketName); redacted != bucketName {
 			return redacted, "", "", err
 		}
 		key, namedID = accesslog.RedactURL(key), object.VersionID(accesslog.RedactValue(string(namedID)))

@@ -62,6 +62,15 @@ func testAccessLog(f *fixture) {
 	testutil.RequireNoError(f, err)
 	checkLine(anonymous.send("GET", strings.TrimPrefix(presigned.URL, f.endpoint+"/"+f.bucket), "").expect("200"), `"authentication":"presigned"`)
 
+	miscopied := f.bucket + "&Signature=SECRET"
+	for _, response := range []*reply{
+		anonymous.withBucket(miscopied).send("GET", "/SECRET", ""), f.send("PUT", "/copy", "", copySourceHeader+": "+miscopied+"/SECRET"),
+	} {
+		if line := checkLine(response, "Signature"); strings.Contains(line, "SECRET") {
+			f.Errorf("line=%q has the signature that a bucket name has absorbed", line)
+		}
+	}
+
 	f.putPolicy(`"Effect":"Deny","Action":"s3:DeleteObject","Resource":"BUCKET/copy"`)
 	document := `<Delete><Quiet>true</Quiet><Object><Key>a"b</Key><VersionId>` + versionID + `</VersionId></Object>` +
 		`<Object><Key>copy</Key></Object></Delete>`

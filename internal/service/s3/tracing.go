@@ -12,7 +12,7 @@ const maxTracedBucketLength = 64
 func (c *call) finishTrace(operationName, result string) {
 	r := &c.request
 	_, key, _ := c.getLoggedResource(result)
-	bucketName := accesslog.RedactURL(r.bucketName)
+	bucketName, key := accesslog.RedactBucketName(r.bucketName), accesslog.RedactSecretURL(key)
 	request := trace.Request{
 		ID: r.id, Operation: operationName, Result: result, Status: c.response.status, ByteCount: r.exchange.ReceivedBytes + c.response.sentBytes,
 		Bucket: bucketName[:min(len(bucketName), maxTracedBucketLength)], Key: key[:min(len(key), maxKeyLength)],

@@ -50,14 +50,14 @@ func (e *BucketEntry) appendRequestFields(line []byte) []byte {
 	if e.Key == "-" {
 		line = append(line, "%2D "...)
 	} else {
-		line = append(sigv4.AppendEscapedPath(line, cmp.Or(redactSecretURL(e.Key), "-")), ' ')
+		line = append(sigv4.AppendEscapedPath(line, cmp.Or(RedactSecretURL(e.Key), "-")), ' ')
 	}
 	line = appendFields(appendCount(appendQuoted(line, e.formatRequestLine()), int64(e.Status)), e.ErrorCode)
 	line = appendCount(appendCount(line, cmp.Or(e.SentBytes, UnknownSize)), e.ObjectSize)
 	// The turn-around time, the host ID and the access point are always absent.
 	line = appendFields(appendCount(line, e.Duration.Milliseconds()), "")
 	line = appendQuoted(appendQuoted(line, truncateText(redactReferer(e.Referer))), truncateText(e.UserAgent))
-	line = appendFields(line, redactSecretURL(e.VersionID), "", e.SignatureVersion, e.CipherSuite, e.AuthenticationType, e.Host, e.TLSVersion, "")
+	line = appendFields(line, RedactSecretURL(e.VersionID), "", e.SignatureVersion, e.CipherSuite, e.AuthenticationType, e.Host, e.TLSVersion, "")
 	if e.IsACLRequired {
 		return append(line, "Yes\n"...)
 	}
@@ -69,9 +69,9 @@ func (e *BucketEntry) formatRequestLine() string {
 	case e.Method == "":
 		return ""
 	case e.RawQuery == "":
-		return e.Method + " " + redactSecretURL(e.RawPath) + " HTTP/1.1"
+		return e.Method + " " + RedactSecretURL(e.RawPath) + " HTTP/1.1"
 	}
-	return e.Method + " " + redactSecretURL(e.RawPath) + "?" + redactQuery(e.RawQuery) + " HTTP/1.1"
+	return e.Method + " " + RedactSecretURL(e.RawPath) + "?" + redactQuery(e.RawQuery) + " HTTP/1.1"
 }
 
 func appendFields(line []byte, values ...string) []byte {

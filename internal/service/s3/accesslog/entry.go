@@ -54,11 +54,11 @@ func (e *Entry) appendLine(line []byte) []byte {
 	line = appendText(line, `,"method":"`, e.Method)
 	line = appendText(line, `,"operation":"`, e.Operation)
 	line = appendText(line, `,"bucket":"`, e.Bucket)
-	line = appendText(line, `,"key":"`, redactSecretURL(e.Key))
-	line = appendText(line, `,"version_id":"`, redactSecretURL(e.VersionID))
+	line = appendText(line, `,"key":"`, RedactSecretURL(e.Key))
+	line = appendText(line, `,"version_id":"`, RedactSecretURL(e.VersionID))
 	line = appendText(line, `,"source_bucket":"`, e.SourceBucket)
-	line = appendText(line, `,"source_key":"`, redactSecretURL(e.SourceKey))
-	line = appendText(line, `,"source_version_id":"`, redactSecretURL(e.SourceVersionID))
+	line = appendText(line, `,"source_key":"`, RedactSecretURL(e.SourceKey))
+	line = appendText(line, `,"source_version_id":"`, RedactSecretURL(e.SourceVersionID))
 	line = appendNumber(line, `,"status":`, int64(e.Status))
 	line = appendText(line, `,"result":"`, e.Result)
 	line = appendNumber(line, `,"received_bytes":`, e.ReceivedBytes)
@@ -76,8 +76,8 @@ func appendDeletions(line []byte, deletions []Deletion) []byte {
 	for _, deletion := range deletions {
 		// Result is first, because it is never empty.
 		line = appendText(line, `{"result":"`, deletion.Result)
-		line = appendText(line, `,"key":"`, redactSecretURL(deletion.Key))
-		line = appendText(line, `,"version_id":"`, redactSecretURL(deletion.VersionID))
+		line = appendText(line, `,"key":"`, RedactSecretURL(deletion.Key))
+		line = appendText(line, `,"version_id":"`, RedactSecretURL(deletion.VersionID))
 		line = append(line, "},"...)
 	}
 	line[len(line)-1] = ']'

@@ -40,8 +40,11 @@ func RedactURL(text string) string { return redactAfter(queryStartPattern, text)
 // RedactValue replaces the parameters that a value has absorbed from a URL whose separators were miscopied.
 func RedactValue(value string) string { return redactAfter(assignmentPattern, value) }
 
-// redactSecretURL returns the name of an object or a version unchanged, unless an application has passed a URL with a secret in its place.
-func redactSecretURL(name string) string {
+// RedactBucketName returns a valid name unchanged. An invalid one may have absorbed a query, with or without its question mark.
+func RedactBucketName(name string) string { return RedactValue(RedactURL(name)) }
+
+// RedactSecretURL returns the name of an object or a version unchanged, unless an application has passed a URL with a secret in its place.
+func RedactSecretURL(name string) string {
 	if !strings.ContainsAny(name, "=%") || !secretParameterPattern.MatchString(name) {
 		return name
 	}
