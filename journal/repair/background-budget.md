@@ -41,6 +41,15 @@ Where the clients leave nothing, repair is therefore slower than before. On 32 c
 
 `mass-expiry` **missed** its target of 1.5 times: the expiry also ran up to 20% idle, and the median latency rose by half. The updates of an expiry have no class, so a node
 at its floor probably learns a baseline that includes the expiry of other nodes. Work without urgency now leaves 45% idle.
+That change was not timed by itself. With it, one run on 4 busy cores at 600 operations per second had 1.9 times the p99 and expired 17,600 objects, against 31 times and 45,300 in the fifth release.
+
+| On 4 cores of a busy machine | Fifth release | With the budget |
+|---|---|---|
+| `dead-node` with 10,000 keys, three runs: last move, s | 6.1; 5.9; 5.3 | 6.0; 5.7; 6.0 |
+| Its operations per core, against the healthy ones | 0.85; 0.69; 0.56 | 0.55; 0.72; 0.56 |
+| `rebuild-partition` on emulated hard disks, one run: MB/s; p99, ms | 39; 177 | 34; 291 |
+
+The healthy throughput of these `dead-node` runs varied by a factor of two, so they show no difference. The hard disks may have lost 13%, which needs runs on a quiet machine.
 
 ## Failures and wrong guesses
 
