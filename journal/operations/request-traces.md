@@ -50,4 +50,24 @@ The command polls, because the transport has no streams and a gateway process ac
 | Median scheduling delay of a node with a call above 8 ms | 3.2 ms | 0.6 ms |
 | Largest share of one node | 10% | 16% |
 
-Collection makes the tail by taking cores, not the disk. It comes in bursts: 54% of the slow requests arrived within 2 of the 12 s, and all nodes were late together.
+On so few cores, collection makes the tail by taking them. It comes in bursts: 54% of the slow requests arrived within 2 of the 12 s, and all nodes were late together.
+
+The full case on 32 cores ran at `123428f4`, with collection, alternately without and with `trace --slower-than 15ms`. That virtual machine waited 44 to 217 CPU seconds per run for its host,
+so its latencies cannot be compared with those of other days.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Node CPU in µs per operation: without; with the trace | 1,383; 1,475 | 1,256; 1,292 | 1,210; 1,274 |
+| p99 in ms: without; with | 121; 163 | 70; 88 | 61; 57 |
+| Slow requests, of 80,700. None was dropped | 20,077 | 13,840 | 11,014 |
+| PUTs, which are 21% of the requests | 70% of their time | 65% | 66% |
+| Handlers of `register.accept` and `blob.put`, which commit | 33% | 27% | 21% |
+| The same calls, unanswered until a hedge | 16% | 16% | 18% |
+| `socket` and `transit`, at least | 36% | 43% | 46% |
+| Handlers of probes, at most | 2% | 2% | 2% |
+| Largest share of one node, against an even 7% | 11% | 8% | 9% |
+
+**The tail has two halves: commits, and waits before a process reads its socket. Index reads are no part of it.** No single node is slow: in a tenth of a second with 10 or more late calls, 10 to 13 of the 14 nodes have one.
+That fits what all of them share, the one disk and the host's cores. The trace does not divide a commit into its queue and its sync, so it cannot say whether collection delays commits in the node or in the disk.
+
+Recording a seventh to a quarter of all requests cost 3% to 7% of node CPU time. That is near the spread of the runs, and each traced run also waited longer for its host.
