@@ -15,6 +15,8 @@ var removalGroups = []mutationGroup{
 		{"stored-evidence-awaits-rebuild", "domain/removal", "isExclusionFinal", " || !order.IsFinished", ""},
 		{"scan-seeks-to-prefixes", "domain/candidates", "makeRuleRanges", "; rule.IsEnabled {", "; true {"},
 		{"scan-follows-new-rules", "domain/candidates", "updateScan", "p.rules.awaitsNewRules && scan.Revision", "false && scan.Revision"},
+		{"spread-expiry-ends-before-midnight", "domain/candidates", "computeDelay", "p.computeRemainingDay(day)", "day"},
+		{"spread-expiry-delays-no-overdue-version", "domain/candidates", "FillPlan", "p.overdueBuckets[bucket] = true", "_ = bucket"},
 		{"batch-checks-permit", "domain/removal", "executeBatch", "r.checkCommit(permit)", "error(nil)"},
 		{"batch-repeats-dependent-refusal", "domain/object", "advanceRun", "case hasPaged && b.isRefused:",
 			"case hasPaged && isPagingRefusal(b.err):"},

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/object"
 )
 
@@ -20,10 +21,10 @@ func TestPassIsSpreadByItsScheduledRemovals(t *testing.T) {
 		"half of a full day": {object.Removal{Kind: object.ExpireVersion, DueAt: now.UnixMilli()}, 500_000, 50, day * 45 / 100},
 		"end of a full day":  {object.Removal{Kind: object.ExpireVersion, DueAt: now.UnixMilli()}, 500_000, 0, day * 90 / 100},
 		"few removals":       {object.Removal{Kind: object.ExpireVersion, DueAt: now.UnixMilli()}, 200, 50, day * 9 / 1000},
-		"backlog":            {object.Removal{Kind: object.ExpireVersion, DueAt: now.Add(-day).UnixMilli()}, 500_000, 50, 0},
+		"backlog":            {object.Removal{Kind: object.ExpireVersion, Key: catalog.MakeObjectKey(1, "a"), DueAt: now.Add(-day).UnixMilli()}, 500_000, 50, 0},
 		"trash":              {object.Removal{Kind: object.EmptyTrash, DueAt: now.UnixMilli()}, 500_000, 50, 0},
 	} {
-		pace := passPace{partitionCount: partitionCount}
+		pace := passPace{startedAt: now, partitionCount: partitionCount}
 		planned := slices.Repeat([]object.Removal{test.removal}, 100)
 		for range test.count / len(planned) {
 			pace.countRemovals(planned, now, day)

@@ -30,7 +30,7 @@ type scanRules struct {
 	// class is planned in addition to controlapi.RemovalRedundant and controlapi.RemovalTrash.
 	class       controlapi.RemovalClass
 	getInterval func(m *catalog.Map, recordCount int) time.Duration
-	// awaitsNewRules replaces the interval with one pass after each change of the lifecycle rules.
+	// awaitsNewRules replaces the interval with one pass after each change of the lifecycle rules, and one for device.overdueBuckets.
 	awaitsNewRules bool
 }
 
@@ -41,7 +41,7 @@ var (
 		class: controlapi.RemovalRedundant, getInterval: getSweepInterval,
 	}
 
-	// A pass of expiryRules can last for most of a day, so new rules have a planner of their own.
+	// A pass of expiryRules can last for most of a day, so new rules and overdue versions have a planner of their own.
 	expiryRules    = scanRules{job: removal.JobExpiry, isSelected: hasActiveRules, class: controlapi.RemovalExpiry, getInterval: getExpiryInterval}
 	newExpiryRules = scanRules{
 		job: removal.JobExpiry, isSelected: hasActiveRules, class: controlapi.RemovalExpiry, getInterval: getExpiryInterval, awaitsNewRules: true,
@@ -77,6 +77,8 @@ type bucketScan struct {
 	finishedAt  time.Time
 	recordCount int
 	hasFailed   bool
+	// hasOverdue requests a pass for overdue versions, and omitsScheduled means that the latest pass was only for those.
+	hasOverdue, omitsScheduled bool
 	// ranges holds the keys for which the pass can plan anything.
 	ranges keyRanges
 	// isRefused means that the controller has refused a permit, which ends the bucket's pass unless it findsTransitions.
@@ -103,6 +105,8 @@ type scanPlanner struct {
 	pace       passPace
 	// passStartedAt is pace.startedAt in Unix milliseconds, or 0 between passes.
 	passStartedAt atomic.Int64
+	// nextDayAt is the cluster time at which every bucket is due, after a pass that has waited.
+	nextDayAt time.Time
 	// startRevision is that of the catalog at the start of the device. Rules from before it are not new.
 	startRevision catalog.Revision
 	// No scan was due under idleRevision. While that is current, IsDue reads no bucket before idleUntil.
@@ -133,14 +137,20 @@ func (p *scanPlanner) listDueScans(m *catalog.Map, elapsedShare float64) (due []
 		}
 		scan := p.updateScan(previous[bucket.ID], bucket, now)
 		interval := p.rules.getInterval(m, scan.recordCount)
-		if scan.hasFailed {
+		scan.hasOverdue = scan.hasOverdue || p.rules.awaitsNewRules && p.overdueBuckets[bucket.ID]
+		needsRetry := scan.hasFailed || scan.hasOverdue
+		if needsRetry {
 			interval = min(interval, limitScanRate(jobs.GetRetryDelay(m), scan.recordCount))
 		}
 		p.scans[bucket.ID] = scan
-		isFinished := p.rules.awaitsNewRules && !scan.finishedAt.IsZero() && !scan.hasFailed
-		if !isFinished && now.Sub(scan.finishedAt).Seconds() >= elapsedShare*interval.Seconds() {
+		isFinished := p.rules.awaitsNewRules && !scan.finishedAt.IsZero() && !needsRetry
+		isNewDay := scan.finishedAt.Before(p.nextDayAt) && !now.Before(p.nextDayAt)
+		if isNewDay || !isFinished && now.Sub(scan.finishedAt).Seconds() >= elapsedShare*interval.Seconds() {
 			due = append(due, scan)
 		}
+	}
+	if p.rules.awaitsNewRules {
+		clear(p.overdueBuckets)
 	}
 	return due
 }
@@ -199,7 +209,8 @@ func (p *scanPlanner) startPass(m *catalog.Map) {
 	// Taking buckets early lets many share one pass over the partitions.
 	p.pass = p.listDueScans(m, 0.5)
 	for _, scan := range p.pass {
-		*scan = bucketScan{Bucket: scan.Bucket, ranges: makeBucketRanges(scan.ID)}
+		hasNewRules := scan.finishedAt.IsZero() || scan.hasFailed && !scan.omitsScheduled
+		*scan = bucketScan{Bucket: scan.Bucket, ranges: makeBucketRanges(scan.ID), omitsScheduled: p.rules.awaitsNewRules && !hasNewRules}
 		if p.rules.job == removal.JobExpiry {
 			configuration, err := p.Objects.GetConfiguration(scan.Bucket)
 			scan.findsTransitions = err == nil && configuration.Lifecycle.HasTransitions()
@@ -248,7 +259,11 @@ func (p *scanPlanner) FillPlan(m *catalog.Map, plan *removal.PendingPlan) (first
 	if len(p.partitions) == 0 {
 		return cmp.Or(firstErr, p.finishPass(m))
 	}
-	p.pace.countRemovals(plan.Versions, p.Maps.ClusterTime(), m.Settings.LifecycleDay)
+	if overdue := p.pace.countRemovals(plan.Versions, p.Maps.ClusterTime(), m.Settings.LifecycleDay); p.computePassDelay(m) > 0 {
+		for _, bucket := range overdue {
+			p.overdueBuckets[bucket] = true
+		}
+	}
 	return firstErr
 }
 
@@ -318,6 +333,10 @@ func (p *scanPlanner) planEntry(scan *bucketScan, entry register.Entry, plan *re
 		p.transitions.countTransitions(&scan.dueTransitions, due)
 		err = cmp.Or(err, transitionErr)
 	}
+	if scan.omitsScheduled {
+		now, day := p.Maps.ClusterTime(), p.Maps.Current().Settings.LifecycleDay
+		removals = slices.DeleteFunc(removals, func(planned object.Removal) bool { return isScheduled(&planned, now, day) })
+	}
 	scan.recordCount++
 	scan.isPartitionLive, scan.hasFailed = scan.isPartitionLive || entry.Record.IsLive(), scan.hasFailed || err != nil
 	for _, planned := range removals {
@@ -382,8 +401,11 @@ func (p *scanPlanner) finishPass(m *catalog.Map) (err error) {
 		err = p.Controller.Report(report)
 	}
 	// The waits of a pass count towards the interval before the next.
-	now := p.Maps.ClusterTime()
-	finishedAt := now.Add(-min(p.computePassDelay(m), now.Sub(p.pace.startedAt)))
+	now, delay := p.Maps.ClusterTime(), p.computePassDelay(m)
+	finishedAt := now.Add(-min(delay, now.Sub(p.pace.startedAt)))
+	if delay > 0 {
+		p.nextDayAt = p.pace.computeNextStart(m.Settings.LifecycleDay)
+	}
 	for _, scan := range p.pass {
 		scan.finishedAt, scan.hasFailed, scan.emptyPartitions = finishedAt, scan.hasFailed || err != nil, nil
 	}

@@ -34,6 +34,8 @@ type device struct {
 	// These queues hold the retired blobs that coordinators have named.
 	garbage, urgentGarbage nameQueue
 	marks                  [ring.PolicyCount]*markedPartitions
+	// overdueBuckets holds those in which a waiting pass has found overdue versions. The lock of removal.JobExpiry guards it.
+	overdueBuckets map[catalog.BucketID]bool
 }
 
 // NewServer adds the planners to removals. It must be called before the replicas and the disks serve requests.
@@ -61,7 +63,7 @@ func (s *Server) RemoveDisk(id ring.DeviceID) { s.devices.RemoveValue(id) }
 // AddDisk adds the planners of started. It must be called before that disk serves requests.
 func (s *Server) AddDisk(started register.Disk) {
 	disk := &jobs.Disk{Disk: started}
-	d := &device{Server: s, Disk: disk}
+	d := &device{Server: s, Disk: disk, overdueBuckets: map[catalog.BucketID]bool{}}
 	for policy := range d.marks {
 		d.marks[policy] = newMarkedPartitions(d, ring.Policy(policy))
 	}
