@@ -21,13 +21,14 @@ var layers = []string{"base", "transport", "cluster", "testing", "storage", "rep
 // withoutStorage lists the services that must not open a disk.
 var withoutStorage = []string{"service/s3/", "service/daemon/"}
 
-// restrictedNames maps each identifier that can destroy data to the only packages, files or functions that use it.
+// restrictedNames maps each identifier that can destroy data to the only packages, files or functions that use it. One with none is only for tests.
 var restrictedNames = map[string][]string{
 	"DeleteBlob":             {"domain/removal/blob_removal.go:buildRemoval"},
 	"SetBlobHeader":          {"domain/removal/blob_removal.go:setTrashedAt"},
 	"CommitRemoval":          {"domain/removal/blob_removal.go:commitRemoval"},
 	"ExecuteRecordRemoval":   {"domain/removal/records.go:commitRecordRemoval"},
 	"ExecuteRemovals":        {"domain/removal/versions.go:executeBatch", "domain/object/removals.go:ExecuteRemoval"},
+	"ExecuteRemoval":         {},
 	"CommitTransition":       {"domain/removal/transitions.go:commitTransition"},
 	"DropPages":              {"domain/removal/lost_pages.go:handleLostPages"},
 	"RaiseFence":             {"domain/removal/blob_removal.go:raiseFenceBatch"},
@@ -113,8 +114,8 @@ func TestOnlyPackageRemovalDestroysData(t *testing.T) {
 			}
 		}
 	}
-	for name := range restrictedNames {
-		if !isUsed[name] {
+	for name, allowed := range restrictedNames {
+		if !isUsed[name] && len(allowed) > 0 {
 			t.Errorf("no code uses the restricted name=%s, so it may have been renamed", name)
 		}
 	}
