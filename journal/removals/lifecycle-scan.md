@@ -14,8 +14,8 @@ next pass removed them as fast as it could.
 | How long a pass takes | In proportion to its removals that have been due for under a day, up to 90% of a day at 20,000 for each device. | A fixed pace for each partition, which would delay a bucket of ten objects by a day. |
 | New rules during a long pass | A second planner, which never waits. | Ending the waits: one tenant's edit would undo the spread for all. |
 
-A backlog never waits, so a mistaken rule reaches its breaker as early as before. The waits count towards the interval, so a partition is scanned every 0.9 days, and its
-removals stay within the two days that the breakers count as scheduled.
+The waits count towards the interval. The first design assumed that a backlog never waits, so that a mistaken rule reaches its breaker as early as before.
+[That was wrong twice](../testing/batched-removals.md), so the waits now end before midnight, and overdue versions get a pass of the second planner.
 
 The scan used to empty the trash of the whole bucket. Outside the current prefixes, `cleanup` now does that.
 
