@@ -135,6 +135,28 @@ func TestBufferedReadOutlastsRemovalOfItsReplicas(t *testing.T) {
 	requireEqual(c, "has_contents", bytes.Equal(actual, c.contents[name][50:300_000]), true)
 }
 
+func TestPausedReadFailsOnceItsVersionIsCollected(t *testing.T) {
+	t.Parallel()
+	c, name := newTestCluster(t, 1, ring.Hot), makeName(0)
+	c.changeSettings("trash-retention=1s")
+	c.putVersion(name, 3<<20, object.Attributes{})
+	body, expected := c.openBody(name, ""), c.contents[name]
+	// The replacement has the same size, and is transitioned.
+	c.putVersion(name, 3<<20, object.Attributes{})
+	c.configureTransitions()
+	c.startDaemons()
+	writer := stallingWriter{stall: func() {
+		c.waitForReplicaCount(0)
+		c.gateway.Process.Sleep(10 * time.Second)
+	}}
+	code := callGateway(c, func() (object.Code, error) {
+		_, err := body.WriteTo(&writer)
+		return object.GetCode(err), nil
+	})
+	requireEqual(c, "code", code, object.CodeServiceUnavailable)
+	requireEqual(c, "has_prefix", len(writer.contents) > 0 && bytes.HasPrefix(expected, writer.contents), true)
+}
+
 // pauseTransition returns once the node of the first transition has sent its requestCount-th request since the first fragment,
 // and is paused. It returns nil if the transition commits with fewer requests.
 func (c *testCluster) pauseTransition(requestCount int) (paused *registertest.Node) {
