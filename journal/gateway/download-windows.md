@@ -7,7 +7,7 @@ wait 20 s for a 503, and a seek that delivered 64 KiB fetched 20 MiB.
 
 | Question | Options | Choice |
 |---|---|---|
-| What does a blocked write hold? | A slice of its span pins at least 1 MiB, and 2,000 exceed a tenant's share. An interruptible write would change the HTTP server and TLS | A segment of 256 KiB in its own buffer. Decryption fills it anyway. Plaintext costs one copy, which was not timed |
+| What does a blocked write hold? | A slice of its span pins at least 1 MiB, and 2,000 exceed a tenant's share. An interruptible write would change the HTTP server and TLS | A segment of 256 KiB in its own buffer. Decryption fills it anyway. Plaintext [costs one copy](../testing/downloads-and-traces.md#cost-of-whole-gets) |
 | How is the rate measured? | Bytes per second of wall time collapse the window once the nodes take longer than it lasts | Only the time in the client's writes decays the window |
 | What if memory is short after the response has begun? | A wait could end only in a truncated body | Read-ahead is optional, and one segment is always reserved |
 | When are spans dropped? | A short timeout makes a player that reads in bursts fetch its bytes twice. A timeout for each write misses a client that trickles | After 5 s of the client's time since the request of the oldest span, or 1 s under contention |

@@ -38,4 +38,4 @@ The disks allow two streams 210 MiB/s each: 19 ms for each part. So the rate on 
 With faster processors the transfer and the disk of one part are still in series, which gives about 160 MiB/s (calculated).
 
 **The busy time of concurrent PUTs was not kept.** A run that is written alone [costs 420 ms](contiguous-large-transfers.md), and only a wait let
-the runs of a disk at 20% load share a sync. They share one again when they queue behind the disk. That was not measured at saturation.
+the runs of a disk at 20% load share a sync. They share one again when they queue behind the disk. At saturation the increase is [1 to 5%](../testing/downloads-and-traces.md#busy-time-of-saturated-hard-disks).
