@@ -108,7 +108,8 @@ func checkTraceOfUploads(s *shell, presigned string) {
 			s.sendRequest("GET", strings.Replace(presigned, "?", separator, 1), nil, 0)
 		}
 		// A short signature fits into the traced part of a bucket name, and its slash moves the rest into the key.
-		s.sendRequest("GET", presigned[:strings.Index(presigned, "/hot/")]+"/hot&Signature=SECRET/SECRET", nil, 0)
+		endpoint, _, _ := strings.Cut(presigned, "/hot/")
+		s.sendRequest("GET", endpoint+"/hot&Signature=SECRET/SECRET", nil, 0)
 	}
 	document.repeatUntil(upload, `"phase":"socket"`, `"phase":"body"`, `"method":"register.accept"`, `"result":"AccessDenied"`,
 		`"result":"InvalidBucketName"`)
