@@ -17,7 +17,12 @@ var budgetGroups = []mutationGroup{
 		{"pause-spares-marginless-partition", "service/daemon", "advanceMoves", "return !j.isUrgent(placement)", "return true"},
 		{"marginless-object-takes-no-budget", "service/daemon", "isUrgent", "return hasMarginlessBlob ||", "return false && hasMarginlessBlob ||"},
 		{"checkpoint-takes-no-budget", "service/daemon", "processChanges", "err := j.inspector.InspectKeys", "err := j.background.inspector.InspectKeys"},
+		{"step-yields-to-marginless-partition", "service/daemon", "hasLostMarginSince", "return m.Revision != earlier.Revision", "return false"},
 		{"class-needs-version-6", "cluster/budget", "Send", " && t.maps.Current().ClusterVersion.Permits(rpc.GateVersion6)", ""},
+	}},
+	{[]string{"test/simulation"}, []mutation{
+		{"saturated-node-frees-garbage", "cluster/budget", "computeFloors", "= share * capacity", "= share * capacity / 1e6"},
+		{"repair-share-resumes-moves", "service/daemon", "advanceMoves", "GetRepairSharePercent() == 0", "GetRepairSharePercent() <= 1"},
 	}},
 }
 

@@ -141,7 +141,7 @@ func (s *Server) verifyLocalCopies(device *blob.Device, state *drainState) error
 		return err
 	}
 	var blockingErr error
-	s.steps.WaitForTransfer(localSize, false)
+	s.steps.chargeTransfer(localSize, false)
 	err = s.inspector.InspectKeys(state.placement, owners, depth, func(objects []Object) {
 		for index := range objects {
 			objects[index].Blobs = slices.DeleteFunc(objects[index].Blobs, func(status *blob.Status) bool { return !isLocal[status.Ref.ID] })

@@ -405,10 +405,7 @@ func (i *Inspector) RepairObjects(objects []Object, usesHandoffs bool, limiter L
 		i.repairMemory.Acquire(weight, time.Time{})
 		defer i.repairMemory.Release(weight)
 		isUrgent := isMarginless(i.environment.Maps.Current(), groups[index].statuses[0])
-		count, err := i.blobs.Repair(groups[index].statuses, needsHandoffs, func(size int, transfer func()) {
-			limiter.WaitForTransfer(size, isUrgent)
-			transfer()
-		})
+		count, err := i.blobs.Repair(groups[index].statuses, needsHandoffs, func(size int) error { return limiter.WaitForTransfer(size, isUrgent) })
 		totalCount.Add(int64(count))
 		return err
 	})

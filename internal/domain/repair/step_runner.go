@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -46,7 +47,12 @@ func (r *StepRunner) WaitForStep(urgency float64) {
 func (r *StepRunner) RecordBatch(blobCount int) { r.lastBlobCount.Store(int64(blobCount)) }
 
 // WaitForTransfer implements Limiter.
-func (r *StepRunner) WaitForTransfer(size int, isUrgent bool) {
+func (r *StepRunner) WaitForTransfer(size int, isUrgent bool) error {
+	r.chargeTransfer(size, isUrgent)
+	return nil
+}
+
+func (r *StepRunner) chargeTransfer(size int, isUrgent bool) {
 	r.WaitForBytes(size)
 	switch {
 	case isUrgent:
@@ -59,3 +65,24 @@ func (r *StepRunner) WaitForTransfer(size int, isUrgent bool) {
 
 // WaitForBytes implements Limiter.
 func (r *StepRunner) WaitForBytes(size int) { r.throttle.WaitForBytes(size) }
+
+// ErrPreempted means that a transfer was omitted, so that a partition without a margin can start.
+var ErrPreempted = errors.New("the step has yielded to a partition without a margin")
+
+// WithPreemption returns a Limiter that refuses the transfers that would wait for the budget while isPreempted holds.
+// A page of large objects can otherwise keep a job in one step for hours.
+func (r *StepRunner) WithPreemption(isPreempted func() bool) Limiter {
+	return preemptibleLimiter{r, isPreempted}
+}
+
+type preemptibleLimiter struct {
+	*StepRunner
+	isPreempted func() bool
+}
+
+func (l preemptibleLimiter) WaitForTransfer(size int, isUrgent bool) error {
+	if !isUrgent && size > maxSmallTransferSize && l.isPreempted() {
+		return ErrPreempted
+	}
+	return l.StepRunner.WaitForTransfer(size, isUrgent)
+}

@@ -21,7 +21,8 @@ type Limiter interface {
 	// WaitForBytes blocks until the byte limit admits size bytes.
 	WaitForBytes(size int)
 	// WaitForTransfer blocks until a transfer of size bytes may start. isUrgent means that a blob of it has no margin.
-	WaitForTransfer(size int, isUrgent bool)
+	// After an error the transfer is omitted.
+	WaitForTransfer(size int, isUrgent bool) error
 }
 
 // Throttle is a byte limit that the operator has set or can set. A nil Throttle admits everything. It is safe for concurrent use.
@@ -39,7 +40,10 @@ func NewThrottle(runtime sched.Runtime, bytesPerSecond int) *Throttle {
 func (*Throttle) RecordBatch(int) {}
 
 // WaitForTransfer implements Limiter.
-func (t *Throttle) WaitForTransfer(size int, _ bool) { t.WaitForBytes(size) }
+func (t *Throttle) WaitForTransfer(size int, _ bool) error {
+	t.WaitForBytes(size)
+	return nil
+}
 
 // WaitForBytes implements Limiter.
 func (t *Throttle) WaitForBytes(size int) {

@@ -34,9 +34,9 @@ func GetRepairRoundSize(policy ring.Policy) int { return repairRunSize * CountDa
 // which belong to one placement, and removes nothing. It continues after a failure, and returns the first.
 //
 // It holds consecutive extents of each blob in memory, and moves these with one read and one put for each device.
-// runTransfer must call transfer once, which then reads and puts copies of size bytes in total.
+// admitTransfer precedes each such round, which reads and puts copies of size bytes in total. Its error ends the repair.
 func (c *Client) Repair(
-	statuses []*Status, usesHandoffs func(*Status) bool, runTransfer func(size int, transfer func()),
+	statuses []*Status, usesHandoffs func(*Status) bool, admitTransfer func(size int) error,
 ) (copyCount int, err error) {
 	var pending []*extentRepair
 	for _, status := range statuses {
@@ -63,10 +63,11 @@ func (c *Client) Repair(
 		for _, r := range pending {
 			size += len(r.puts) * r.getStoredSize()
 		}
-		runTransfer(size, func() {
-			c.obtainCopies(pending)
-			copyCount += c.distributeCopies(pending)
-		})
+		if err = admitTransfer(size); err != nil {
+			break
+		}
+		c.obtainCopies(pending)
+		copyCount += c.distributeCopies(pending)
 	}
 	for _, r := range repairs {
 		err = cmp.Or(err, r.firstErr)

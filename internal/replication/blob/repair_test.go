@@ -14,7 +14,7 @@ import (
 )
 
 func (c *testCluster) repairStatuses(usesHandoffs bool, statuses ...*Status) (copyCount int, err error) {
-	return c.client.Repair(statuses, func(*Status) bool { return usesHandoffs }, func(_ int, transfer func()) { transfer() })
+	return c.client.Repair(statuses, func(*Status) bool { return usesHandoffs }, func(int) error { return nil })
 }
 
 // countRequests returns the counts of later requests by method name.

@@ -69,7 +69,7 @@ func (c *hardDiskCluster) checkRepair(ref Ref, expectedSeekCount int) {
 	status := c.surveyBlob(ref)
 	c.checkSeekCount(expectedSeekCount, func() {
 		c.requireSuccess(func() error {
-			_, err := c.client.Repair([]*Status{status}, func(*Status) bool { return false }, func(_ int, transfer func()) { transfer() })
+			_, err := c.client.Repair([]*Status{status}, func(*Status) bool { return false }, func(int) error { return nil })
 			return err
 		})
 	})

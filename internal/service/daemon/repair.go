@@ -120,13 +120,29 @@ func (r *repairRole) isUrgent(placement ring.Placement) bool {
 type repairMeans struct {
 	inspector *repair.Inspector
 	limiter   repair.Limiter
+	// isPreempted reports whether limiter may have refused a transfer, so that the step must be repeated in a later pass.
+	isPreempted func() bool
 }
 
-func (r *repairRole) selectMeans(isUrgent bool) repairMeans {
+// selectMeans takes the Map with which the pass began.
+func (r *repairRole) selectMeans(m *catalog.Map, isUrgent bool) repairMeans {
 	if isUrgent {
-		return repairMeans{inspector: r.inspector, limiter: r.throttle}
+		return repairMeans{inspector: r.inspector, limiter: r.throttle, isPreempted: func() bool { return false }}
 	}
-	return repairMeans{inspector: r.background.inspector, limiter: r.steps}
+	isPreempted := func() bool { return r.hasLostMarginSince(m) }
+	return repairMeans{inspector: r.background.inspector, limiter: r.steps.WithPreemption(isPreempted), isPreempted: isPreempted}
+}
+
+// hasLostMarginSince reports whether a failure that earlier lacks has left an owned partition without a margin.
+func (r *repairRole) hasLostMarginSince(earlier *catalog.Map) bool {
+	m := r.environment.Maps.Current()
+	return m.Revision != earlier.Revision && slices.ContainsFunc(r.listOwnedPlacements(m), func(placement ring.Placement) bool {
+		if !repair.LacksMargin(m, placement) {
+			return false
+		}
+		previous, _ := earlier.FindPlacement(placement.Partition)
+		return repair.CountDownPrimaries(m, placement) > repair.CountDownPrimaries(earlier, previous)
+	})
 }
 
 // runPartitions is repair.StepRunner.RunPartitions for up to passDuration.
@@ -138,7 +154,7 @@ func (r *repairRole) runPartitions(
 		RunStep: func(index int, isUrgent bool) (hasMore bool, err error) {
 			// Only what this step finds makes the next one urgent.
 			r.marginless.Delete(placements[index].Partition)
-			hasMore, err = runStep(placements[index], r.selectMeans(isUrgent))
+			hasMore, err = runStep(placements[index], r.selectMeans(m, isUrgent))
 			if err != nil {
 				err = fmt.Errorf("partition=%v: %w", placements[index].Partition, err)
 			}

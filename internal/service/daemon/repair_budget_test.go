@@ -8,7 +8,9 @@ import (
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/catalog/catalogtest"
 	"ringstore/internal/cluster/ring"
+	"ringstore/internal/domain/object"
 	"ringstore/internal/domain/repair"
+	"ringstore/internal/replication/blob"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -146,5 +148,42 @@ func TestClusterVersion5SendsNoClass(t *testing.T) {
 	c.waitUntil("move", c.isMoveReported)
 	if len(counts) > 0 {
 		t.Errorf("counts=%v, expected no request that an earlier release lacks", counts)
+	}
+}
+
+// The second failure occurs during a step that takes minutes, because each transfer of a large object waits for the budget.
+func TestStepWithBudgetYieldsToPartitionWithoutMargin(t *testing.T) {
+	t.Parallel()
+	for name, startRepair := range map[string]func(*testCluster){
+		"scan": func(c *testCluster) { c.Publisher.Publish(catalogtest.ChangeSettings(c.Map(), "repair-after=1s")) },
+		"move": func(c *testCluster) { c.removeDevice(2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, 1, ring.Hot)
+			c.contents["large"] = make([]byte, 12*blob.GetRepairRoundSize(ring.Hot))
+			c.requireSuccess(func() error {
+				_, err := c.objects.Put(object.PutInput{Target: c.makeTarget("large"), Payload: makePayload(c.contents["large"])})
+				return err
+			})
+			c.waitForCheckpoint()
+			c.exhaustBudgets()
+			counts := c.countDaemonRequests()
+			c.stopNode(c.getNodeID(2))
+			startRepair(c)
+			if !c.World.RunUntil(5*time.Minute, func() bool { return counts[putCopyCount] > 0 }) {
+				t.Fatalf("the repair has not started: counts=%v", counts)
+			}
+			c.stopNode(c.getNodeID(1))
+			// One wait for the budget is in progress.
+			c.World.RunFor(budget.MaxStepDelay + 5*time.Second)
+			objects, err := c.inspectObjects()
+			if err != nil || len(objects) != 1 || repair.ContainsMarginlessBlob(c.Map(), objects) {
+				t.Errorf("error=%v object_count=%d counts=%v, expected one object with a margin", err, len(objects), counts)
+			}
+			if name == "move" {
+				c.waitUntil("move", func() bool { return counts["redundancy.finish_moves"] > 0 })
+			}
+		})
 	}
 }

@@ -105,7 +105,11 @@ func (j *movesJob) advanceMoves(m *catalog.Map) (hasMore bool, err error) {
 func (j *movesJob) copyPartitions(m *catalog.Map, placements []ring.Placement) (hasProgress bool, err error) {
 	return j.runPartitions(m, placements, copyPassDuration, func(placement ring.Placement, means repairMeans) (hasMore bool, err error) {
 		cursor := j.cursors[makeMoveID(placement)]
-		*cursor, err = j.copyPage(placement, *cursor, means)
+		next, err := j.copyPage(placement, *cursor, means)
+		if means.isPreempted() {
+			return false, err
+		}
+		*cursor = next
 		if err == nil && *cursor == "" {
 			j.verifications.addMove(makeMoveID(placement))
 		}

@@ -147,7 +147,7 @@ func (j *scansJob) samplePartitions() (hasSampled bool) {
 			return nil
 		}
 		j.steps.WaitForStep(repair.ScanUrgency)
-		means := j.selectMeans(false)
+		means := j.selectMeans(m, false)
 		_, err := means.inspector.InspectPage(placement, repair.FirstCursor, repair.ReadIndexes, j.makeRepairer(placement, false, means))
 		return err
 	})
@@ -204,6 +204,9 @@ func (j *scansJob) repairPage(m *catalog.Map, placement ring.Placement, means re
 		return false, means.inspector.InspectKeys(placement, keys, repair.ReadIndexes, repairObjects)
 	}
 	next, err := means.inspector.InspectPage(placement, cursor, repair.ReadIndexes, repairObjects)
+	if means.isPreempted() {
+		return false, err
+	}
 	if err == nil {
 		j.backlog.advanceScan(placement.Partition, next)
 	}
