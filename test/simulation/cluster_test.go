@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ringstore/internal/base/cpuload"
 	"ringstore/internal/base/sched"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
@@ -46,6 +47,8 @@ type clusterOptions struct {
 	recordsEvidence bool
 	// monitorsLoad runs the loadsignal.Monitor of each process, without which no node sheds work.
 	monitorsLoad bool
+	// measureUsage, unless it is nil, gives the budgets the load of the processors. They are otherwise idle.
+	measureUsage func(time.Duration) cpuload.Usage
 	// hasOperator means that a drained disk stays until an operator discards it.
 	hasOperator bool
 	// clusterVersion defaults to rpc.SupportedClusterVersion.

@@ -263,6 +263,7 @@ func (h *host) runNode(f *follower, attached []*disk) {
 	h.services = testutil.MustSucceed(node.NewServices(node.Dependencies{
 		Environment: f.getEnvironment(), Controller: f.controller, Blobs: c.blobs, Records: c.records, Objects: c.objects,
 		Disks: disks.ListDisks(), GetUsage: c.listings.GetUsage, OpenConsumer: h.makeConsumerOpener(f),
+		MeasureUsage: h.options.measureUsage,
 		// The cache is small, and absent from every third node, so that most reads still need the fragments.
 		PlainCopyBytes: max(int(h.id%3)*2048, h.options.plainCopyBytes),
 	}, &observedMachine{history: h.history}, listing.ServerOptions{SplitThreshold: h.options.splitThreshold}, mux))
