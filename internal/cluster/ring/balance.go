@@ -28,12 +28,14 @@ type effect struct {
 	movement int64
 	// isFilling is set if the edit gives a position to a device of solver.isFilling.
 	isFilling bool
+	// revertsPromotion is set if the edit takes a position from a promoted handoff, whose copies are then written again.
+	revertsPromotion bool
 }
 
 func (e effect) isAccepted(current strategy) bool {
 	switch current {
 	case reassignMoved:
-		return e.movement <= 0 && (e.violation < 0 || e.violation == 0 && e.imbalance < 0)
+		return e.movement <= 0 && (e.violation < 0 || e.violation == 0 && e.imbalance < 0 && !e.revertsPromotion)
 	case moveDirectly:
 		return (e.violation < 0 || e.violation == 0 && e.isFilling) && e.imbalance < 0 && -e.imbalance >= 2*e.movement
 	default:
@@ -44,7 +46,6 @@ func (e effect) isAccepted(current strategy) bool {
 // balanceRows repeats the cheapest strategy that still makes progress.
 func (s *solver) balanceRows() {
 	for class := range classCount {
-		s.isFilling[class] = make([]bool, len(s.devices))
 		for device, excess := range s.excess[class] {
 			s.isFilling[class][device] = -excess > s.tolerance[class][device]
 		}
@@ -79,7 +80,7 @@ func (s *solver) runPass(current strategy) (hasProgress bool) {
 	}
 	s.collectDeficits()
 	for _, index := range s.order {
-		editor := rowEditor{s, current, hasRecipient, s.rows.getRow(int(index))[:s.listLength], s.original.getRow(int(index))}
+		editor := rowEditor{s, current, hasRecipient, s.rows.getRow(int(index))[:s.listLength], s.original.getRow(int(index)), s.promotions[index]}
 		if editor.hasCandidate() && editor.balanceRow() {
 			hasProgress = true
 		}
@@ -93,11 +94,12 @@ type rowEditor struct {
 	strategy         strategy
 	hasRecipient     [classCount]bool
 	row, originalRow []deviceIndex
+	promoted         *promotedRow
 }
 
 // isCandidate reports whether the strategy may take position from its device.
 func (e *rowEditor) isCandidate(position int) bool {
-	if e.strategy == reassignMoved && e.row[position] == e.originalRow[position] {
+	if e.getGroup(position) < e.firstEditedGroup || e.strategy == reassignMoved && e.row[position] == e.originalRow[position] {
 		return false
 	}
 	return e.strategy == moveIndirectly || e.getExcess(position, e.row[position]) > 0
@@ -143,6 +145,7 @@ func (e *rowEditor) addReplacement(total effect, position int, device deviceInde
 	addLoad(previous, -1)
 	addLoad(device, 1)
 	total.isFilling = total.isFilling || e.isFilling[class][device]
+	total.revertsPromotion = total.revertsPromotion || e.promoted != nil && e.promoted[position] == previous
 	switch e.originalRow[position] {
 	case previous:
 		total.movement++
@@ -177,7 +180,7 @@ func (e *rowEditor) tryReplace(position int) bool {
 // gets its original device, or else the displaced one.
 func (e *rowEditor) tryExchange(position int) bool {
 	for other, device := range e.row {
-		if e.classes[other] == e.classes[position] {
+		if e.classes[other] == e.classes[position] || e.getGroup(other) < e.firstEditedGroup {
 			continue
 		}
 		// Either device may be the one that returns to its original position.

@@ -51,14 +51,20 @@ func Build(policy Policy, partitionCount int, members []Member, epoch Epoch) (*R
 
 // Plan returns, ordered by index, the partitions whose Placement.Target must change for r to fit
 // members. It is deterministic, and returns no move once all of its moves are targets.
-func Plan(r *Ring, members []Member) ([]Move, error) {
+//
+// lostDevices are down and no members. Their positions preferably go to the handoffs to which repair writes their copies.
+func Plan(r *Ring, members []Member, lostDevices ...DeviceID) ([]Move, error) {
 	layout, err := newTopology(r.policy, r.partitionCount, members)
 	if err != nil {
 		return nil, fmt.Errorf("plan ring: %w", err)
 	}
 	rows, isSolved := substituteDevices(layout, r)
 	if !isSolved {
-		rows = solveRows(layout, layout.loadTargets(r, layout.deviceIndexes))
+		rows = layout.loadTargets(r, layout.deviceIndexes)
+		if rows.hasVacantCopy(r.policy) {
+			rows = runRefillRound(layout, rows, r, lostDevices)
+		}
+		rows = solveRows(layout, rows)
 	}
 	var moves []Move
 	var list List

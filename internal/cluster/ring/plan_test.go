@@ -224,7 +224,7 @@ func TestResultsDoNotDependOnMemberOrderOrDrainedMembers(t *testing.T) {
 
 // Every controller must compute the same ring, on any architecture and with any Go version.
 func TestResultsMatchRecordedHashes(t *testing.T) {
-	for policy, expected := range map[Policy]uint64{Hot: 0x6b4fc5b1cba43c4d, Cold: 0xdd5b278c6cfba030} {
+	for policy, expected := range map[Policy]uint64{Hot: 0xb592cad008d41ab0, Cold: 0x234edc4a7f93a5f7} {
 		r := buildRing(t, policy, 256, createMembers(20, 2, 3))
 		if actual := xxh3.Hash(encodeRing(t, startMoves(t, r, planMoves(t, r, createMembers(18, 2, 3))))); actual != expected {
 			t.Errorf("policy=%v hash=%#x, expected %#x", policy, actual, expected)

@@ -29,8 +29,9 @@ func (s *solver) repairRow(row []deviceIndex) {
 			continue
 		}
 		device := s.chooseDevice(row, position)
-		if device == vacant && position < copyCount {
-			// The handoffs occupy every node or zone that fits, so one of them has to give way.
+		hasHandoff := slices.Max(row[copyCount:]) != vacant
+		if position < copyCount && hasHandoff && (device == vacant || !s.hasCapacity(position, device)) {
+			// The handoffs may exclude every node or zone with capacity. Replacing a handoff moves no copy, unlike draining a device.
 			for handoff := copyCount; handoff < s.listLength; handoff++ {
 				if row[handoff] != vacant {
 					s.occupied.removeDevice(handoff, row[handoff])
@@ -47,6 +48,11 @@ func (s *solver) repairRow(row []deviceIndex) {
 		}
 		s.setDevice(row, position, device)
 	}
+}
+
+// hasCapacity reports whether device stays within its tolerance if it takes position.
+func (s *solver) hasCapacity(position int, device deviceIndex) bool {
+	return s.getExcess(position, device) < s.tolerance[s.classes[position]][device]
 }
 
 // retainDevices adds the devices of group to occupied, and vacates the positions of those that

@@ -27,6 +27,10 @@ type solver struct {
 	isFilling [classCount][]bool
 	// deficits has one entry per position that a device lacks. Stale entries are dropped when drawn.
 	deficits [classCount][]deviceIndex
+	// promotions is indexed by partition, and holds nil for one without a lost copy.
+	promotions []*promotedRow
+	// firstEditedGroup is handoffGroup while balancing must not change the copies.
+	firstEditedGroup int
 	// order is a random permutation of the partition indexes.
 	order []int32
 	// random is used through Uint64 only, whose sequence the PCG algorithm fixes.
@@ -56,15 +60,16 @@ func runRound(layout *topology, rows rowTable) rowTable {
 
 func newSolver(layout *topology, original rowTable) *solver {
 	s := &solver{
-		topology: layout,
-		original: original,
-		rows:     rowTable{original.stride, slices.Clone(original.devices)},
-		occupied: newOccupancy(layout),
-		order:    make([]int32, layout.partitionCount),
-		random:   rand.NewPCG(layout.seed, 0),
+		topology:   layout,
+		original:   original,
+		rows:       rowTable{original.stride, slices.Clone(original.devices)},
+		occupied:   newOccupancy(layout),
+		promotions: make([]*promotedRow, layout.partitionCount),
+		order:      make([]int32, layout.partitionCount),
+		random:     rand.NewPCG(layout.seed, 0),
 	}
 	for class := range s.excess {
-		s.excess[class] = make([]int32, len(s.devices))
+		s.excess[class], s.isFilling[class] = make([]int32, len(s.devices)), make([]bool, len(s.devices))
 	}
 	for index := range s.partitionCount {
 		for position, device := range s.rows.getRow(index)[:s.listLength] {

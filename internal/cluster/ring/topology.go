@@ -165,3 +165,12 @@ func (t *topology) newRowTable() rowTable {
 func (t rowTable) getRow(index int) []deviceIndex {
 	return t.devices[index*t.stride : (index+1)*t.stride]
 }
+
+func (t rowTable) hasVacantCopy(policy Policy) bool {
+	for row := range slices.Chunk(t.devices, t.stride) {
+		if slices.Contains(row[:policy.CopyCount()], vacant) {
+			return true
+		}
+	}
+	return false
+}

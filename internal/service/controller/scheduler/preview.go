@@ -19,7 +19,7 @@ func Preview(m *catalog.Map, partitionCount int) (*controlapi.Preview, error) {
 			continue
 		}
 		members := listMembers(m, policyRing.Policy())
-		moves, err := planMoves(policyRing, members)
+		moves, err := planMoves(policyRing, members, listLostDevices(m, policyRing.Policy()))
 		if err != nil {
 			return nil, err
 		}

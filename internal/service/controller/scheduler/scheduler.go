@@ -37,6 +37,8 @@ type Input struct {
 type Scheduler struct {
 	// members holds nil for a policy whose plan must be computed again.
 	members [ring.PolicyCount][]ring.Member
+	// lostDevices is the result of listLostDevices for the plan of each policy.
+	lostDevices [ring.PolicyCount][]ring.DeviceID
 	// pendingMoves holds the moves that have not started, by policy.
 	pendingMoves [ring.PolicyCount][]ring.Move
 	// counts is the result of the latest UpdatePlan, for countedMap.
@@ -53,12 +55,22 @@ func listMembers(m *catalog.Map, policy ring.Policy) (members []ring.Member) {
 	return members
 }
 
+// listLostDevices returns the devices that are down and must leave the ring of policy. Repair writes their copies to handoffs.
+func listLostDevices(m *catalog.Map, policy ring.Policy) (devices []ring.DeviceID) {
+	for device := range m.AllDevices() {
+		if !m.IsAssignable(policy, device) && m.IsDeviceDown(device.ID) {
+			devices = append(devices, device.ID)
+		}
+	}
+	return devices
+}
+
 // planMoves returns no move while too few nodes are left for the ring.
-func planMoves(policyRing *ring.Ring, members []ring.Member) ([]ring.Move, error) {
+func planMoves(policyRing *ring.Ring, members []ring.Member, lostDevices []ring.DeviceID) ([]ring.Move, error) {
 	if policyRing == nil {
 		return nil, nil
 	}
-	moves, err := ring.Plan(policyRing, members)
+	moves, err := ring.Plan(policyRing, members, lostDevices...)
 	if errors.Is(err, ring.ErrTooFewNodes) {
 		return nil, nil
 	}
@@ -108,12 +120,13 @@ func (s *Scheduler) UpdatePlan(input Input) (counts MoveCounts, err error) {
 		if policyRing == nil {
 			continue
 		}
-		if members := listMembers(input.Map, policyRing.Policy()); s.members[policy] == nil || !slices.Equal(members, s.members[policy]) {
+		members, lostDevices := listMembers(input.Map, policyRing.Policy()), listLostDevices(input.Map, policyRing.Policy())
+		if s.members[policy] == nil || !slices.Equal(members, s.members[policy]) || !slices.Equal(lostDevices, s.lostDevices[policy]) {
 			s.members[policy] = nil
-			if s.pendingMoves[policy], err = planMoves(policyRing, members); err != nil {
+			if s.pendingMoves[policy], err = planMoves(policyRing, members, lostDevices); err != nil {
 				return counts, err
 			}
-			s.members[policy] = members
+			s.members[policy], s.lostDevices[policy] = members, lostDevices
 		}
 		counts.MovingCount += policyRing.JointCount()
 		s.pendingMoves[policy] = slices.DeleteFunc(s.pendingMoves[policy], func(move ring.Move) bool {
