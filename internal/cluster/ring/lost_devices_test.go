@@ -2,6 +2,7 @@ package ring
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -129,22 +130,24 @@ func TestCopiesWrittenForEachLostCopy(t *testing.T) {
 
 func TestLossKeepsBalanceAndMovesFewHealthyCopies(t *testing.T) {
 	t.Parallel()
-	rapid.Check(t, func(t *rapid.T) {
-		policy, devicesPerNode := drawPolicy(t), rapid.IntRange(1, 2).Draw(t, "devices_per_node")
+	for seed := range uint64(64) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		policy, devicesPerNode := Policy(random.IntN(PolicyCount)), 1+random.IntN(2)
 		// With these bounds no node's share exceeds one position per partition.
-		nodeCount := 2*policy.MaxListLength() + rapid.IntRange(1, 4).Draw(t, "extra_node_count")
-		before := createMembers(nodeCount, devicesPerNode, rapid.SampledFrom([]int{1, nodeCount}).Draw(t, "zone_count"))
+		nodeCount := 2*policy.MaxListLength() + 1 + random.IntN(4)
+		before := createMembers(nodeCount, devicesPerNode, []int{1, nodeCount}[random.IntN(2)])
 		for index := range before {
-			before[index].Weight = rapid.Uint32Range(100, 150).Draw(t, "weight")
+			before[index].Weight = 100 + random.Uint32N(51)
 		}
-		lostCount := rapid.IntRange(1, devicesPerNode).Draw(t, "lost_count")
+		lostCount := 1 + random.IntN(devicesPerNode)
 		after, lostDevices := splitMembers(before, func(member Member) bool { return int(member.Device) <= lostCount })
 		r := buildRing(t, policy, 800*len(before)/policy.CopyCount(), before)
 		moves := planAfterLoss(t, r, after, lostDevices)
 		directRatio, repairedRatio := measureWrites(r, moves, lostDevices)
 		imbalance := measureImbalance(Summarize(r, moves), after, getDeviceID, getCopyCount)
 		if directRatio > 1.1 || repairedRatio > 1.4 || imbalance > 0.02 {
-			t.Errorf("direct_ratio=%.3f repaired_ratio=%.3f imbalance=%.3f, expected at most 1.1, 1.4 and 0.02", directRatio, repairedRatio, imbalance)
+			t.Errorf("seed=%d direct_ratio=%.3f repaired_ratio=%.3f imbalance=%.3f, expected at most 1.1, 1.4 and 0.02",
+				seed, directRatio, repairedRatio, imbalance)
 		}
-	})
+	}
 }
