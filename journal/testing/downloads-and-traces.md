@@ -7,6 +7,7 @@
 - **A stalled reader lost requests without a warning.** After 15 s the nodes ended its subscription, and the next poll started another.
   `trace` into a full pipe counted 432 of 5,110 requests, and `top` showed 0 per second after SIGSTOP. Both now name the nodes with a gap.
 - **Two changed tests were weaker.** The buffered read after a transition had no mutant, and `EstimateGetMemory` had no lower bound. Both are restored.
+- **The mutant `restore-prefers-nodes` survived the controller's tests.** The move of some of them to virtual time is not the cause: they miss it in real time too. It has a test now.
 
 ## Tried without a finding
 
