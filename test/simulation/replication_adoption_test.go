@@ -113,21 +113,31 @@ func TestOutageLetsNoNewerVersionsOvertakeOneForGood(t *testing.T) {
 }
 
 func TestFailbackKeepsExpiredVersionThatTheFormerPrimaryHasRetagged(t *testing.T) {
-	s := newHistoryScenario(t)
-	id := s.addVersion(0)
-	s.setClassTag(0, id, "scratch")
-	s.waitForSite(1)
-	s.failOver()
-	// The delivery of the queued edit would race with the run, and could import the version first.
-	s.site.s.dropRequests("stream.append")
-	s.setClassTag(0, id, "keep")
-	s.expireScratchVersions()
-	// The queued change of the tags may bring the version before the run does.
-	if counts := s.adoptVersions(); counts.Imported+counts.Unchanged != 1 || counts.CountDifferences() != 0 {
-		t.Errorf("counts=%+v, expected one adopted version and no difference", counts)
+	for _, isEditQueued := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_edit_queued=", isEditQueued), func(t *testing.T) {
+			s := newHistoryScenario(t)
+			id := s.addVersion(0)
+			s.setClassTag(0, id, "scratch")
+			s.waitForSite(1)
+			s.failOver()
+			if !isEditQueued {
+				s.site.s.dropRequests("stream.append")
+			}
+			s.setClassTag(0, id, "keep")
+			s.expireScratchVersions()
+			counts := s.adoptVersions()
+			adoptedCount := counts.Imported
+			if isEditQueued {
+				// The queued change of the tags may bring the version before the run does.
+				adoptedCount += counts.Unchanged
+			}
+			if adoptedCount != 1 || counts.CountDifferences() != 0 {
+				t.Errorf("counts=%+v, expected one adopted version and no difference", counts)
+			}
+			s.waitForVersions(1, "expiry", id)
+			s.requireClassTag(1, id, "keep")
+		})
 	}
-	s.waitForVersions(1, "expiry", id)
-	s.requireClassTag(1, id, "keep")
 }
 
 func TestFailbackReportsExpiredVersionWhoseEditedTagsHaveLeftTheTrash(t *testing.T) {
