@@ -29,9 +29,14 @@ func (r *Round[Request, Reply]) selectVoter(m *catalog.Map, voters ring.List) ri
 		Partition: partition, List: voters, Count: partition.Policy().QuorumSize(), AvoidedRank: avoidedRank,
 		Required: r.firstDevice, MinUsualCount: minPrimaryCount, StoresCopies: !r.IsRead,
 	})
+	// An avoided primary replaces a late or failed one before a handoff does, which could complete a quorum without a second primary.
+	candidates, primaries := voters, voters[:partition.Policy().QuorumSize()]
+	if slices.Contains(primaries, usual) && r.countExpectedVotes(primaries) < minPrimaryCount {
+		candidates = primaries
+	}
 	// Once the selected devices have their requests, this one replaces a late or failed request, and takes the best of the others.
 	best, bestCost := usual, 2*catalog.RankUnreachable
-	for position, device := range voters {
+	for position, device := range candidates {
 		if r.getDeviceState(device) != Idle {
 			continue
 		}
@@ -48,10 +53,20 @@ func (r *Round[Request, Reply]) selectVoter(m *catalog.Map, voters ring.List) ri
 			best, bestCost = device, cost
 		}
 	}
-	if r.Method.DiskAccess == loadsignal.DiskWrite && slices.Index(voters, best) >= partition.Policy().QuorumSize() && best != usual {
+	if r.Method.DiskAccess == loadsignal.DiskWrite && !slices.Contains(primaries, best) && best != usual {
 		CountLoadHandoffs(r.Method.Name, 1)
 	}
 	return best
+}
+
+// countExpectedVotes counts the devices that have voted, or whose request is not yet late.
+func (r *Round[Request, Reply]) countExpectedVotes(devices ring.List) (count int) {
+	for _, device := range devices {
+		if r.getDeviceState(device) >= Pending {
+			count++
+		}
+	}
+	return count
 }
 
 // selectIdleDevice prefers a reachable device.

@@ -1,6 +1,7 @@
 package register_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -91,7 +92,7 @@ func TestRecentlySlowPrimaryGetsNoOffer(t *testing.T) {
 	c.requireCoordinator(1)
 	c.slowReads(0)
 	for range 12 {
-		c.Node(2).Environment.Load.RecordDiskAccess(2, loadsignal.DiskWrite, time.Second)
+		c.Node(2).Environment.Load.RecordDiskAccess(2, loadsignal.DiskRead, time.Second)
 		c.World.RunFor(loadsignal.TickInterval)
 	}
 	c.World.RunFor(12 * time.Second)
@@ -118,5 +119,43 @@ func TestSecondPrimaryVotesWhateverItsLoad(t *testing.T) {
 	c.writeValue(firstKey, 1)
 	if len(voters) != 2 || voters[0] != 3 || voters[1] != 4 {
 		t.Errorf("voters=%v, expected the last primary and the first handoff", voters)
+	}
+}
+
+// One other primary is silent, and the last one answers but states a load. Two handoffs would complete a quorum without the record.
+func TestAvoidedPrimaryOutvotesLostRecord(t *testing.T) {
+	t.Parallel()
+	for name, statement := range map[string]loadsignal.Statement{
+		"prompt": {}, "delayed": {CPUDelay: 20 * time.Millisecond}, "shedding": {NodeLevel: loadsignal.MaxLevel},
+	} {
+		for _, nodes := range []struct{ silent, avoided uint32 }{{2, 3}, {3, 2}} {
+			for _, op := range []operation{{}, {isWrite: true, value: 3}} {
+				t.Run(fmt.Sprintf("%s,nodes=%+v,is_write=%t", name, nodes, op.isWrite), func(t *testing.T) {
+					c := newMonitoredCluster(t)
+					c.loseCheckpointedRecord()
+					c.Network.Intercept = func(_, to rpc.Peer, _ *rpc.Descriptor, _ rpc.Message) (time.Duration, bool) {
+						for _, client := range []*registertest.Client{c.gateway, &c.Node(1).Client} {
+							client.Environment.Load.RecordReply(nodes.avoided, statement, 0)
+						}
+						return 0, to == rpc.NodePeer(nodes.silent)
+					}
+					c.writeValue(secondKey, 1)
+					var value uint64
+					err := c.runTask(c.gateway, func() (err error) {
+						value, err = executeOperation(c.gateway, firstKey, op)
+						return err
+					})
+					// Once a handoff has accepted the refuted proposal, only the silent primary can show that it was not chosen.
+					if op.isWrite && statement.NodeLevel > loadsignal.LevelNone && err != nil {
+						c.Network.Intercept = nil
+						value, err = c.readValue(firstKey), nil
+					}
+					c.requireNoError(err)
+					if value != 2 {
+						t.Errorf("value=%d, expected 2", value)
+					}
+				})
+			}
+		}
 	}
 }
