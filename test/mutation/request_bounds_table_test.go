@@ -13,12 +13,15 @@ var requestBoundGroups = []mutationGroup{
 		{"slow-device-offers-partitions", "replication/register", "offerPartitionsOfSlowDevices", "c.offerToFasterPrimary()", ""},
 		{"slow-device-gets-no-offer", "replication/register", "offerToFasterPrimary", "!status.IsSlow", "status != nil"},
 		{"second-primary-is-not-shed", "replication/quorum", "selectVoter", "MinUsualCount: minPrimaryCount", "MinUsualCount: 0"},
+		{"avoided-primary-precedes-handoff", "replication/quorum", "selectVoter", "candidates = primaries", "candidates = voters"},
 	}},
 	{[]string{"internal/cluster/catalog"}, []mutation{
 		{"shed-copies-keep-zone-limit", "cluster/catalog", "SelectPositions", "s.AvoidedRank-1, s.StoresCopies", "s.AvoidedRank-1, false"},
 	}},
 	{[]string{"internal/base/loadsignal"}, []mutation{
 		{"slowness-is-relative", "base/loadsignal", "computeThreshold", "slowFactor*c.reference", "0"},
+		{"reference-follows-general-slowdown", "base/loadsignal", "computeReference", "d.recent[len(d.recent)/2]", "0"},
+		{"marginal-delay-keeps-no-level", "base/loadsignal", "update", "elapsed /= marginalTimeDivisor", "elapsed = 0"},
 		{"relapse-doubles-hold-time", "base/loadsignal", "raiseLevel", "2*c.holdTime", "c.holdTime"},
 		{"shedding-gateway-needs-alternatives", "base/loadsignal", "updateShedding", "promptCount >= alternativeCount*slowCount", "promptCount+slowCount > 0"},
 	}},

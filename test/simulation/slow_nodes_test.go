@@ -10,6 +10,7 @@ import (
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/testing/sim"
 	"ringstore/internal/testing/sim/simtest"
+	"ringstore/internal/testing/testutil"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -196,9 +197,59 @@ func TestGeneralSlowdownDemotesNobody(t *testing.T) {
 					}
 				}
 			}
-			if statement := r.hosts[0].node.endpoint.Load.MakeStatement(1); max(statement.CPUDelay, statement.DiskDelay) < 10*time.Millisecond {
-				t.Errorf("statement=%+v shows no slowdown", statement)
+			if load := r.hosts[0].node.endpoint.Load; max(load.Delay(), load.DiskDelay(1)) < 10*time.Millisecond {
+				t.Errorf("statement=%+v shows no slowdown", load.MakeStatement(1))
 			}
 		})
 	}
+}
+
+// All nodes get slower, and only the coordinator of the listing shard saturates. It is a true outlier, and the shard follows its
+// coordination. Without shedding, the median listing waits over 500 ms.
+func TestSaturatedShardCoordinatorShedsWithoutErrors(t *testing.T) {
+	t.Parallel()
+	const saturatingEventCost, maxMedianLatency = 150 * time.Microsecond, 100 * time.Millisecond
+	r := startLoadedRun(t, ring.Cold)
+	countSheddingNodes := func() int {
+		return len(slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return !h.node.endpoint.Load.IsShedding() }))
+	}
+	for _, h := range r.hosts {
+		h.node.SetEventCost(saturatingEventCost)
+	}
+	profile, maxSheddingCount := r.measurePhase(0), 0
+	for range 120 {
+		r.world.RunFor(loadsignal.TickInterval)
+		maxSheddingCount = max(maxSheddingCount, countSheddingNodes())
+	}
+	for _, h := range r.hosts {
+		h.node.SetEventCost(healthyEventCost)
+	}
+	r.measurePhase(time.Second)
+	if maxSheddingCount == 0 || maxSheddingCount > len(r.hosts)/4 || profile.errorCount > 0 || r.violation != nil ||
+		profile.getPercentile("list", 50) > maxMedianLatency {
+		t.Errorf("shedding_count=%d violation=%v, %v", maxSheddingCount, r.violation, profile)
+	}
+	for seconds := 0; countSheddingNodes() > 0; seconds++ {
+		r.measurePhase(time.Second)
+		if seconds == 45 {
+			t.Fatalf("shedding_count=%d after the recovery", countSheddingNodes())
+		}
+	}
+}
+
+// The starved node still answers pings, so its partitions and its listing shard change their coordinator only at its own pace.
+func TestOnsetAtStarvedCoordinatorIsShort(t *testing.T) {
+	t.Parallel()
+	const maxLatency = 2 * time.Second
+	r := startLoadedRun(t, ring.Hot)
+	r.faulty.node.SetEventCost(100 * healthyEventCost)
+	onset := r.measurePhase(10 * time.Second)
+	r.faulty.node.SetEventCost(healthyEventCost)
+	r.measurePhase(20 * time.Second)
+	t.Log(onset)
+	longest := max(onset.getPercentile("put", 100), onset.getPercentile("list", 100))
+	if r.violation != nil || longest > 30*time.Second {
+		t.Errorf("violation=%v, %v", r.violation, onset)
+	}
+	testutil.ExpectFailure(t, "requests wait over 2 s for a coordinator that has just lost its processors", longest > maxLatency)
 }

@@ -12,10 +12,18 @@ type model struct {
 	random  *rand.Rand
 	nodes   []*modelNode
 	elapsed time.Duration
+	// callInterval, unless 0, is the mean time between two calls of one node to one peer.
+	callInterval time.Duration
 }
 
 type modelNode struct {
 	*Monitor
+	model *model
+	// requestedNodes holds the nodes whose statements arrive in the next tick.
+	requestedNodes []uint32
+	// diskAccess is the kind of all accesses to the device.
+	diskAccess   DiskAccess
+	makesNoCalls bool
 	// demand is the share of its processors that the node needs without shedding.
 	demand                 float64
 	diskTime, transit      time.Duration
@@ -28,17 +36,44 @@ type modelNode struct {
 func newModel(nodeCount int) *model {
 	c := &model{random: rand.New(rand.NewPCG(1, 1))}
 	for index := range nodeCount {
-		c.nodes = append(c.nodes, &modelNode{Monitor: NewMonitor(uint32(index + 1)), demand: 0.5, diskTime: time.Millisecond, clientRate: 400})
+		c.nodes = append(c.nodes, &modelNode{
+			Monitor: NewMonitor(uint32(index + 1)), model: c, diskAccess: DiskWrite, demand: 0.5, diskTime: time.Millisecond, clientRate: 400,
+		})
 	}
 	return c
 }
 
-func (*model) IsSameSite(uint32) bool   { return true }
-func (*model) ListNeighbors() []Address { return nil }
-func (*model) RequestStatement(Address) {}
+func (*modelNode) IsSameSite(uint32) bool { return true }
 
-func (c *model) IsSameClass(device, other uint32) bool {
-	return c.nodes[device-1].class == c.nodes[other-1].class
+func (n *modelNode) ListNeighbors() (neighbors []Address) {
+	for offset := range min(len(n.model.nodes)-1, 8) {
+		node := n.model.nodes[(int(n.node)+offset)%len(n.model.nodes)].node
+		neighbors = append(neighbors, Address{Node: node, Device: node})
+	}
+	return neighbors
+}
+
+func (n *modelNode) RequestStatement(address Address) {
+	n.requestedNodes = append(n.requestedNodes, address.Node)
+}
+
+func (n *modelNode) IsSameClass(device, other uint32) bool {
+	return n.model.nodes[device-1].class == n.model.nodes[other-1].class
+}
+
+func (n *modelNode) callPeer(server *modelNode) {
+	n.RecordReply(server.node, server.MakeStatement(server.node), n.transit+server.transit+n.Delay()+server.Delay())
+}
+
+// drawCallCount returns the number of calls of one node to one peer in a tick. The default is that of a busy cluster of 240 nodes.
+func (c *model) drawCallCount() int {
+	switch {
+	case c.callInterval == 0:
+		return 2
+	case c.random.Int64N(int64(c.callInterval)) < int64(TickInterval):
+		return 1
+	}
+	return 0
 }
 
 func (n *modelNode) getLevel() Level { return n.FindLevel(Address{Node: n.node, Device: n.node}) }
@@ -50,25 +85,29 @@ func (c *model) drawDelay(n *modelNode) time.Duration {
 	return time.Duration(c.random.ExpFloat64() * float64(time.Millisecond) * utilization / (1 - utilization))
 }
 
-// runFor lets each node hear from each peer twice in a tick, as in a cluster of 240 nodes. It calls check after each tick.
+// runFor calls check after each tick.
 func (c *model) runFor(duration time.Duration, check func()) {
 	for end := c.elapsed + duration; c.elapsed < end; c.elapsed += TickInterval {
 		for _, n := range c.nodes {
 			for range TickInterval / probeInterval {
 				n.RecordDelay(c.drawDelay(n), probeInterval)
 			}
-			n.RecordDiskAccess(n.node, DiskWrite, n.diskTime+n.Delay())
+			n.RecordDiskAccess(n.node, n.diskAccess, n.diskTime+n.Delay())
 			n.clientRequestCount.Add(int64(n.clientRate) * int64(TickInterval) / int64(time.Second))
 		}
 		for _, caller := range c.nodes {
 			for _, server := range c.nodes {
-				for count := 0; count < 2 && server != caller; count++ {
-					caller.RecordReply(server.node, server.MakeStatement(server.node), caller.transit+server.transit+caller.Delay()+server.Delay())
+				for count := c.drawCallCount(); count > 0 && server != caller && !caller.makesNoCalls; count-- {
+					caller.callPeer(server)
 				}
 			}
+			for _, node := range caller.requestedNodes {
+				caller.callPeer(c.nodes[node-1])
+			}
+			caller.requestedNodes = nil
 		}
 		for _, n := range c.nodes {
-			n.Tick(TickInterval, c)
+			n.Tick(TickInterval, n)
 			if level := n.getLevel(); level != n.previousLevel {
 				n.changeCount++
 				if n.previousLevel == LevelNone {
@@ -163,7 +202,7 @@ func TestSinglePauseShedsNothing(t *testing.T) {
 	c := newModel(10)
 	c.runFor(10*time.Second, nil)
 	c.nodes[0].RecordDelay(time.Minute, probeInterval)
-	c.nodes[0].Tick(time.Minute, c)
+	c.nodes[0].Tick(time.Minute, c.nodes[0])
 	c.runFor(time.Minute, nil)
 	c.requireNoChange(t, c.nodes)
 }

@@ -60,6 +60,8 @@ const (
 	minHoldTime = 2 * time.Second
 	maxHoldTime = 32 * time.Second
 	stepTime    = time.Second
+	// A delay that is neither normal nor excessive would raise no level, so it must not keep one. Its time counts for 1/marginalTimeDivisor.
+	marginalTimeDivisor = 4
 	// An episode ends after episodeGap at LevelNone. It is confirmed by excessive delays from confirmationTime after its start, and by
 	// a level from twice that time, by which the level of a short disturbance has fallen.
 	episodeGap       = 20 * time.Second
@@ -121,7 +123,10 @@ func (c *controller) update(elapsed time.Duration, current comparison) {
 		return
 	}
 	c.excessTime = max(min(c.excessTime, requiredTime)-elapsed, 0)
-	if c.holdTime > 0 && (current.isNormal() || c.level == LevelNone) {
+	if c.holdTime > 0 {
+		if !current.isNormal() && c.level > LevelNone {
+			elapsed /= marginalTimeDivisor
+		}
 		c.normalTime += elapsed
 		c.lowerLevelIfDue()
 	}

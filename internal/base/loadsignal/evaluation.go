@@ -1,63 +1,54 @@
 package loadsignal
 
-import (
-	"cmp"
-	"slices"
-	"time"
-)
+import "time"
 
 const (
-	// minReferenceCount is the number of peers without which nothing is slow.
-	minReferenceCount = 2
 	// A handler waits for a processor about handlerWaitCount times while it uses the disk.
 	handlerWaitCount = 4
-	// The statements of the disk and the network are averages over statementSmoothingTime.
+	// statementSmoothingTime is the time constant with which the stated delays of the disk and the network fall.
 	statementSmoothingTime = time.Second
-	// neighborAge is the number of ticks after which a node with a high delay requests the statement of a neighbor.
-	neighborAge = 4
 )
-
-// computeReference returns the delay that three quarters of the peers do not exceed. A peer that sheds counts as unbounded,
-// so about a quarter of the nodes shed at most, and none in a general overload.
-func computeReference(delays []time.Duration) time.Duration {
-	if len(delays) < minReferenceCount {
-		return unbounded
-	}
-	slices.Sort(delays)
-	return delays[len(delays)*3/4]
-}
 
 // peerSample is the state of one peer in one tick.
 type peerSample struct {
 	isShedding, isSameSite bool
-	cpuDelay, networkDelay time.Duration
+	age                    int64
+	cpuDelay, networkDelay statedDelay
 	clientRate             int
 }
 
-// samplePeers returns the peers with a valid statement, and the mean transit time of this tick.
+// samplePeers returns the peers with a valid statement, and the mean transit time of this tick, which is 0 if it is unknown.
 func (m *Monitor) samplePeers(cluster Cluster) (samples []peerSample, transit time.Duration) {
 	var sum, longest, count time.Duration
 	for node, p := range m.peers.visitElements {
 		mean, hasTransit := p.transits.takeMean()
-		if m.getAge(&p.statementState) >= maxAge {
+		age := m.getAge(&p.statementState)
+		if age >= maxAge {
 			continue
 		}
-		s := peerSample{isShedding: Level(p.level.Load()) > LevelNone, isSameSite: cluster.IsSameSite(node)}
+		s := peerSample{isShedding: Level(p.level.Load()) > LevelNone, isSameSite: cluster.IsSameSite(node), age: age}
 		p.mutex.Lock()
 		s.cpuDelay, s.networkDelay, s.clientRate = p.cpuDelay, p.networkDelay, p.clientRate
 		p.mutex.Unlock()
-		if s.isShedding {
-			s.cpuDelay, s.networkDelay = unbounded, unbounded
-		} else if hasTransit && s.isSameSite {
+		if hasTransit && s.isSameSite && !s.isShedding {
 			sum, longest, count = sum+mean, max(longest, mean), count+1
 		}
 		samples = append(samples, s)
 	}
 	// Each peer has the same weight, and the worst has none, so that the fault of a busy peer is not taken for one of this node.
 	if count > 1 {
-		transit = (sum - longest) / (count - 1)
+		transit = max((sum-longest)/(count-1), 1)
 	}
 	return samples, transit
+}
+
+// computeStatedDelay returns the statement that follows previous. It rises at once, so that the peers learn of a general slowdown
+// before their own levels rise. It is 0, which means unknown, if current is.
+func computeStatedDelay(previous, current, elapsed time.Duration) time.Duration {
+	if current == 0 {
+		return 0
+	}
+	return max(current, smoothDelay(previous, current, elapsed, statementSmoothingTime))
 }
 
 // selectComparison returns the worse one. A lack of processor time lengthens the transit time by more than the probe shows, because
@@ -80,16 +71,20 @@ func (m *Monitor) evaluateNode(elapsed time.Duration, cluster Cluster) {
 		cpuDelay = m.Delay()
 	}
 	peers, transit := m.samplePeers(cluster)
-	var cpuDelays, networkDelays []time.Duration
+	if transit > 0 {
+		m.transits.addSample(transit, 1)
+	}
+	transit = m.transits.takeRecentMean(elapsed)
+	var cpuDelays, networkDelays peerDelays
 	for _, p := range peers {
-		cpuDelays = append(cpuDelays, p.cpuDelay)
+		cpuDelays.addPeer(p.cpuDelay, p.isShedding, p.age)
 		if p.isSameSite {
-			networkDelays = append(networkDelays, p.networkDelay)
+			networkDelays.addPeer(p.networkDelay, p.isShedding, p.age)
 		}
 	}
-	cpu := comparison{CauseCPU, cpuDelay, computeReference(cpuDelays)}
-	network := comparison{CauseNetwork, transit, computeReference(networkDelays)}
-	m.networkDelay.Store(int64(smoothDelay(time.Duration(m.networkDelay.Load()), transit, elapsed, statementSmoothingTime)))
+	cpu := comparison{CauseCPU, cpuDelay, cpuDelays.computeReference()}
+	network := comparison{CauseNetwork, transit, networkDelays.computeReference()}
+	m.networkDelay.Store(int64(computeStatedDelay(time.Duration(m.networkDelay.Load()), transit, elapsed)))
 	m.sustainedCPUDelay = smoothDelay(m.sustainedCPUDelay, cpuDelay, elapsed, statementSmoothingTime)
 	m.controller.update(elapsed, selectComparison(cpu, network, m.sustainedCPUDelay))
 	m.nodeLevel.Store(uint32(m.controller.level))
@@ -107,42 +102,48 @@ func (m *Monitor) evaluateNode(elapsed time.Duration, cluster Cluster) {
 	}
 }
 
+// evaluateDisk compares reads with reads and writes with writes, because an fsync can take 100 times as long as a cached read.
 func (m *Monitor) evaluateDisk(id uint32, disk *diskMeter, elapsed, cpuDelay time.Duration, cluster Cluster) {
-	// The longer of the two does not depend on their mix.
-	handlerTime := max(disk.reads.takeRecentMean(elapsed), disk.writes.takeRecentMean(elapsed))
-	current, smoothed := comparison{cause: CauseDisk, reference: unbounded}, time.Duration(0)
-	if handlerTime > 0 {
-		current.delay = max(handlerTime-handlerWaitCount*cpuDelay, 1)
-		smoothed = smoothDelay(cmp.Or(time.Duration(disk.delay.Load()), current.delay), current.delay, elapsed, statementSmoothingTime)
+	worst, longest := comparison{cause: CauseDisk, reference: unbounded}, time.Duration(0)
+	for index := range disk.accesses {
+		access, current := &disk.accesses[index], comparison{cause: CauseDisk, reference: unbounded}
+		if handlerTime := access.takeRecentMean(elapsed); handlerTime > 0 {
+			current.delay = max(handlerTime-handlerWaitCount*cpuDelay, 1)
+		}
+		if current.delay > minSlowDelays[CauseDisk]/2 {
+			current.reference = m.computeDiskReference(id, index, cluster)
+		}
+		if current.isExcessive() && !worst.isSevere() || worst.isNormal() {
+			worst = current
+		}
+		longest = max(longest, current.delay)
+		access.statedDelay.Store(int64(computeStatedDelay(time.Duration(access.statedDelay.Load()), current.delay, elapsed)))
 	}
-	if current.delay > minSlowDelays[CauseDisk]/2 {
-		current.reference = m.computeDiskReference(id, cluster)
+	disk.controller.update(elapsed, worst)
+	if previous := time.Duration(disk.delay.Load()); longest > 0 && previous > 0 {
+		longest = smoothDelay(previous, longest, elapsed, statementSmoothingTime)
 	}
-	disk.controller.update(elapsed, current)
-	disk.delay.Store(int64(smoothed))
+	disk.delay.Store(int64(longest))
 	disk.level.Store(uint32(disk.controller.level))
 }
 
-func (m *Monitor) computeDiskReference(id uint32, cluster Cluster) time.Duration {
-	var delays []time.Duration
+// computeDiskReference takes an index of Statement.DiskDelays.
+func (m *Monitor) computeDiskReference(id uint32, index int, cluster Cluster) time.Duration {
+	var delays peerDelays
 	for otherID, other := range m.devices.visitElements {
-		switch delay := time.Duration(other.delay.Load()); {
-		case m.getAge(&other.statementState) >= maxAge || !cluster.IsSameClass(id, otherID):
-		case Level(other.level.Load()) > LevelNone:
-			delays = append(delays, unbounded)
-		case delay > 0:
-			delays = append(delays, delay)
+		if age := m.getAge(&other.statementState); otherID != id && age < maxAge && cluster.IsSameClass(id, otherID) {
+			delay := time.Duration(other.delays[index].Load())
+			delays.addPeer(statedDelay{delay, delay}, Level(other.level.Load()) > LevelNone, age)
 		}
 	}
-	return computeReference(delays)
+	return delays.computeReference()
 }
 
 // requestNeighborStatements also provides the transit times of a node that has shed its own calls because of its network.
 func (m *Monitor) requestNeighborStatements(cluster Cluster) {
 	needsTransits := m.controller.level > LevelNone && m.controller.evidence.cause == CauseNetwork
-	for _, neighbor := range cluster.ListNeighbors() {
-		device := m.devices.find(neighbor.Device)
-		if needsTransits || m.tickCount.Load()%neighborAge == 0 && (device == nil || m.getAge(&device.statementState) >= neighborAge) {
+	if needsTransits || m.tickCount.Load()%recentAge == 0 {
+		for _, neighbor := range cluster.ListNeighbors() {
 			cluster.RequestStatement(neighbor)
 		}
 	}

@@ -30,7 +30,7 @@ func (g *gatewayState) updateShedding(elapsed time.Duration, requestCount int64,
 	for _, p := range peers {
 		switch {
 		case p.clientRate == 0 || float64(p.clientRate*alternativeRateDivisor) < g.clientRate:
-		case p.isShedding || p.cpuDelay > maxCPUDelay:
+		case p.isShedding || p.cpuDelay.average > maxCPUDelay:
 			slowCount++
 		default:
 			promptCount++

@@ -107,29 +107,35 @@ const (
 	DiskNone DiskAccess = iota
 	DiskRead
 	DiskWrite
+
+	diskAccessCount = DiskWrite
 )
 
 // diskMeter measures one device of this node.
 type diskMeter struct {
-	reads, writes accessTimes
-	// The ticks write the remaining fields.
+	// accesses has the order of Statement.DiskDelays.
+	accesses [diskAccessCount]struct {
+		recentDelays
+		statedDelay atomic.Int64
+	}
+	// The ticks write the remaining fields. delay is Monitor.DiskDelay.
 	delay      atomic.Int64
 	level      atomic.Uint32
 	controller controller
 }
 
-// maxBurstGap is the time for which the last mean of an accessTimes stays valid. The completions of a slow disk come in bursts.
+// maxBurstGap is the time for which the last mean of a recentDelays stays valid. The completions of a slow disk come in bursts.
 // It is below half of entryTime, so a single burst raises no level.
 const maxBurstGap = 2 * TickInterval
 
-// accessTimes holds the handler times of one DiskAccess.
-type accessTimes struct {
+// recentDelays holds the handler times of one DiskAccess, or the transit times.
+type recentDelays struct {
 	delaySum
 	lastMean, idleTime time.Duration
 }
 
 // takeRecentMean is called once in each tick. It returns 0 if there was no sample for maxBurstGap.
-func (a *accessTimes) takeRecentMean(elapsed time.Duration) time.Duration {
+func (a *recentDelays) takeRecentMean(elapsed time.Duration) time.Duration {
 	mean, found := a.takeMean()
 	a.idleTime += elapsed
 	switch {
@@ -141,14 +147,9 @@ func (a *accessTimes) takeRecentMean(elapsed time.Duration) time.Duration {
 	return a.lastMean
 }
 
-// RecordDiskAccess notes the handler time of one small request of a client.
+// RecordDiskAccess notes the handler time of one small request of a client. access is not DiskNone.
 func (m *Monitor) RecordDiskAccess(device uint32, access DiskAccess, duration time.Duration) {
-	disk := m.disks.findOrAdd(device)
-	if access == DiskWrite {
-		disk.writes.addSample(duration, 1)
-	} else {
-		disk.reads.addSample(duration, 1)
-	}
+	m.disks.findOrAdd(device).accesses[access-DiskRead].addSample(duration, 1)
 }
 
 // DiskDelay returns the recent mean time of the reads or of the writes of clients on a device of this node, whichever is longer.
@@ -157,5 +158,8 @@ func (m *Monitor) DiskDelay(device uint32) time.Duration {
 	if m == nil {
 		return 0
 	}
-	return m.MakeStatement(device).DiskDelay
+	if disk := m.disks.find(device); disk != nil {
+		return time.Duration(disk.delay.Load())
+	}
+	return 0
 }

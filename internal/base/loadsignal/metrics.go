@@ -26,7 +26,7 @@ func (m *Monitor) CollectMetrics(samples telemetry.Samples) {
 	nodeSamples.AddGauge("load_level", levelHelp, float64(node.NodeLevel))
 	for id := range m.disks.visitElements {
 		device, deviceSamples := m.MakeStatement(id), samples.WithLabel("device_id", strconv.FormatUint(uint64(id), 10))
-		addResource(deviceSamples, id, CauseDisk, device.DiskDelay.Seconds())
+		addResource(deviceSamples, id, CauseDisk, m.DiskDelay(id).Seconds())
 		deviceSamples.AddGauge("load_level", levelHelp, float64(device.DeviceLevel))
 	}
 }

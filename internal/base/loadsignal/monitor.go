@@ -18,13 +18,15 @@ const TickInterval = 250 * time.Millisecond
 
 // Statement is the load that a node reports in a reply.
 type Statement struct {
+	// NetworkDelay is 0 unless the node has recently called its peers.
 	CPUDelay, NetworkDelay time.Duration
 	// ClientRate is the number of S3 requests per second. It does not fall while the node sheds.
 	ClientRate int
 	NodeLevel  Level
-	// Device is the one that the request has named, or 0. DiskDelay is 0 unless it has recently served a client.
+	// Device is the one that the request has named, or 0. DiskDelays holds the delays of its reads and of its writes.
+	// Each is 0 unless the device has recently served such a request of a client.
 	Device      uint32
-	DiskDelay   time.Duration
+	DiskDelays  [diskAccessCount]time.Duration
 	DeviceLevel Level
 }
 
@@ -69,6 +71,7 @@ type Monitor struct {
 	mutex      sync.Mutex
 	controller controller
 	gateway    gatewayState
+	transits   recentDelays
 	// sustainedCPUDelay is a longer average than Delay.
 	sustainedCPUDelay time.Duration
 }
@@ -108,7 +111,10 @@ func (m *Monitor) MakeStatement(device uint32) Statement {
 		NodeLevel: Level(m.nodeLevel.Load()),
 	}
 	if disk := m.disks.find(device); disk != nil {
-		s.Device, s.DiskDelay, s.DeviceLevel = device, time.Duration(disk.delay.Load()), Level(disk.level.Load())
+		s.Device, s.DeviceLevel = device, Level(disk.level.Load())
+		for index := range s.DiskDelays {
+			s.DiskDelays[index] = time.Duration(disk.accesses[index].statedDelay.Load())
+		}
 	}
 	return s
 }

@@ -46,17 +46,18 @@ type peer struct {
 	// transits covers the current tick.
 	transits delaySum
 
-	mutex sync.Mutex
-	// cpuDelay, networkDelay and transit are moving averages.
-	cpuDelay, networkDelay, transit time.Duration
-	clientRate                      int
+	mutex                  sync.Mutex
+	cpuDelay, networkDelay statedDelay
+	// transit is a moving average.
+	transit    time.Duration
+	clientRate int
 }
 
 // peerDevice holds the last statement about one device.
 type peerDevice struct {
 	statementState
-	node  atomic.Uint32
-	delay atomic.Int64
+	node   atomic.Uint32
+	delays [diskAccessCount]atomic.Int64
 }
 
 // UnknownTransit is the transit time of a call whose duration depends on its size.
@@ -66,11 +67,11 @@ const UnknownTransit time.Duration = -1
 func (m *Monitor) RecordReply(node uint32, s Statement, transit time.Duration) {
 	p, tickCount := m.peers.findOrAdd(node), m.tickCount.Load()
 	p.mutex.Lock()
-	if tickCount-p.heardAt.Load() >= refreshAge || p.cpuDelay == 0 {
-		p.cpuDelay, p.networkDelay, p.transit = s.CPUDelay, s.NetworkDelay, 0
+	if tickCount-p.heardAt.Load() >= refreshAge {
+		p.cpuDelay, p.networkDelay, p.transit = statedDelay{}, statedDelay{}, 0
 	}
-	p.cpuDelay += (s.CPUDelay - p.cpuDelay) / replyWindow
-	p.networkDelay += (s.NetworkDelay - p.networkDelay) / replyWindow
+	p.cpuDelay.recordStatement(max(s.CPUDelay, 1))
+	p.networkDelay.recordStatement(s.NetworkDelay)
 	p.clientRate = s.ClientRate
 	if transit != UnknownTransit {
 		// Each side waits for a processor once to read and once to write.
@@ -85,7 +86,9 @@ func (m *Monitor) RecordReply(node uint32, s Statement, transit time.Duration) {
 	if s.Device != 0 {
 		device := m.devices.findOrAdd(s.Device)
 		device.node.Store(node)
-		device.delay.Store(int64(s.DiskDelay))
+		for index, delay := range s.DiskDelays {
+			device.delays[index].Store(int64(delay))
+		}
 		device.recordLevel(s.DeviceLevel, tickCount)
 	}
 }

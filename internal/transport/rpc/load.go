@@ -77,7 +77,7 @@ func (r *LoadReport) Deliver(monitor *loadsignal.Monitor, server Peer, latency t
 }
 
 const (
-	loadReportSize = 22
+	loadReportSize = 24
 	// delayUnit is that of the delays of a statement. The times of a request are in microseconds.
 	delayUnit = 50 * time.Microsecond
 )
@@ -93,7 +93,7 @@ func (r *LoadReport) appendTo(destination []byte) []byte {
 		destination = binary.LittleEndian.AppendUint32(destination, uint32(encodeDuration(duration, time.Microsecond, math.MaxUint32)))
 	}
 	destination = binary.LittleEndian.AppendUint32(destination, s.Device)
-	for _, delay := range [...]time.Duration{s.CPUDelay, s.NetworkDelay, s.DiskDelay} {
+	for _, delay := range [...]time.Duration{s.CPUDelay, s.NetworkDelay, s.DiskDelays[0], s.DiskDelays[1]} {
 		destination = binary.LittleEndian.AppendUint16(destination, uint16(encodeDuration(delay, delayUnit, math.MaxUint16)))
 	}
 	destination = binary.LittleEndian.AppendUint16(destination, uint16(min(s.ClientRate, math.MaxUint16)))
@@ -109,8 +109,9 @@ func decodeLoadReport(encoded []byte) LoadReport {
 		return time.Duration(binary.LittleEndian.Uint16(encoded[offset:])) * delayUnit
 	}
 	return LoadReport{queueTime: decodeTime(0), handlerTime: decodeTime(4), statement: loadsignal.Statement{
-		Device: binary.LittleEndian.Uint32(encoded[8:]), CPUDelay: decodeDelay(12), NetworkDelay: decodeDelay(14), DiskDelay: decodeDelay(16),
-		ClientRate: int(binary.LittleEndian.Uint16(encoded[18:])), NodeLevel: loadsignal.Level(encoded[20]), DeviceLevel: loadsignal.Level(encoded[21]),
+		Device: binary.LittleEndian.Uint32(encoded[8:]), CPUDelay: decodeDelay(12), NetworkDelay: decodeDelay(14),
+		DiskDelays: [...]time.Duration{decodeDelay(16), decodeDelay(18)}, ClientRate: int(binary.LittleEndian.Uint16(encoded[20:])),
+		NodeLevel: loadsignal.Level(encoded[22]), DeviceLevel: loadsignal.Level(encoded[23]),
 	}}
 }
 
