@@ -33,7 +33,7 @@ The figures are those of the other gateways, and include the onset. 67fb3971 als
 
 The target is 1.5, 2 s and no error, so one run of three meets it. Two things stand in the way:
 
-- **The onset.** The first level takes 0.75 s, and the starved node must then hand over its partitions and its listing shard. Locally the tail lasted 2 to 3 s. The run with 5.7 s was not traced.
+- **The onset.** The first level takes 0.75 s, and the starved node must then hand over its partitions and its listing shard. Locally the tail lasted 2 to 3 s. [A later trace](../testing/load-signals-review.md#the-onset) has the causes.
 - **A gateway without a load balancer.** The generator ignores readiness. With 16 slots the slow gateways still served three quarters of their requests and refused none, on the processors that the handover needs.
 
 14 nodes on 4 cores of a busy machine, at 1,000 ops/s. Each figure is the p99 of all operations in ms, healthy and then impaired. Only large differences mean anything.

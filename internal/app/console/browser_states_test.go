@@ -106,6 +106,24 @@ func TestBrowserShowsNodeStatesAndUpdatesDialogs(t *testing.T) {
 	p.saveScreenshot("states")
 }
 
+func TestBrowserNamesSlowNodesAndDevices(t *testing.T) {
+	m, p := openMockConsole(t)
+	var node controlapi.NodeStatus
+	m.update(func() {
+		nodes := m.status.Nodes
+		nodes[0].Devices[0].ID = 1
+		nodes[0].Slowness = []controlapi.Slowness{
+			{Cause: "cpu", Delay: 80 * time.Millisecond, PeerDelay: 300 * time.Microsecond},
+			{Cause: "disk", Device: nodes[0].Devices[0].ID, Delay: time.Second, PeerDelay: 2 * time.Millisecond},
+		}
+		nodes[1].Slowness = []controlapi.Slowness{{Cause: "network", Delay: 9 * time.Millisecond}}
+		node = nodes[0]
+	})
+	p.waitForText("#zones", `slow cpu.*slow network`)
+	p.clickElement("#zones button[value='1']")
+	p.waitForText("#details", `Slow\s+cpu 80.0 ms, its peers 0.3 ms; disk `+node.Devices[0].Name+` 1000.0 ms, its peers 2.0 ms`)
+}
+
 func TestBrowserShowsPausesAndOutages(t *testing.T) {
 	m, p := openMockConsole(t)
 	m.update(func() {
