@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"strconv"
 
@@ -119,7 +120,7 @@ func (h configurationHandler) putBucketPolicy() error {
 	var err error
 	validatePolicy := func() {
 		if policy, err = access.ParsePolicy(h.request.document, h.request.bucketName, isConditionKey); err == nil {
-			err = policy.Validate(h.requester.principalExists)
+			err = cmp.Or(policy.Validate(h.requester.principalExists), policy.ValidateDates(h.requester.catalog.ClusterVersion))
 		}
 	}
 	h.requester.throttle.RunExclusively(validatePolicy)

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"regexp"
 	"strconv"
 	"time"
@@ -92,7 +93,7 @@ func (c *call) issueRoleSession(parameters sigv4.Fields, subject string, result 
 		if err != nil {
 			return err
 		}
-		if err := parsed.ValidateDenials(); err != nil {
+		if err := cmp.Or(parsed.ValidateDenials(), parsed.ValidateDates(c.requester.catalog.ClusterVersion)); err != nil {
 			return newSessionPolicyError(err)
 		}
 	}

@@ -107,6 +107,9 @@ func testComputedSession(f *fixture) {
 }
 
 func testSessionPolicy(f *fixture) {
+	const untilYear = `"Effect":"Allow","Action":"s3:*","Resource":"*","Condition":{"DateLessThan":{"aws:CurrentTime":"2030"}}`
+	f.assumeRole(`Policy={"Statement":{`+untilYear+`}}`).expect("400 MalformedPolicyDocument", "ISO 8601")
+	f.send("PUT", "?policy", `{"Statement":{"Principal":"*",`+untilYear+`}}`).expect("400 MalformedPolicy", "ISO 8601")
 	f.send("PUT", "/master", "content").expect("200")
 	client := f.withSessionPolicy(
 		`"Effect":"Allow","Action":["s3:GetObject","s3:PutObject","s3:DeleteObject"],"Resource":"BUCKET/inbox/*"`,

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"ringstore/internal/cluster/catalog"
@@ -48,6 +47,8 @@ type condition struct {
 	usesLogDelivery bool
 	// accounts holds the tenants that a condition on AccountKey names.
 	accounts []principal
+	// dates holds the values of a Date operator.
+	dates []string
 }
 
 func (c *condition) holds(request *Request, isDenial bool) bool {
@@ -93,8 +94,8 @@ var operators = func() map[string]operator {
 	for suffix, orders := range map[string][]int{
 		"Equals": {0}, "NotEquals": {0}, "LessThan": {-1}, "LessThanEquals": {-1, 0}, "GreaterThan": {1}, "GreaterThanEquals": {0, 1},
 	} {
-		table["Numeric"+suffix] = operator{compileOrdered(parseNumber, orders), suffix == "NotEquals"}
-		table["Date"+suffix] = operator{compileOrdered(parseDate, orders), suffix == "NotEquals"}
+		table["Numeric"+suffix] = operator{compileOrdered(parseNumber, parseNumber, "a decimal number", orders), suffix == "NotEquals"}
+		table["Date"+suffix] = operator{compileOrdered(parsePolicyDate, parseRequestDate, expectedDateFormat, orders), suffix == "NotEquals"}
 	}
 	return table
 }()
@@ -107,41 +108,35 @@ func compileString(compare func(expected, actual string) bool) func([]string) (m
 	}
 }
 
-func parseValues[Value any](texts []string, parse func(string) (Value, error)) (values []Value, err error) {
+func parseValues[Value any](texts []string, parse func(string) (Value, error), expectedFormat string) (values []Value, err error) {
 	values = make([]Value, len(texts))
-	for index := 0; index < len(texts) && err == nil; index++ {
-		values[index], err = parse(texts[index])
+	for index, text := range texts {
+		if values[index], err = parse(text); err != nil {
+			return nil, fmt.Errorf("value=%.64q is not %s", text, expectedFormat)
+		}
 	}
-	return values, err
+	return values, nil
 }
 
 func compileBoolean(texts []string) (matcher, error) {
-	values, err := parseValues(texts, strconv.ParseBool)
+	values, err := parseValues(texts, strconv.ParseBool, "true or false")
 	return func(actual string) bool {
 		return slices.ContainsFunc(values, func(expected bool) bool { return actual == strconv.FormatBool(expected) })
 	}, err
 }
 
 // compileOrdered matches if the comparison of the actual with the expected value is one of orders.
-func compileOrdered[Value cmp.Ordered](parse func(string) (Value, error), orders []int) func([]string) (matcher, error) {
+func compileOrdered[Value cmp.Ordered](
+	parseExpected, parseActual func(string) (Value, error), expectedFormat string, orders []int,
+) func([]string) (matcher, error) {
 	return func(texts []string) (matcher, error) {
-		values, err := parseValues(texts, parse)
+		values, err := parseValues(texts, parseExpected, expectedFormat)
 		return func(actualText string) bool {
-			actual, err := parse(actualText)
+			actual, err := parseActual(actualText)
 			return err == nil &&
 				slices.ContainsFunc(values, func(expected Value) bool { return slices.Contains(orders, cmp.Compare(actual, expected)) })
 		}, err
 	}
-}
-
-// parseDate returns Unix seconds.
-func parseDate(text string) (int64, error) {
-	for _, layout := range [...]string{time.RFC3339, time.DateOnly} {
-		if parsed, err := time.Parse(layout, text); err == nil {
-			return parsed.Unix(), nil
-		}
-	}
-	return strconv.ParseInt(text, 10, 64)
 }
 
 func parseNetwork(text string) (netip.Prefix, error) {
@@ -152,7 +147,7 @@ func parseNetwork(text string) (netip.Prefix, error) {
 }
 
 func compileNetwork(texts []string) (matcher, error) {
-	networks, err := parseValues(texts, parseNetwork)
+	networks, err := parseValues(texts, parseNetwork, "an IP address or a CIDR range")
 	return func(actual string) bool {
 		address, err := netip.ParseAddr(actual)
 		address = address.Unmap().WithZone("")
@@ -206,6 +201,9 @@ func parseCondition(operatorName string, key Key, values []any) (condition, erro
 		if id, err := strconv.ParseUint(fmt.Sprint(value), 10, 64); err == nil && key.Name == AccountKey {
 			parsed.accounts = append(parsed.accounts, principal{tenant: catalog.TenantID(id)})
 		}
+	}
+	if strings.HasPrefix(baseName, "Date") {
+		parsed.dates = texts
 	}
 	var err error
 	parsed.matches, err = selected.compile(texts)
