@@ -38,6 +38,11 @@ func testQuotas(f *fixture) {
 	unsized.readReply().expect(quotaExceeded)
 	f.send("PUT", "/d", "1").expect("200")
 	f.send("GET", "?usage", "").expect("200", "<ObjectCount>3</ObjectCount><ByteCount>9</ByteCount>", "<MaxByteCount>10<")
+	for _, filter := range []string{"prefix=a", "Prefix=a", "delimiter=%2F", "start-after=a", "storage-class=STANDARD"} {
+		f.send("GET", "?usage&"+filter, "").expect("400 InvalidArgument")
+		f.withBucket("").send("GET", "?usage&"+filter, "").expect("400 InvalidArgument")
+	}
+	f.send("GET", "?usage&prefix=&x-id=Usage", "").expect("200", "<ObjectCount>3<")
 
 	second := f.withBucket("quotas-2")
 	second.send("PUT", "", "").expect("200")

@@ -67,6 +67,9 @@ func (o *operation) checkParameter(parameter sigv4.Field, kept sigv4.Fields) (is
 		return true, nil
 	case o.selectsOtherOperation(parameter):
 		return false, newError(codeNotImplemented, "The subresource %.64q is not implemented for this %s request.", name, o.method)
+	case o.subresource == "usage" && parameter.Value != "" && !strings.HasPrefix(strings.ToLower(name), "x-"):
+		// The client would take the totals for those of its filter.
+		return false, newError(object.CodeInvalidArgument, "The usage covers whole buckets, so the query parameter %.64q is not supported.", name)
 	}
 	return false, nil
 }
