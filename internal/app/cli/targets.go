@@ -75,8 +75,8 @@ func (f *targetFlags) completeAddress() (signingSecret string, _ error) {
 		f.address.AuthorityPEM = string(authority)
 	}
 	if f.secretPath != "" {
-		secret, err := textfile.Read(f.secretPath)
-		return "", cmp.Or(err, f.address.SetSigningKey(strings.TrimSpace(string(secret))))
+		secret, err := readSecretFile(f.secretPath)
+		return "", cmp.Or(err, f.address.SetSigningKey(secret))
 	}
 	if isWebhook {
 		signingSecret = f.address.GenerateSigningKey()

@@ -2,13 +2,13 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -108,11 +108,19 @@ func readExistingSecret(accessKey, path string) (string, error) {
 	if path == "" {
 		return "", nil
 	}
-	content, err := textfile.Read(path)
-	secret := strings.TrimSpace(string(content))
-	// The mistake would be permanent, because the ID of a revoked key cannot be created again.
-	if strings.ContainsFunc(secret, func(character rune) bool { return !unicode.IsPrint(character) || character == utf8.RuneError }) {
-		return "", newUsageError("--secret-file=%s has several lines or an invisible character: expected only the secret, as UTF-8", path)
+	// A mistake would be permanent, because the ID of a revoked key cannot be created again.
+	secret, err := readSecretFile(path)
+	if rest, found := strings.CutPrefix(secret, accessKey); found && strings.IndexAny(rest, ":,; ") == 0 {
+		return "", newUsageError("--secret-file=%s: the file starts with the access key; expected only the secret", path)
+	}
+	return secret, err
+}
+
+// readSecretFile takes the value of --secret-file.
+func readSecretFile(path string) (string, error) {
+	secret, err := textfile.ReadSecret(path)
+	if _, isUnreadable := errors.AsType[*fs.PathError](err); err != nil && !isUnreadable {
+		return "", newUsageError("--secret-file=%s: %v", path, err)
 	}
 	return secret, err
 }

@@ -2,7 +2,6 @@
 package textfile
 
 import (
-	"io"
 	"os"
 
 	"golang.org/x/text/encoding/unicode"
@@ -11,10 +10,15 @@ import (
 
 // Read returns the file as UTF-8. A byte order mark selects the encoding, and is removed.
 func Read(path string) ([]byte, error) {
-	file, err := os.Open(path)
+	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	return io.ReadAll(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	return Decode(content)
+}
+
+// Decode is Read for the content of a file.
+func Decode(content []byte) ([]byte, error) {
+	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	return decoded, err
 }

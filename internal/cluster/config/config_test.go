@@ -50,8 +50,24 @@ func addBOMAndCRLF(document string) string {
 	return "\uFEFF" + strings.ReplaceAll(document, "\n", "\r\n")
 }
 
+// encodeUTF16 takes an ASCII document.
+func encodeUTF16(document string) string {
+	return "\xFF\xFE" + strings.Join(strings.Split(document, ""), "\x00") + "\x00"
+}
+
+func TestTildeIsLiteralOnlyAfterDot(t *testing.T) {
+	t.Chdir(filepath.Dir(writeDocument(t, strings.Replace(nodeDocument, "/state", "./~/state", 1))))
+	var node Node
+	if err := Load("node.toml", &node, nil); err != nil || node.StateDirectory != "~/state" {
+		t.Errorf("state_directory=%q error=%v, expected the subdirectory ~", node.StateDirectory, err)
+	}
+	t.Setenv("RINGSTORE_STATE_DIRECTORY", "~/state")
+	checkErrorText(t, Load("node.toml", new(Node), nil), `RINGSTORE_STATE_DIRECTORY: state_directory: "~/state" starts with ~`)
+	checkErrorText(t, CompleteTemplate(new(Node), nil), `RINGSTORE_STATE_DIRECTORY: state_directory: "~/state" starts with ~`)
+}
+
 func TestLoadResolvesPathsAndSaveRoundTrips(t *testing.T) {
-	for _, document := range []string{nodeDocument, addBOMAndCRLF(nodeDocument)} {
+	for _, document := range []string{nodeDocument, addBOMAndCRLF(nodeDocument), encodeUTF16(nodeDocument)} {
 		path := writeDocument(t, document)
 		var node, reloaded Node
 		testutil.RequireNoError(t, Load(path, &node, nil))
@@ -85,6 +101,16 @@ func TestErrorsNameKeyAndLine(t *testing.T) {
 		{"c:1", "a:1", `node.toml:2: controllers: "a:1" is repeated`},
 		{"c:1", "0.0.0.0:1", `node.toml:2: controllers: "0.0.0.0:1"`},
 		{`name = "disk1"`, `name = "disk0"`, `node.toml:13: device[1].name: "disk0" is repeated`},
+		{`"a:1"`, `" a:1"`, `node.toml:2: controllers: " a:1"`},
+		{`"a:1"`, "\"a\u00a0:1\"", `node.toml:2: controllers: "a\u00a0:1"`},
+		{`"a:1"`, `"d,a:1"`, `node.toml:2: controllers: "d,a:1"`},
+		{`":7001"`, `" :7001"`, `node.toml:3: rpc_address: " :7001"`},
+		{`":7001"`, "\u201c:7001\u201d", "the typographic quote U+201C"},
+		{"= 2", "=\u00a02", "the non-ASCII space U+00A0"},
+		{"credentials", "c\x00r\x00", "UTF-16"},
+		{`"/state"`, `"~/state"`, `node.toml:5: state_directory: "~/state" starts with ~`},
+		{`"/state"`, `" /state"`, `node.toml:5: state_directory: " /state" starts or ends with a space`},
+		{`"/flash"`, `"$HOME/flash"`, `node.toml:15: device[1].index_directory: "$HOME/flash" starts with $`},
 		{`name = "disk1"`, "", "node.toml:12: device[1].name: a value is required"},
 		{`"/disk1"`, `"/state/"`, `node.toml:14: device[1].directory: "/state" is also the value of state_directory`},
 		{`credentials = "node.pem"`, "", "node.toml: credentials: a value is required"},

@@ -14,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2/unstable"
 	"github.com/spf13/pflag"
 
+	"ringstore/internal/base/textfile"
 	"ringstore/internal/transport/pki"
 )
 
@@ -31,12 +32,12 @@ func Load(path string, file File, flags *pflag.FlagSet) error {
 			return fmt.Errorf("read the configuration: %w", err)
 		}
 		if err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(file); err != nil {
-			return describeDecodeError(path, err)
+			return describeDecodeError(path, content, err)
 		}
-		resolvePaths(reflect.ValueOf(file).Elem(), filepath.Dir(path))
 		v.path, v.origins = path, locateKeys(path, content)
 	}
-	applyOverrides(file, flags, v)
+	overriddenKeys := applyOverrides(file, flags, v)
+	v.resolvePaths(reflect.ValueOf(file).Elem(), "", filepath.Dir(path), func(key string) bool { return path != "" && !overriddenKeys[key] })
 	return v.validateFile(file)
 }
 
@@ -59,10 +60,13 @@ func readFile(path string) ([]byte, error) {
 	if len(content) > maxFileSize {
 		return nil, fmt.Errorf("path=%q exceeds the limit of %d bytes", path, maxFileSize)
 	}
-	return bytes.TrimPrefix(content, []byte("\uFEFF")), err
+	if err != nil {
+		return nil, err
+	}
+	return textfile.Decode(content)
 }
 
-func describeDecodeError(path string, err error) error {
+func describeDecodeError(path string, content []byte, err error) error {
 	if missing, found := errors.AsType[*toml.StrictMissingError](err); found {
 		var errs []error
 		for _, unknown := range missing.Errors {
@@ -76,6 +80,11 @@ func describeDecodeError(path string, err error) error {
 		path = fmt.Sprintf("%s:%d", path, line)
 		if key := malformed.Key(); len(key) > 0 {
 			path += ": " + strings.Join(key, ".")
+		}
+		if lines := strings.Split(string(content), "\n"); line >= 1 && line <= len(lines) {
+			if cause := textfile.CheckCharacters(lines[line-1]); cause != nil {
+				err = fmt.Errorf("%w (%w)", cause, err)
+			}
 		}
 	}
 	return fmt.Errorf("%s: %w", path, err)
@@ -99,20 +108,4 @@ func locateKeys(path string, content []byte) map[string]string {
 		origins[key] = fmt.Sprintf("%s:%d", path, parser.Shape(keyParts.Node().Raw).Start.Line)
 	}
 	return origins
-}
-
-// resolvePaths prepends directory to the relative paths in the struct value.
-func resolvePaths(value reflect.Value, directory string) {
-	for _, field := range reflect.VisibleFields(value.Type()) {
-		switch target := value.FieldByIndex(field.Index).Addr().Interface().(type) {
-		case *string:
-			if _, isPath := field.Tag.Lookup("path"); isPath && *target != "" && !filepath.IsAbs(*target) {
-				*target = filepath.Join(directory, *target)
-			}
-		case *[]Device:
-			for index := range *target {
-				resolvePaths(reflect.ValueOf(&(*target)[index]).Elem(), directory)
-			}
-		}
-	}
 }

@@ -46,7 +46,8 @@ func AddFlags(flags *pflag.FlagSet, file File) {
 	}
 }
 
-func applyOverrides(file File, flags *pflag.FlagSet, v *validator) {
+func applyOverrides(file File, flags *pflag.FlagSet, v *validator) (overriddenKeys map[string]bool) {
+	overriddenKeys = map[string]bool{}
 	for _, key := range listOverridableKeys(file) {
 		origin := "RINGSTORE_" + strings.ToUpper(key.name)
 		text := os.Getenv(origin)
@@ -55,7 +56,7 @@ func applyOverrides(file File, flags *pflag.FlagSet, v *validator) {
 		} else if text == "" {
 			continue
 		}
-		v.origins[key.name] = origin
+		v.origins[key.name], overriddenKeys[key.name] = origin, true
 		var err error
 		switch target := key.target.(type) {
 		case *string:
@@ -70,4 +71,5 @@ func applyOverrides(file File, flags *pflag.FlagSet, v *validator) {
 			v.checkValue(err == nil, key.name, "%q is not an integer", text)
 		}
 	}
+	return overriddenKeys
 }

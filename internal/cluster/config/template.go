@@ -28,7 +28,7 @@ func CompleteTemplate(file File, flags *pflag.FlagSet) error {
 	v := &validator{path: "command line", origins: map[string]string{}}
 	file.setDefaults()
 	applyOverrides(file, flags, v)
-	resolvePaths(reflect.ValueOf(file).Elem(), workingDirectory)
+	v.resolvePaths(reflect.ValueOf(file).Elem(), "", workingDirectory, func(string) bool { return true })
 	v.isTemplate = true
 	return v.validateFile(file)
 }

@@ -20,6 +20,9 @@ const maxMemoryBytes = 1 << 40
 
 var domainPattern = regexp.MustCompile(`^[a-z0-9-]+(\.[a-z0-9-]+)*$`)
 
+// hostNamePattern also matches the empty host of a listen address.
+var hostNamePattern = regexp.MustCompile(`^[\w.-]*$`)
+
 // validator collects the errors of one file.
 type validator struct {
 	path string
@@ -60,14 +63,15 @@ func (v *validator) checkChoice(key, value string, choices ...string) {
 func (v *validator) checkListenAddress(key, address string) {
 	if v.checkRequired(key, address) {
 		_, isValid := parseHost(address)
-		v.checkValue(isValid, key, "%q is not [HOST]:PORT with a port from 1 to 65535", address)
+		v.checkValue(isValid, key, "%q is not [HOST]:PORT with a port from 1 to 65535, and without spaces", address)
 	}
 }
 
 func parseHost(address string) (host string, isValid bool) {
 	host, portText, err := net.SplitHostPort(address)
 	port, portErr := strconv.ParseUint(portText, 10, 16)
-	return host, err == nil && portErr == nil && port > 0
+	_, ipErr := netip.ParseAddr(host)
+	return host, err == nil && portErr == nil && port > 0 && (ipErr == nil || hostNamePattern.MatchString(host))
 }
 
 // IsLoopback reports whether only the local machine can reach host.
@@ -76,7 +80,7 @@ func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(ho
 // CheckAddress returns an error unless other processes can dial address.
 func CheckAddress(address string) error {
 	if host, isValid := parseHost(address); !isValid || host == "" || net.ParseIP(host).IsUnspecified() {
-		return fmt.Errorf("%q is not HOST:PORT with a specific host and a port from 1 to 65535", address)
+		return fmt.Errorf("%q is not HOST:PORT with a specific host and a port from 1 to 65535, and without spaces", address)
 	}
 	return nil
 }
