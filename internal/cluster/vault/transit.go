@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"ringstore/internal/base/encryption"
+	"ringstore/internal/base/textfile"
 	"ringstore/internal/cluster/config"
 )
 
@@ -28,6 +28,8 @@ const (
 	maxCachedKeyCount = 65536
 	requestTimeout    = 5 * time.Second
 	logInterval       = 10 * time.Second
+	// pingInterval is the silence after which an HTTP/2 connection gets a ping. A request's timeout does not close it.
+	pingInterval = 2 * time.Second
 	// maxVerificationCount bounds the verifications in progress. Those of one key that wait for their turn share a request.
 	maxVerificationCount = 16
 )
@@ -55,6 +57,7 @@ type wrappingKey struct {
 func NewTransit(settings config.S3) (*Transit, error) {
 	options := api.NewConfig()
 	options.Address, options.Timeout, options.MaxRetries = settings.VaultURL, requestTimeout, 0
+	options.HttpClient.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: requestTimeout}
 	if err := options.ConfigureTLS(&api.TLSConfig{CACert: settings.VaultAuthorityPath}); err != nil {
 		return nil, fmt.Errorf("vault_ca_file: %w", err)
 	}
@@ -166,7 +169,8 @@ func (t *Transit) requestKey(operation string, serviceKey encryption.ServiceKey,
 	}
 	t.logLimit.Do(func() { slog.Error("a request to Vault failed", "error", err) })
 	switch {
-	case isRefusal && refusal.StatusCode == http.StatusBadRequest && operation == "decrypt":
+	case isRefusal && refusal.StatusCode == http.StatusBadRequest && operation == "decrypt" &&
+		slices.ContainsFunc(refusal.Errors, isCiphertextRefusal):
 		return key, fmt.Errorf("key_id=%s: %w", serviceKey.Name, encryption.ErrKeyReplaced)
 	case errors.Is(err, context.DeadlineExceeded):
 		return key, errTimeout
@@ -174,13 +178,20 @@ func (t *Transit) requestKey(operation string, serviceKey encryption.ServiceKey,
 	return key, fmt.Errorf("the key service is unavailable or refuses key_id=%s; the gateway's log has the cause", serviceKey.Name)
 }
 
+// isCiphertextRefusal reports whether Vault's message says that no version of its key decrypts the ciphertext.
+// The status does not show that, because proxies and TLS servers also answer 400.
+func isCiphertextRefusal(message string) bool {
+	return strings.Contains(message, "message authentication failed") || strings.Contains(message, "invalid ciphertext") ||
+		strings.Contains(message, "disallowed by policy (too old)")
+}
+
 // sendRequest reads the token each time, because an agent may renew the file.
 func (t *Transit) sendRequest(path string, parameters map[string]any) (key wrappingKey, err error) {
-	token, err := os.ReadFile(t.tokenPath)
+	token, err := textfile.ReadSecret(t.tokenPath)
 	if err != nil {
 		return key, fmt.Errorf("vault_token_file: %w", err)
 	}
-	t.client.SetToken(strings.TrimSpace(strings.TrimPrefix(string(token), "\ufeff")))
+	t.client.SetToken(token)
 	secret, err := t.client.Logical().Write(path, parameters)
 	if err != nil || secret == nil {
 		return key, cmp.Or(err, fmt.Errorf("path=%s: the answer is empty", path))
