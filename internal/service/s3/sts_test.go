@@ -213,7 +213,9 @@ func testWebIdentity(f *fixture) {
 		f.withKey(catalog.AccessKey{}).withBucket("").send(method, query, "").expect("400 InvalidIdentityToken")
 	}
 
-	assumeRole(role, otherKey, "jti", "1").expect("400 InvalidIdentityToken")
+	for range 2 * providerRequestBurst {
+		assumeRole(role, otherKey, "jti", "1").expect("400 InvalidIdentityToken")
+	}
 	assumeRole(role, signingKey, "aud", "other").expect("400 InvalidIdentityToken")
 	assumeRole(role, signingKey, "iss", server.URL+"/other").expect("400 InvalidIdentityToken")
 	assumeRole(role, signingKey, "exp", 1).expect("400 ExpiredTokenException")

@@ -48,6 +48,8 @@ type providerCache struct {
 	// providers maps an issuer to its cachedProvider.
 	providers   sync.Map
 	discoveries singleflight.Group
+	// discoveryClients maps an issuer to its result of newProviderClient.
+	discoveryClients sync.Map
 	// verificationCounts maps a tenantIssuer to the *atomic.Int64 that counts its calls in verifyWebIdentity.
 	verificationCounts sync.Map
 }
@@ -58,33 +60,30 @@ type tenantIssuer struct {
 }
 
 type cachedProvider struct {
-	provider  *oidc.Provider
+	verifier  *oidc.IDTokenVerifier
 	fetchedAt time.Time
 }
 
-// providerTransport sees every request to a provider: the discovery, the signing keys, and their redirects.
-type providerTransport struct{ next http.RoundTripper }
-
-func (t providerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if !catalog.IsSecureProviderURL(request.URL) {
-		return nil, fmt.Errorf("url=%q has neither HTTPS nor a loopback address", request.URL.Redacted())
-	}
-	return t.next.RoundTrip(request)
-}
-
-func (c *providerCache) fetchProvider(issuer string) (*oidc.Provider, error) {
+func (c *providerCache) fetchProvider(issuer string) (*oidc.IDTokenVerifier, error) {
 	if cached, found := c.providers.Load(issuer); found && time.Since(cached.(cachedProvider).fetchedAt) < providerLifetime {
-		return cached.(cachedProvider).provider, nil
+		return cached.(cachedProvider).verifier, nil
 	}
-	provider, err, _ := c.discoveries.Do(issuer, func() (any, error) {
-		client := &http.Client{Timeout: providerTimeout, Transport: providerTransport{http.DefaultTransport}}
-		provider, err := oidc.NewProvider(oidc.ClientContext(context.Background(), client), issuer)
-		if err == nil {
-			c.providers.Store(issuer, cachedProvider{provider, time.Now()})
+	verifier, err, _ := c.discoveries.Do(issuer, func() (any, error) {
+		client, _ := c.discoveryClients.LoadOrStore(issuer, newProviderClient())
+		provider, err := oidc.NewProvider(oidc.ClientContext(context.Background(), client.(*http.Client)), issuer)
+		if err != nil {
+			return nil, err
 		}
-		return provider, err
+		// The new verifier has no keys yet, so it does not inherit the rate limit of the previous one.
+		verifier := provider.VerifierContext(oidc.ClientContext(context.Background(), newProviderClient()),
+			&oidc.Config{SkipClientIDCheck: true, SkipExpiryCheck: true})
+		c.providers.Store(issuer, cachedProvider{verifier, time.Now()})
+		return verifier, nil
 	})
-	return provider.(*oidc.Provider), err
+	if err != nil {
+		return nil, err
+	}
+	return verifier.(*oidc.IDTokenVerifier), nil
 }
 
 // findRole sets r.credential to the key that roleARN names, if it has a web identity. verifyWebIdentity must follow.
@@ -98,8 +97,8 @@ func (r *requester) findRole(roleARN string) error {
 }
 
 // verifyIDToken decodes the claims itself, because oidc.IDToken would take a custom claim such as "Sub" for "sub".
-func verifyIDToken(provider *oidc.Provider, encodedToken, audience string) (claims jwt.Claims, _ error) {
-	token, err := provider.Verifier(&oidc.Config{SkipClientIDCheck: true, SkipExpiryCheck: true}).Verify(context.Background(), encodedToken)
+func verifyIDToken(verifier *oidc.IDTokenVerifier, encodedToken, audience string) (claims jwt.Claims, _ error) {
+	token, err := verifier.Verify(context.Background(), encodedToken)
 	if err != nil {
 		return claims, err
 	}
@@ -122,19 +121,20 @@ func (c *call) verifyWebIdentity(encodedToken string) error {
 	if verificationCount.Add(1) > maxVerificationCount {
 		return newError(object.CodeSlowDown, "Too many requests wait for the identity provider.")
 	}
-	provider, err := c.handler.providers.fetchProvider(trusted.Issuer)
+	verifier, err := c.handler.providers.fetchProvider(trusted.Issuer)
 	if err != nil {
 		c.response.logFailure(fmt.Errorf("discover issuer=%q: %w", trusted.Issuer, err))
 		return errProviderUnreachable
 	}
-	token, err := verifyIDToken(provider, encodedToken, trusted.Audience)
+	token, err := verifyIDToken(verifier, encodedToken, trusted.Audience)
 	if errors.Is(err, jwt.ErrExpired) {
 		return newError("ExpiredTokenException", "The ID token has expired.")
 	}
 	if err != nil {
 		c.response.logFailure(fmt.Errorf("verify an ID token of issuer=%q: %w", trusted.Issuer, err))
 		// The oidc package keeps only the text of this error.
-		if strings.HasPrefix(err.Error(), "failed to verify signature: fetching keys") {
+		if text := err.Error(); strings.HasPrefix(text, "failed to verify signature: fetching keys") &&
+			!strings.HasSuffix(text, errRecentlyFetched.Error()) {
 			return errProviderUnreachable
 		}
 		return newError("InvalidIdentityToken", "The signature, issuer or audience of the ID token cannot be verified.")
