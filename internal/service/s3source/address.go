@@ -19,6 +19,7 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/middleware"
 
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/domain/importer"
@@ -124,11 +125,26 @@ func Open(address Address) (*Source, error) {
 		Credentials: credentials.NewStaticCredentialsProvider(address.AccessKey, address.SecretKey, address.SessionToken),
 		Retryer:     retryer, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 		DisableLogOutputChecksumValidationSkipped: true,
+		APIOptions: []func(*middleware.Stack) error{setAcceptEncodingAfterSigning},
 	})
 	return &Source{
 		client: client, bucket: &address.Bucket, isUnversioned: address.IsUnversioned, lacksLock: address.LacksLock, hasLock: new(atomic.Bool),
 		identity: address.Identity, allowsWeakerEncryption: address.AllowsWeakerEncryption,
 	}, nil
+}
+
+// setAcceptEncodingAfterSigning keeps that header out of the signature, because Google Cloud Storage and some proxies rewrite it.
+func setAcceptEncodingAfterSigning(stack *middleware.Stack) error {
+	const setterID = "DisableAcceptEncodingGzip"
+	if _, found := stack.Finalize.Get(setterID); !found {
+		// A presigned request has no such header.
+		return nil
+	}
+	setter, err := stack.Finalize.Remove(setterID)
+	if err != nil {
+		return err
+	}
+	return stack.Finalize.Add(setter, middleware.After)
 }
 
 // isThrottled also takes the response to a HEAD, which has no error code.
