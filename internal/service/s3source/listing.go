@@ -114,10 +114,12 @@ type listedEntry struct {
 // listVersions also reads the XML itself, because the SDK separates versions from delete markers, and dates do not always order them.
 func (s *Source) listVersions(ctx context.Context, prefix string, marker importer.Marker) (page importer.Page, isTruncated *bool, _ error) {
 	recorder := documentClient{rootSuffix: "VersionsResult"}
-	output, err := s.client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{
+	input := s3.ListObjectVersionsInput{
 		Bucket: s.bucket, Prefix: omitEmpty(prefix), KeyMarker: omitEmpty(marker.Name), VersionIdMarker: omitEmpty(marker.Token),
 		EncodingType: types.EncodingTypeUrl, MaxKeys: aws.Int32(pageSize),
-	}, recorder.install, s3.WithAPIOptions(smithyhttp.SetHeaderValue("x-ringstore-marker-origins", "true")))
+	}
+	output, err := s.client.ListObjectVersions(ctx, &input, recorder.install,
+		s3.WithAPIOptions(smithyhttp.SetHeaderValue("x-ringstore-marker-origins", "true")))
 	if err != nil {
 		return page, nil, err
 	}
@@ -149,13 +151,17 @@ func (s *Source) listVersions(ctx context.Context, prefix string, marker importe
 	}
 	page.Entries, page.Next.Token = mergeEntries(versions, markers), aws.ToString(output.NextVersionIdMarker)
 	if aws.ToBool(output.IsTruncated) {
-		page.Next.Name, err = decodeKeyMarker(aws.ToString(output.NextKeyMarker), output.EncodingType, page.Entries)
+		var isDecoded bool
+		page.Next.Name, isDecoded = decodeKeyMarker(aws.ToString(output.NextKeyMarker), output.EncodingType, page.Entries)
+		if !isDecoded {
+			page.Next.Name, err = s.fetchPlainKeyMarker(ctx, input, aws.ToString(output.NextKeyMarker))
+		}
 	}
 	return page, output.IsTruncated, err
 }
 
 // decodeKeyMarker takes the spelling that continues the last of entries, because some stores encode the keys but not the marker.
-func decodeKeyMarker(marker string, encoding types.EncodingType, entries []importer.Entry) (string, error) {
+func decodeKeyMarker(marker string, encoding types.EncodingType, entries []importer.Entry) (_ string, isDecoded bool) {
 	decoded, err := decodeName(&marker, encoding)
 	// MinIO appends a suffix to the key.
 	continuesLastKey := func(name string) bool {
@@ -163,11 +169,26 @@ func decodeKeyMarker(marker string, encoding types.EncodingType, entries []impor
 	}
 	switch {
 	case err == nil && (decoded == marker || continuesLastKey(decoded)):
-		return decoded, nil
+		return decoded, true
 	case continuesLastKey(marker):
-		return marker, nil
+		return marker, true
 	}
-	return "", fmt.Errorf("next_key_marker=%.128q is not the last key of its page, so its encoding is unknown", marker)
+	return "", false
+}
+
+// fetchPlainKeyMarker repeats input without an encoding, for a marker that follows the last key of its page.
+// It returns only a spelling of marker, because the page may have changed.
+func (s *Source) fetchPlainKeyMarker(ctx context.Context, input s3.ListObjectVersionsInput, marker string) (string, error) {
+	input.EncodingType = ""
+	output, err := s.client.ListObjectVersions(ctx, &input, expectDocument("VersionsResult"))
+	if err != nil {
+		return "", fmt.Errorf("determine the encoding of next_key_marker=%.128q: %w", marker, err)
+	}
+	plain := aws.ToString(output.NextKeyMarker)
+	if decoded, err := url.QueryUnescape(marker); output.EncodingType == "" && (plain == marker || err == nil && plain == decoded) {
+		return plain, nil
+	}
+	return "", fmt.Errorf("next_key_marker=%.128q is not the last key of its page, and its encoding is unknown", marker)
 }
 
 // mergeEntries follows the order of the document. If that has all entries of one kind first, it uses names and dates.
