@@ -1,9 +1,12 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tinylib/msgp/msgp"
 
 	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/domain/importer"
@@ -100,9 +103,17 @@ func TestMirroredExpiryCountsVersionsButNoMarkers(t *testing.T) {
 			{Name: siteKey, Deleted: []importer.Deletion{{ID: id, Time: s.world.Now().UnixMilli(), IsExpiry: true}}},
 		}}
 		exceedsLimit := index == 2
-		s.requireResult("", func() error {
-			return s.repeatMessage(siteMessage{s.sites.buckets[1], testutil.MustSucceed(changes.MarshalMsg(nil))})
+		var reply []byte
+		s.requireResult("", func() (err error) {
+			replica, message := s.getMap().FindBucket(s.sites.buckets[1]), testutil.MustSucceed(changes.MarshalMsg(nil))
+			reply, err = importer.ApplyChanges(s.getEnvironment(), replica, siteAccessKeyID, message)
+			return err
 		})
+		// The sender repeats only the deletions that the reply lists.
+		failedDeletion := msgp.AppendString(msgp.AppendString(msgp.AppendArrayHeader(nil, 2), siteKey), string(id))
+		if isListed := bytes.Contains(reply, failedDeletion); isListed != exceedsLimit {
+			t.Errorf("reply=%q lists version_id=%s as failed: %t, expected %t", reply, id, isListed, exceedsLimit)
+		}
 		s.requireReplicaTrash(min(index+1, 2), exceedsLimit)
 	}
 }

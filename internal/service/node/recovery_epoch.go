@@ -15,8 +15,12 @@ import (
 // recoveryEpochKey holds the big-endian findRecoveryEpoch of the latest catalog under which the disk has run.
 var recoveryEpochKey = []byte{storage.PrefixNode, 'R'}
 
-// findRecoveryEpoch returns the epoch of the latest restore or rebuild order in m, or 0.
+// findRecoveryEpoch returns the epoch of the latest restore or rebuild order in m, or 0 if the disks store none.
+// The result changes at the activation of rpc.GateVersion6, so EvidenceRecorder then stores that of an earlier release.
 func findRecoveryEpoch(m *catalog.Map) ring.Epoch {
+	if !m.ClusterVersion.Permits(rpc.GateVersion6) {
+		return 0
+	}
 	epoch := m.GetRestoreEpoch()
 	for _, order := range m.RebuildOrders {
 		epoch = max(epoch, order.Epoch)
@@ -26,7 +30,7 @@ func findRecoveryEpoch(m *catalog.Map) ring.Epoch {
 
 // addRecoveryEpoch adds the findRecoveryEpoch of m to batch, and returns batch.
 func addRecoveryEpoch(batch *storage.Batch, m *catalog.Map) *storage.Batch {
-	if epoch := findRecoveryEpoch(m); epoch != 0 && m.ClusterVersion.Permits(rpc.GateVersion6) {
+	if epoch := findRecoveryEpoch(m); epoch != 0 {
 		batch.Set(recoveryEpochKey, binary.BigEndian.AppendUint64(nil, uint64(epoch)))
 	}
 	return batch
