@@ -5,12 +5,14 @@ var lossRuleGroups = []mutationGroup{
 		{"adoption-stops-below-expired-write", "domain/object", "PlanVersionWithMetadata", "isPrimary && !gap.hasUnreplicatedWrite || ", ""},
 		{"adoption-stops-at-two-expired-writes", "domain/object", "CheckMissedWrite", "k.hasOnlyExpiredUnreplicatedWrites()", "false"},
 		{"retagged-trash-is-a-conflict", "domain/object", "CheckRetaggedExpiries", "k.checkRetaggedTrash(digests)", "k.checkRetaggedTrash(nil)"},
+		{"activation-stores-recovery-epoch", "service/node", "RecordEvidence", "recoveryEpoch == r.recoveryEpoch", "r.revision > 0"},
 		{"undelete-starts-at-since", "domain/object/machine", "planBelow", " && version.TrashedAt >= p.Scope.Since", ""},
 		{"undelete-needs-id-of-replaced-version", "domain/object/machine", "planTrash", "!isLimited || ", "!isLimited || true || "},
 		{"undelete-respects-missed-write", "domain/object/machine", "planTrash", "mayBeCurrent && !hasMissedSuccessor", "mayBeCurrent"},
 	}},
 	{[]string{"internal/domain/object"}, []mutation{
 		{"completed-removal-leaves-retention-pending", "domain/object/machine", "Postpone", "= pendingRetention", "= 0"},
+		{"completed-removal-keeps-trashed-at", "domain/object/machine", "Postpone", "} else {", "}\n\t{"},
 		{"restarted-retention-keeps-trash", "domain/object/machine", "DropExpiredTrash", " || v.TrashRetainedSince > cutoff", ""},
 	}},
 	{[]string{"internal/cluster/catalog"}, []mutation{

@@ -5,7 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
+	"ringstore/internal/base/sched"
+	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/transport/rpc"
 )
 
@@ -28,6 +31,27 @@ func TestRepairShareIsGated(t *testing.T) {
 	if err, laterErr := change.CheckGates(rpc.ClusterVersion5), change.CheckGates(rpc.ClusterVersion6); err == nil || laterErr != nil {
 		t.Errorf("error=%v later_error=%v, expected a refusal only at cluster_version=5", err, laterErr)
 	}
+}
+
+func TestClientSendsNoChangeThatTheLeaderWouldMisread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mux, changeCount := rpc.NewMux(), 0
+		GetStatusMethod.Handle(mux, func(rpc.Peer, *rpc.Empty) (*Status, error) {
+			return &Status{Revision: 1, ClusterVersion: uint8(rpc.ClusterVersion5)}, nil
+		})
+		AdministerMethod.Handle(mux, func(rpc.Peer, *AdminChange) (*ChangeReply, error) {
+			changeCount++
+			return new(ChangeReply), nil
+		})
+		client := NewClient(sched.System{}, muxTransport{caller: rpc.Peer{Role: rpc.RoleAdmin}, muxes: map[rpc.Peer]*rpc.Mux{ControllerPeer(1): mux}}, 1)
+		_, err := client.Administer(AdminChange{ChangeSettings: []string{catalog.AcceptedRestoreSetting + "=1"}})
+		if rpc.GetCode(err) != rpc.CodeConflict || changeCount != 0 {
+			t.Errorf("error=%v change_count=%d, expected a refusal before the call", err, changeCount)
+		}
+		if _, err := client.Administer(AdminChange{ChangeSettings: []string{"move-limit=1"}}); err != nil || changeCount != 1 {
+			t.Errorf("error=%v change_count=%d, expected one change", err, changeCount)
+		}
+	})
 }
 
 func setNonzero(value reflect.Value) {

@@ -250,22 +250,41 @@ func (f *fixture) restartNodes(ids []ring.NodeID) {
 	f.runtime.Sleep(time.Second)
 }
 
+// completePurgeLate returns the cluster time at the end of an outage, after which a later coordinator completes the purge of a new version.
+func (f *fixture) completePurgeLate(outageDuration time.Duration) time.Time {
+	update := f.prepareUpdate("purge-version")
+	// No primary is left to take over, and afterwards no quorum can show that the removal was not chosen.
+	o := f.prepareOutage(f.partition.Policy().QuorumSize() - 1)
+	f.cluster.Node(f.listVoters()[len(o.holders)]).Process.Pause()
+	o.startDuring(update)
+	f.runtime.Sleep(outageDuration)
+	endedAt := f.node.maps.ClusterTime()
+	o.endOutage()
+	return endedAt
+}
+
 func TestRemovalThatIsCompletedLateGetsWholeRetention(t *testing.T) {
 	t.Parallel()
-	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
-		update := f.prepareUpdate("purge-version")
-		// No primary is left to take over, and afterwards no quorum can show that the removal was not chosen.
-		o := f.prepareOutage(f.partition.Policy().QuorumSize() - 1)
-		f.cluster.Node(f.listVoters()[len(o.holders)]).Process.Pause()
-		o.startDuring(update)
-		f.runtime.Sleep(2 * trashRetention)
-		endedAt := f.node.maps.ClusterTime()
-		o.endOutage()
-		trash := f.readValue().Trash
-		if len(trash) != 1 || trash[0].TrashedAt < endedAt.UnixMilli() {
-			t.Fatalf("trash=%+v, expected one version with TrashedAt of at least %d", trash, endedAt.UnixMilli())
-		}
-	})
+	for _, clusterVersion := range []rpc.ClusterVersion{rpc.ClusterVersion5, rpc.ClusterVersion6} {
+		runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+			m := catalogtest.Apply(f.cluster.Map(), catalog.Delta{})
+			m.ClusterVersion = clusterVersion
+			f.cluster.Publisher.Publish(m)
+			f.runtime.Sleep(time.Second)
+			endedAt := f.completePurgeLate(2 * trashRetention)
+			if trash := f.listTrash(); len(trash) != 1 || trash[0].RetainedSince.UnixMilli() < endedAt.UnixMilli() {
+				t.Fatalf("cluster_version=%d: trash=%+v, expected one version with RetainedSince of at least %v", clusterVersion, trash, endedAt)
+			}
+			f.executeRemovals()
+			value := f.readValue()
+			if value.DropExpiredTrash(endedAt.UnixMilli()-1) || len(value.Trash) != 1 {
+				t.Fatalf("cluster_version=%d: trash=%+v, expected one version that is retained from %v on", clusterVersion, value.Trash, endedAt)
+			}
+			f.runtime.Sleep(trashRetention + time.Minute)
+			f.executeRemovals()
+			checkEqual(t, "trash_count", len(f.readValue().Trash), 0)
+		})
+	}
 }
 
 func TestRetentionOfRemovalThatIsCompletedAfterStoppedClocksStartsAtTheNextScan(t *testing.T) {
@@ -295,6 +314,23 @@ func TestRetentionOfRemovalThatIsCompletedAfterStoppedClocksStartsAtTheNextScan(
 		runScan(1)
 		f.runtime.Sleep(trashRetention)
 		runScan(0)
+	})
+}
+
+func TestRemovalThatIsCompletedLateMovesNoEarlierDeleteIntoAnUndelete(t *testing.T) {
+	t.Parallel()
+	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+		var ids []VersionID
+		f.runSteps("enable put purge delete:0", &ids)
+		f.runtime.Sleep(time.Minute)
+		scope := UndeleteScope{Since: f.node.maps.ClusterTime().UnixMilli()}
+		f.completePurgeLate(time.Minute)
+		checkEqual(t, "trash_count", len(f.readValue().Trash), 2)
+		f.updateBucket(withdrawRemovals)
+		testutil.MustSucceed(f.node.Restore(f.key, true, RestoreCondition{Scope: scope}))
+		if versions := f.listVersions(); len(versions) != 1 || versions[0].VersionID == ids[0] {
+			t.Errorf("version_count=%d, expected only the successor of version_id=%s, which was deleted before since=%d", len(versions), ids[0], scope.Since)
+		}
 	})
 }
 

@@ -16,6 +16,8 @@ type TrashedVersion struct {
 	Info
 	// TrashedAt is a cluster time.
 	TrashedAt time.Time
+	// RetainedSince is the cluster time from which the retention counts, at the earliest. Only ListTrash sets it.
+	RetainedSince time.Time
 	// TrashedBy is ExpireVersion or PurgeVersion.
 	TrashedBy RemovalKind
 	// WasAdded means that the expiry did not remove this delete marker, but added it.
@@ -35,7 +37,14 @@ func (s *Service) ListTrash(key catalog.Key, record *register.Record) ([]Trashed
 	}
 	machine.SortVersions(versions)
 	slices.Reverse(versions)
-	return describeTrash(versions), nil
+	trash, retainedSince := describeTrash(versions), value.TrashRetainedSince
+	if value.IsTrashRetentionPending() {
+		retainedSince = s.readClock().ClusterTime.UnixMilli()
+	}
+	for index := range trash {
+		trash[index].RetainedSince = time.UnixMilli(max(versions[index].TrashedAt, retainedSince))
+	}
+	return trash, nil
 }
 
 func describeTrash(versions []machine.Descriptor) []TrashedVersion {

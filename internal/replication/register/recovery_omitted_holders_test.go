@@ -45,3 +45,20 @@ func TestRebuildWithEmptiedVotersAfterADiscardedMove(t *testing.T) {
 		c.requireValue(firstKey, 1)
 	}
 }
+
+// The nodes start under such a catalog only after catalog.AcceptedRestoreSetting has accepted it.
+func TestRestoreOfAPlacementThatARebuildHasRead(t *testing.T) {
+	t.Parallel()
+	c := newCheckpointedCluster(t)
+	backup := c.Map()
+	c.replaceRing(ring.List{6, 7, 8, 9, 10})
+	c.completeRebuild()
+	c.writeValue(firstKey, 2)
+
+	snapshot, latest := backup.Snapshot(), c.Map()
+	snapshot.Revision, snapshot.Epoch, snapshot.Hashes = latest.Revision+1, latest.Epoch+1, nil
+	snapshot.SkippedEpochs = []catalog.EpochRange{{After: backup.Epoch, Before: snapshot.Epoch}}
+	c.Publisher.Publish(testutil.MustSucceed(catalog.NewMapFromSnapshot(snapshot)))
+	c.World.RunFor(10 * time.Second)
+	testutil.ExpectFailure(t, "the voters of an accepted, outdated backup serve the records from before a rebuild", c.readValue(firstKey) == 1)
+}

@@ -189,7 +189,7 @@ func (c *Client) ListTrash(
 			listing.Versions = append(listing.Versions, TrashedVersion{
 				Key: key.Name(), VersionID: v.VersionID, IsDeleteMarker: v.IsDeleteMarker, WasAdded: v.WasAdded, Size: v.Size,
 				TrashedBy: v.TrashedBy.String(), TrashedAt: v.TrashedAt.UTC(),
-				KeptUntil: m.GetTrashExpiry(bucket, v.TrashedAt).UTC(), IsFrozen: m.IsTrashFrozen(bucket) || bucket.IsTrashRetained(),
+				KeptUntil: m.GetTrashExpiry(bucket, v.RetainedSince).UTC(), IsFrozen: m.IsTrashFrozen(bucket) || bucket.IsTrashRetained(),
 			})
 		}
 		if len(listing.Versions)/2 > limit {

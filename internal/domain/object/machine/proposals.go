@@ -52,12 +52,14 @@ func (*Machine) Postpone(m *catalog.Map, key catalog.Key, state register.State, 
 	if err := value.DecodeState(&state); err != nil || len(value.Trash) == 0 {
 		return state, err
 	}
-	for index := range value.Trash {
-		value.Trash[index].TrashedAt = max(value.Trash[index].TrashedAt, clusterTime.UnixMilli())
-	}
 	if m.ClusterVersion.Permits(rpc.GateVersion6) {
 		// The clocks of this coordinator may have stopped, so that it does not know how old clusterTime is.
+		// Each TrashedAt stays, because a later one would move an earlier delete into an UndeleteScope.
 		value.TrashRetainedSince = pendingRetention
+	} else {
+		for index := range value.Trash {
+			value.Trash[index].TrashedAt = max(value.Trash[index].TrashedAt, clusterTime.UnixMilli())
+		}
 	}
 	// Neither change enlarges the encoding.
 	postponed := *value.EncodeState()
