@@ -20,7 +20,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Policy conditions did not see what a request does](access/condition-key-values.md)
 - [If-Match disclosed objects to a requester who may not read them](access/conditional-write-disclosure.md)
 - [A running console kept an expired certificate](access/console-certificate-renewal.md)
-- [A gateway that missed a withdrawal commits a copy (open)](access/copy-commit-at-stale-gateway.md)
+- [A gateway that missed a withdrawal commits a copy](access/copy-commit-at-stale-gateway.md)
 - [A copy committed after its source had denied the read](access/copy-source-at-commit.md)
 - [After stopped clocks, a gateway denied requests by an old catalog](access/denial-under-a-stopped-clock.md)
 - [Denied calls of STS and IAM used the tenant's request rate](access/denied-query-calls-used-the-rate.md)
@@ -80,7 +80,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [STS refused parameters in the query string](access/sts-parameters-in-the-query.md)
 - [The holder of a key could put any subject into the access log](access/subject-of-a-computed-session.md)
 - [Temporary credentials without stored state](access/temporary-credentials.md)
-- [A restarted controller serves the token calls of a revoked administrator (open)](access/token-calls-at-restarted-controller.md)
+- [A restarted controller serves the token calls of a revoked administrator](access/token-calls-at-restarted-controller.md)
 - [`token list` succeeded for a revoked administrator](access/token-list-of-a-revoked-identity.md)
 - [One use of a token admitted several hosts](access/token-reused-by-hosts.md)
 - [Gateways report traffic and key uses to the controllers once a minute](access/traffic-accounting.md)
@@ -218,6 +218,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A deferred write waited in a ballot that had ended](gateway/deferred-write-stayed-in-ended-ballot.md)
 - [A delayed write appeared in a later bucket of the same name](gateway/delayed-write-in-recreated-bucket.md)
 - [A delay of the gateway could misdate a write](gateway/delays-that-misdated-writes.md)
+- [Download windows that follow the client](gateway/download-windows.md)
 - [A tenant at its limit of downloads could not list](gateway/downloads-block-listings.md)
 - [Pauses that preceded a pipelined write expired it](gateway/earlier-pauses-expired-pipelined-write.md)
 - [The DELETEs of ffmpeg had no effect](gateway/ffmpeg-deletes-had-no-effect.md)
@@ -335,6 +336,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [240 full nodes](measurements/240-full-nodes.md)
 - [240 machines, and the last runs on smaller clusters](measurements/240-machines.md)
 - [48 nodes under load, of which three are slow](measurements/48-nodes-with-slow-ones.md)
+- [Batching of uncached reads on 14 separate hosts](measurements/batching-and-budget-on-14-hosts.md)
 - [Cluster version 4 with encryption costs about 6% at the archive's rate](measurements/cost-of-cluster-version-4.md)
 - [The fixes of cluster version 5 cost about a tenth at saturation, within a wide spread](measurements/cost-of-cluster-version-5.md)
 - [Safety results of earlier commits](measurements/earlier-safety-results.md)
@@ -346,6 +348,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Scaling figures of the first release](measurements/first-release-scaling.md)
 - [Against the third release: 0.87x the CPU time at the archive's rate, and no gain per core during a repair](measurements/fourth-release-figures.md)
 - [Rehearsal with full nodes on separate machines](measurements/full-nodes-rehearsal.md)
+- [The main job at full size: `b96b50ed`](measurements/main-job-at-full-size.md)
 - [Latency, repair and slow disks on separate machines](measurements/measurements-on-machines.md)
 - [Seeding 1.2 billion objects offline](measurements/offline-seeding.md)
 - [Both CPU targets are missed: 0.88x at the archive's rate, and 0.90x the operations per core with a node dead](measurements/request-cost-against-the-third-release.md)
@@ -357,6 +360,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Sustained small-object load](measurements/sustained-load.md)
 - [Measuring sustained rates](measurements/sustained-measurements.md)
 - [Health, power loss and the upgrade on separate machines](measurements/upgrade-and-health-on-machines.md)
+- [Version tables, load signals and the budget at full size](measurements/version-tables-at-full-size.md)
 - [Where the time goes: 240 nodes on one host](measurements/where-the-time-goes.md)
 
 ## objects
@@ -366,7 +370,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A failback served a deleted version that a lock kept](objects/adoption-exposed-locked-deleted-version.md)
 - [A failback reverted a tag edit that only the former primary had made](objects/adoption-of-tags.md)
 - [A source's late clock shortened lifecycle ages](objects/age-under-late-source-clock.md)
-- [Open: a backfill exposes a locked version that the primary has expired](objects/backfill-exposes-locked-version.md)
+- [A backfill exposed a locked version that the primary has expired](objects/backfill-exposes-locked-version.md)
 - [A failback made the new primary's expiries unrestorable](objects/backfill-overtook-queued-expiries.md)
 - [A backfill released the holds that the primary had lost](objects/backfill-released-lost-holds.md)
 - [A small cold PUT became visible without all data fragments](objects/cold-put-visible-without-data-fragment.md)
@@ -446,6 +450,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A PUT counted copies on nodes that had died during its upload](objects/put-counted-lost-copies.md)
 - [Losers of racing conditional writes got 503 instead of 412](objects/racing-conditional-writes.md)
 - [A rebuild at a replica started no backfill](objects/rebuild-at-replica-started-no-backfill.md)
+- [Close the open losses by refusals](objects/refusals-for-open-losses.md)
 - [A refused link left the other bucket read-only](objects/refused-link-fenced-the-replica.md)
 - [A refused retention dropped a legal hold at both sites](objects/refused-retention-dropped-hold.md)
 - [A backfill made a replica serve an overwritten version](objects/removed-marker-exposed-overwritten-version.md)
@@ -517,6 +522,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Processes serve only from cluster version 3](operations/minimum-cluster-version.md)
 - [The quorum alert was silent while the voters ran with empty disks](operations/quorum-metric-empty-disks.md)
 - [A reload directly after `device add` failed](operations/reload-with-cached-catalog.md)
+- [Request traces](operations/request-traces.md)
 - [A device whose name was reused could not be opened again](operations/reused-device-name.md)
 - [`can-stop` and `node revoke` overlooked a node whose name was reused](operations/reused-node-name.md)
 - [`node reweight` reported success and left the node removed](operations/reweight-without-effect.md)
@@ -550,6 +556,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Index reads are polled](performance/index-reads-without-a-thread.md)
 - [Large objects](performance/large-object-transfers.md)
 - [No setting halves the cost of a small request](performance/limits-of-the-request-cost.md)
+- [Load signals](performance/load-signals.md)
 - [24 devices on each node](performance/many-devices.md)
 - [The cost of the moves off a dead node](performance/move-cost.md)
 - [Partly open: slow answers in an overload, and refusals below the peak](performance/overload-latency-and-early-refusals.md)
@@ -566,6 +573,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [System calls and wake-ups in the transport](performance/transport-system-calls.md)
 - [Disk reads of full nodes](performance/uncached-cold-reads.md)
 - [Uncached reads: one replica reads the record](performance/uncached-reads.md)
+- [Version tables: one voter reads](performance/version-tables.md)
 - [The sequential waits of a write](performance/write-latency.md)
 
 ## protocol
@@ -632,6 +640,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 
 ## removals
 
+- [Removals share their rounds](removals/batched-updates.md)
 - [The hourly and the daily limit added up](removals/breaker-limits-added-up.md)
 - [A tripped breaker stopped transitions](removals/breaker-stops-transitions.md)
 - [An hour's removals exceeded the breaker's limit](removals/breaker-window-exceeded.md)
@@ -651,6 +660,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A removal took effect after its purge was cancelled](removals/late-removal-after-cancel.md)
 - [A paused node's restore revived keys that clients deleted later](removals/late-restore.md)
 - [Removals lost their lease while they waited for slow devices](removals/lease-expired-during-slow-evidence.md)
+- [A lifecycle scan follows its rules, and spreads a day's expiry](removals/lifecycle-scan.md)
 - [A removed device moves its log to other devices](removals/log-of-a-retired-node.md)
 - [`removals log --key` omitted cold-class entries](removals/log-omits-anchors.md)
 - [A gateway that missed purge cancel answered NoSuchBucket](removals/missed-purge-cancel.md)
@@ -685,6 +695,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A second restore made an overwritten version current](removals/second-restore-exposed-old-version.md)
 - [A purge behind a slow link can take over 180 s](removals/slow-purge-behind-slow-link.md)
 - [Stopped clocks prolonged the catalog lease](removals/stopped-clock-prolongs-lease.md)
+- [Garbage is freed with the evidence that trashed it](removals/stored-evidence.md)
 - [A suspension prolonged leases and permits](removals/suspended-host-lease.md)
 - [A time step emptied the breakers' window](removals/time-step-emptied-breaker-window.md)
 - [A repeated failed PUT left a tombstone from 1970](removals/tombstone-without-time.md)
@@ -698,6 +709,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 ## repair
 
 - [After a rebuild, `status` counted lost objects that did not exist](repair/anchor-without-object-counted-as-lost.md)
+- [One budget for all background work](repair/background-budget.md)
 - [A cold blob without its anchor and fragments was not counted as lost](repair/blob-without-anchor-was-not-counted.md)
 - [`can-stop` permitted stopping the only holders of objects after `ring abort`](repair/can-stop-after-aborted-move.md)
 - [What a repair costs the clients](repair/client-latency.md)
@@ -712,6 +724,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Status understated the degraded objects](repair/degraded-estimate.md)
 - [A deleted bucket counted as lost after a restore](repair/deleted-bucket-counts-as-lost.md)
 - [Corrupt copies were found and then forgotten](repair/durable-quarantine.md)
+- [Repair wrote more copies than were lost](repair/each-lost-copy-once.md)
 - [The wait for silent handoffs stopped the repair of records](repair/handoff-wait-stopped-record-repair.md)
 - [Rebuilds on hard disks](repair/hard-disk-rebuilds.md)
 - [Daemons logged `invalid progress` at the first start](repair/invalid-progress.md)
@@ -865,6 +878,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Storage: a hash table in place of Pebble's memtable](storage/storage-write-buffer.md)
 - [One seek for a small cold GET](storage/stored-plain-copies.md)
 - [A delete of a noncurrent null version was refused on full disks](storage/suspended-delete-on-full-disks.md)
+- [Timers throttled uploads to hard disks](storage/timers-throttled-uploads.md)
 - [Tombstones exhausted the reserve of a filesystem that another program had filled](storage/tombstones-exhausted-the-reserve.md)
 - [Tombstones refilled a device that had freed its objects](storage/tombstones-refill-freed-device.md)
 - [The expiry of many versions paused on full devices](storage/trash-pages-on-full-disks.md)
@@ -879,6 +893,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Tests that assumed an order which nothing guarantees](testing/amplified-races.md)
 - [Archives of linked sites](testing/archives-of-linked-sites.md)
 - [An obsolete range must outlive moves, re-proposals and later settlements](testing/barrier-and-backlog-review.md)
+- [An independent test of batched removals, stored evidence and spread expiry](testing/batched-removals.md)
 - [`bench` exited with 0 when its bucket was missing](testing/bench-missing-bucket.md)
 - [Load generator: verifying every answer cheaply](testing/bench-verification.md)
 - [Bugs found, and what found them](testing/bugs-found.md)
@@ -887,12 +902,14 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The chaos scenario sent a write that the cluster must refuse](testing/chaos-without-second-primary.md)
 - [Daemon tests timed out on a deferred checkpoint](testing/checkpoint-timeout-in-daemon-tests.md)
 - [The last checks of cluster version 5](testing/checks-of-cluster-version-5.md)
+- [Making CI shorter and less dependent on the host](testing/ci-stages.md)
 - [Where the docs of the fourth release promised less, or contradicted each other](testing/contradictions-of-the-fourth-release.md)
 - [Review of the control path and the disk](testing/control-path-review.md)
 - [An independent reading of the data path](testing/data-path-review.md)
 - [Review of the code against the design](testing/design-review.md)
 - [`dev` could not resume on other ports](testing/dev-on-other-ports.md)
 - [`dev` could not resume after `node revoke`](testing/dev-with-revoked-node.md)
+- [Test of download windows, hard-disk writes and traces](testing/downloads-and-traces.md)
 - [An independent test of encryption found two paths to plaintext, and no wrong bytes](testing/encryption-review.md)
 - [Faults that have no fix](testing/faults-without-a-fix.md)
 - [The suites on the fourth release](testing/fourth-release-check.md)
@@ -901,11 +918,13 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The leads of the testers of disks and of workers](testing/leads-of-disks-and-workers.md)
 - [The leads and untested changes of the fourth release](testing/leads-of-the-fourth-release.md)
 - [Verdicts on the leads about credentials, logs and encryption](testing/leads-on-credentials.md)
+- [Review of the load signals](testing/load-signals-review.md)
 - [Running a local cluster as separate processes](testing/local-cluster-processes.md)
 - [The simulation's model refused a lock that late clocks had prolonged](testing/lock-model-ignored-late-clocks.md)
 - [Second reading of the reused memory, the storage and the swap of disks](testing/memory-reuse-review.md)
 - [A test gathered the metrics of other tests](testing/metrics-of-parallel-tests.md)
 - [Mutation check](testing/mutation-check.md)
+- [Serve only from cluster version 5](testing/one-protocol.md)
 - [The operator in the simulation and in chaos](testing/operator-in-the-tests.md)
 - [Parser tests read bodies without a connection](testing/parser-tests-lacked-connection.md)
 - [A test's reads caught up across its fault](testing/pipelined-write-schedule.md)
@@ -914,6 +933,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Independent check of the promises](testing/promise-check.md)
 - [Promises that changed at cluster version 5](testing/promises-changed-at-cluster-version-5.md)
 - [The read that seemed to use a declared device came from voters that had not yet stopped](testing/read-through-declared-device.md)
+- [Test of the refusals for open losses, and of the upgrade to version 6](testing/refusals-and-upgrade-to-version-6.md)
 - [One stall of the host excused a whole load, and a log can feed itself through a replica](testing/review-of-changed-tests-and-workers.md)
 - [The limit on obsolete ranges must count the stored ones](testing/review-of-the-testers-fixes.md)
 - [Second reading of twelve changes, and of seven weakened tests](testing/review-of-unread-test-changes.md)
@@ -933,3 +953,4 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Upgrades to cluster version 4 and a fresh clone, checked as an operator](testing/upgrade-check-fourth-release.md)
 - [The upgrade from 20e8039, and ceph/s3-tests, checked on the release candidate](testing/upgrade-check.md)
 - [A test of upload markers assumed equal clocks](testing/upload-marker-and-coordinator-time.md)
+- [Review of version tables and batched updates](testing/version-tables-and-batches-review.md)

@@ -47,7 +47,7 @@ The healthy load ended before collection began, so its figures omit that cost. T
 | The worst gateway; the two worst nodes | 13%; 12% | 4%; 6% |
 
 Transit is the largest phase, and the tunnel uses more CPU than the nodes, so a part of this tail belongs to the test hosts. `status` named 2 to 14 nodes for their processors, two disks and up to two networks.
-The worst gateway of both traces was among them. Two nodes that led the healthy trace were not named then, and one of them was named later. The worst tenth of the hosts received 9% fewer calls
+The worst gateway of both traces was among them. Two nodes that led the healthy trace were named only later. The worst tenth of the hosts received 9% fewer calls
 than the better half, and 15% fewer with faults; in the previous run they received more.
 
 ## Phases
