@@ -222,12 +222,16 @@ func TestResultsDoNotDependOnMemberOrderOrDrainedMembers(t *testing.T) {
 	})
 }
 
-// Every controller must compute the same ring, on any architecture and with any Go version.
+// Controllers of one release must compute the same ring, on any architecture and with any Go version. The first hash
+// is that of the built ring, so a new hash for the plan cannot hide a change of Build or of the encoding.
 func TestResultsMatchRecordedHashes(t *testing.T) {
-	for policy, expected := range map[Policy]uint64{Hot: 0xb592cad008d41ab0, Cold: 0x234edc4a7f93a5f7} {
+	for policy, expected := range map[Policy][2]uint64{
+		Hot: {0xa663217796d5f6ea, 0xb592cad008d41ab0}, Cold: {0x419e7eb51fcab921, 0x234edc4a7f93a5f7},
+	} {
 		r := buildRing(t, policy, 256, createMembers(20, 2, 3))
-		if actual := xxh3.Hash(encodeRing(t, startMoves(t, r, planMoves(t, r, createMembers(18, 2, 3))))); actual != expected {
-			t.Errorf("policy=%v hash=%#x, expected %#x", policy, actual, expected)
+		moved := startMoves(t, r, planMoves(t, r, createMembers(18, 2, 3)))
+		if actual := [2]uint64{xxh3.Hash(encodeRing(t, r)), xxh3.Hash(encodeRing(t, moved))}; actual != expected {
+			t.Errorf("policy=%v hashes=%#x, expected %#x", policy, actual, expected)
 		}
 	}
 }

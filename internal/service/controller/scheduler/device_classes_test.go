@@ -2,6 +2,8 @@ package scheduler_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,12 +36,8 @@ func newClassifiedDriver(t *testing.T, flashCount int) *statetest.Driver {
 	return d
 }
 
-func TestPoliciesMoveToTheirClasses(t *testing.T) {
-	t.Parallel()
-	d := newClassifiedDriver(t, 5)
-	d.ChangeMembership(separateClasses, 0)
-	d.Restart()
-	d.FinishMoves()
+func requireSeparateClasses(t *testing.T, d *statetest.Driver) {
+	t.Helper()
 	for placement := range d.Map().AllPlacements() {
 		for _, id := range placement.Devices() {
 			if class, expected := d.Map().Devices[id].Class, separateClasses.LimitPolicies[placement.Partition.Policy()].Class; class != expected {
@@ -47,6 +45,15 @@ func TestPoliciesMoveToTheirClasses(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestPoliciesMoveToTheirClasses(t *testing.T) {
+	t.Parallel()
+	d := newClassifiedDriver(t, 5)
+	d.ChangeMembership(separateClasses, 0)
+	d.Restart()
+	d.FinishMoves()
+	requireSeparateClasses(t, d)
 	disk := controlapi.DeviceSelector{Node: "node-1", Device: "disk"}
 	d.ChangeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{disk}}, rpc.CodeConflict)
 	d.ChangeMembership(controlapi.MembershipChange{Reclassify: []controlapi.DeviceClass{{Selector: disk, Class: "hdd"}}}, rpc.CodeConflict)
@@ -72,5 +79,36 @@ func TestMaxOutPercentAppliesToEachClass(t *testing.T) {
 	d.AdvanceTime(time.Hour)
 	if devices := d.Map().Devices; devices[1].IsOut || !devices[20].IsOut {
 		t.Errorf("is_out=%t with 2 of 7 down and %t with 1 of 13, expected false and true", devices[1].IsOut, devices[20].IsOut)
+	}
+}
+
+// The handoff that would take a lost position may itself have to leave the ring, because of its class.
+func TestLossDuringAChangeOfClassesPromotesNoOtherClass(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			random, d := rand.New(rand.NewPCG(seed, 0)), newClassifiedDriver(t, 7)
+			d.Administer(controlapi.AdminChange{ChangeSettings: []string{"move-limit=8"}}, 0)
+			d.ChangeMembership(separateClasses, 0)
+			lostNodes := []ring.NodeID{ring.NodeID(1 + random.IntN(7)), ring.NodeID(8 + random.IntN(13))}
+			for index, node := range lostNodes {
+				for range random.IntN(6) {
+					d.AdvanceRings(random.IntN(3) > 0)
+				}
+				d.AdvanceTime(0, lostNodes[:index+1]...)
+				d.ChangeMembership(controlapi.MembershipChange{Remove: []controlapi.DeviceSelector{{Node: fmt.Sprint("node-", node)}}}, 0)
+			}
+			d.FinishMoves()
+			requireSeparateClasses(t, d)
+			for placement := range d.Map().AllPlacements() {
+				if slices.ContainsFunc(placement.Devices(), d.Map().IsDeviceDown) {
+					t.Fatalf("placement=%+v lists a device of lost_nodes=%v", placement, lostNodes)
+				}
+			}
+			d.Restart()
+			if d.AdvanceRings(true) {
+				t.Error("a new leader starts further moves, expected none")
+			}
+		})
 	}
 }
