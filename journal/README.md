@@ -928,6 +928,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The operator in the simulation and in chaos](testing/operator-in-the-tests.md)
 - [Parser tests read bodies without a connection](testing/parser-tests-lacked-connection.md)
 - [A test's reads caught up across its fault](testing/pipelined-write-schedule.md)
+- [Test of the plans after a loss](testing/plans-after-a-loss.md)
 - [Promise check of encryption, imports, the second site and credentials](testing/promise-check-new-capabilities.md)
 - [Promise check of the second release](testing/promise-check-second-release.md)
 - [Independent check of the promises](testing/promise-check.md)

@@ -14,7 +14,7 @@ Three alternating runs on an otherwise idle machine with 32 AMD EPYC vCPUs, with
 | | p99 ms | 63.5; 82.9; 35.8 | 79.4; 40.2; 74.8 | 1.18 |
 | | Seconds until redundant | 14.6; 13.4; 10.8 | 17.5; 10.6; 16.4 | 1.22 |
 
-The two builds' ranges overlap in every row, and the host was noisy: the runs of one build differ by a third. The mix has no conditional write, SSE-KMS object or link, whose [costs](../../CHANGELOG.md#costs-1) were not timed.
+The two builds' ranges overlap in every row, and the host was noisy: the runs of one build differ by a third. The mix has no conditional write, SSE-KMS object or link, whose [costs](../../CHANGELOG.md#costs) were not timed.
 
 ## An earlier commit, on a quieter host
 
