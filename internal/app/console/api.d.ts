@@ -9,6 +9,7 @@ interface Overview {
   status_age_ms: number;
   error: string;
   rebalance: Rebalance;
+  drains?: Drain[];
   traffic?: TrafficPoint[];
   silent_nodes: number;
   rings?: RingMap[];
@@ -93,6 +94,11 @@ interface DeviceStatus {
   corrupt_copies: number;
   audited_at_ms: number;
   audit_overdue: boolean;
+}
+
+interface Drain {
+  done: boolean;
+  message: string;
 }
 
 interface Rebalance {

@@ -55,6 +55,7 @@ func openMockConsole(t *testing.T) (*mockConsole, *page) {
 		defer m.mutex.Unlock()
 		if !m.isOutage {
 			large.Status.Status, large.Rebalance.RemainingCount = &m.status, m.status.HeldPartitionCount
+			large.Drains = admin.ListDrains(&m.status)
 			m.sampler.latest, m.sampler.statusAt, m.sampler.statusRequestedAt = large, time.Now(), time.Now()
 		}
 		m.documents["overview"] = m.sampler.getOverview()
@@ -122,6 +123,20 @@ func TestBrowserNamesSlowNodesAndDevices(t *testing.T) {
 	p.waitForText("#zones", `slow cpu.*slow network`)
 	p.clickElement("#zones button[value='1']")
 	p.waitForText("#details", `Slow\s+cpu 80.0 ms, its peers 0.3 ms; disk `+node.Devices[0].Name+` 1000.0 ms, its peers 2.0 ms`)
+}
+
+func TestBrowserShowsDrainUntilNodeIsSafeToSwitchOff(t *testing.T) {
+	m, p := openMockConsole(t)
+	setRemovedDevice := func(isDrained bool) {
+		m.update(func() {
+			devices := []controlapi.DeviceStatus{{Name: "disk0", IsRemoved: true, IsDrained: isDrained}}
+			m.status = controlapi.Status{Nodes: []controlapi.NodeStatus{{ID: 1, Name: "node-0", HasHeartbeat: true, Devices: devices}}}
+		})
+	}
+	setRemovedDevice(false)
+	p.waitForText("#rebalance", `draining.*node-0 is NOT safe to switch off`)
+	setRemovedDevice(true)
+	p.waitForText("#rebalance", `idle.*node-0 is safe to switch off`)
 }
 
 func TestBrowserShowsPausesAndOutages(t *testing.T) {

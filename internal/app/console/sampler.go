@@ -9,6 +9,7 @@ import (
 
 	"ringstore/internal/cluster/activity"
 	"ringstore/internal/cluster/catalog"
+	"ringstore/internal/cluster/controlapi"
 	"ringstore/internal/cluster/member"
 	"ringstore/internal/cluster/ring"
 	"ringstore/internal/service/admin"
@@ -30,6 +31,8 @@ type overview struct {
 	IsStale   bool      `json:"stale"`
 	Error     string    `json:"error"`
 	Rebalance rebalance `json:"rebalance"`
+	// Drains describes the nodes that are being removed.
+	Drains []admin.Progress `json:"drains,omitempty"`
 	// StatusAge is the time since Status was requested, in milliseconds. Status shows every change confirmed before that.
 	StatusAge int64 `json:"status_age_ms"`
 
@@ -102,6 +105,10 @@ func (s *sampler) sampleStatus(ctx context.Context, client *admin.Client) {
 	repeatSample(ctx, func() {
 		requestedAt := time.Now()
 		report, err := client.GetReport(ctx)
+		var drains []admin.Progress
+		if err == nil {
+			drains, err = fetchDrains(ctx, client, report.Status)
+		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if err != nil {
@@ -109,10 +116,23 @@ func (s *sampler) sampleStatus(ctx context.Context, client *admin.Client) {
 			return
 		}
 		s.statusAt, s.latest.Status, s.latest.Summary, s.latest.Error = time.Now(), report, report.Summarize(), ""
-		s.statusRequestedAt = requestedAt
+		s.statusRequestedAt, s.latest.Drains = requestedAt, drains
 		// An abort turns moves into held ones, which are not finished.
 		s.latest.Rebalance = moves.addSample(s.statusAt, report.MovingPartitionCount+report.HeldPartitionCount)
 	})
+}
+
+// fetchDrains calls a node safe to switch off only after new heartbeats, as `ringstore node progress` does.
+func fetchDrains(ctx context.Context, client *admin.Client, status *controlapi.Status) ([]admin.Progress, error) {
+	drains := admin.ListDrains(status)
+	if !slices.ContainsFunc(drains, func(drain admin.Progress) bool { return drain.IsSafeToSwitchOff }) {
+		return drains, nil
+	}
+	status, err := client.ConfirmDrainVerdicts(ctx, status)
+	if err != nil {
+		return nil, err
+	}
+	return admin.ListDrains(status), nil
 }
 
 func (s *sampler) sampleActivity(ctx context.Context, client *admin.Client) {

@@ -3,9 +3,11 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"ringstore/internal/cluster/catalog"
@@ -97,7 +99,7 @@ func (c *Client) LocateObject(ctx context.Context, bucketName, name string) (*Ob
 		return inspector.InspectKeys(placement, []catalog.Key{key}, repair.ReadContents, func(objects []repair.Object) { inspected = objects[0] })
 	})
 	if err != nil {
-		return nil, err
+		return nil, explainInspectionError(environment.Maps.Current(), placement, err)
 	}
 	if !inspected.Record.IsLive() {
 		return nil, rpc.Errorf(rpc.CodeNotFound, "key=%q does not exist in bucket=%q; a GET answers 404", name, bucketName)
@@ -121,6 +123,20 @@ func (c *Client) LocateObject(ctx context.Context, bucketName, name string) (*Ob
 	}
 	location.addGetAnswer(bucket, &inspected, inspector.ListVersions(&inspected))
 	return location, nil
+}
+
+// explainInspectionError adds the next step to the failure of a read of placement, and replaces the IDs of nodes with their names.
+func explainInspectionError(m *catalog.Map, placement ring.Placement, err error) error {
+	code := rpc.GetCode(err)
+	if code != rpc.CodeUnavailable && code != rpc.CodeNoReply {
+		return err
+	}
+	cause := err.Error()
+	for node := range m.AllNodes() {
+		cause = strings.ReplaceAll(cause, fmt.Sprint(rpc.Peer{Role: rpc.RoleNode, ID: uint32(node.ID)}), node.Name)
+	}
+	return rpc.Errorf(code, "the record of the key is unavailable: partition %v needs a quorum of %s; run `ringstore status` (cause: %s)",
+		placement.Partition, strings.Join(listNodeNames(m, placement.Voters()), ", "), cause)
 }
 
 func (l *ObjectLocation) addGetAnswer(bucket *catalog.Bucket, inspected *repair.Object, versions []repair.ObjectVersion) {

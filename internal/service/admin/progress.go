@@ -63,6 +63,24 @@ func DescribeProgress(status *controlapi.Status, nodeName string) (progress Prog
 	return progress, err
 }
 
+// ListDrains returns the progress of each running node that drains a removed device, or has only removed devices.
+func ListDrains(status *controlapi.Status) (drains []Progress) {
+	for _, node := range status.Nodes {
+		isDraining := slices.ContainsFunc(node.Devices, func(device controlapi.DeviceStatus) bool {
+			return device.IsRemoved && !device.IsDrained && !device.IsOffline
+		})
+		isStaying := slices.ContainsFunc(node.Devices, func(device controlapi.DeviceStatus) bool { return !device.IsRemoved })
+		if node.IsDown || isStaying && !isDraining {
+			continue
+		}
+		// Halted controllers have no verdict, and the findings say so.
+		if progress, err := DescribeProgress(status, node.Name); err == nil {
+			drains = append(drains, progress)
+		}
+	}
+	return drains
+}
+
 func describeMoves(status *controlapi.Status) Progress {
 	remainingCount := status.MovingPartitionCount + status.HeldPartitionCount
 	return Progress{

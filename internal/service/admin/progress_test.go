@@ -108,3 +108,22 @@ func TestDrainVerdictWaitsForRepairOfAnotherOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestListDrainsCoversNodeUntilItIsSwitchedOff(t *testing.T) {
+	inService, drained := controlapi.DeviceStatus{Weight: 1, PartitionCount: 9}, controlapi.DeviceStatus{IsRemoved: true, IsDrained: true}
+	status := &controlapi.Status{Nodes: []controlapi.NodeStatus{
+		{Name: "serving", HasHeartbeat: true, Devices: []controlapi.DeviceStatus{inService, drained}},
+		{Name: "off", IsDown: true, Devices: []controlapi.DeviceStatus{drained}},
+		{Name: "confirming", HasHeartbeat: true, Devices: []controlapi.DeviceStatus{inService, {IsRemoved: true}}},
+		{Name: "drained", HasHeartbeat: true, Devices: []controlapi.DeviceStatus{drained}},
+	}}
+	drains := ListDrains(status)
+	if len(drains) != 2 || drains[0].IsDone || !strings.HasPrefix(drains[0].Message, "confirming is NOT safe") ||
+		drains[1].Message != "drained is safe to switch off" {
+		t.Errorf("drains=%+v, expected those of the last two nodes", drains)
+	}
+	status.IsStateDisputed = true
+	if len(ListDrains(status)) > 0 {
+		t.Error("a disputed state has a verdict")
+	}
+}

@@ -83,8 +83,12 @@ func (r *Report) assessSurveys() {
 	r.addCount(HealthAttention, "surveys_overdue", "partitions whose weekly survey is over a week late", r.Redundancy.OverduePartitionCount,
 		"look for failed passes in `ringstore daemon list`")
 	if r.Health < HealthDegraded {
+		action := "repair moves them once their primaries answer; if the count does not fall, look for a slow or stopped node"
+		if slices.ContainsFunc(r.Findings, func(finding Finding) bool { return finding.Code == "devices_full" }) {
+			action = "if the count does not fall, check that every device has free space"
+		}
 		r.addCount(HealthAttention, "misplaced_objects", "objects with a copy on a handoff in place of its primary",
-			r.Redundancy.MisplacedObjectCount, "if the count does not fall, check that every device has free space")
+			r.Redundancy.MisplacedObjectCount, action)
 	}
 }
 

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -86,6 +87,19 @@ func TestAssess(t *testing.T) {
 		}
 		if summary != testCase.expected {
 			t.Errorf("%s: summary=%q, expected %q", testCase.name, summary, testCase.expected)
+		}
+	}
+}
+
+func TestMisplacedObjectsBlameSpaceOnlyOfFullDevice(t *testing.T) {
+	for usedBytes, expected := range map[int64]bool{0: false, 990: true} {
+		device := controlapi.DeviceStatus{CapacityBytes: 1000, UsedBytes: usedBytes}
+		status := &controlapi.Status{Revision: 1, Nodes: []controlapi.NodeStatus{{HasHeartbeat: true, Devices: []controlapi.DeviceStatus{device}}}}
+		status.Redundancy.MisplacedObjectCount = 1
+		findings := Assess(status, catalogtest.NewMap(catalogtest.Options{NodeCount: 5, PartitionCount: 8})).Findings
+		index := slices.IndexFunc(findings, func(finding Finding) bool { return finding.Code == "misplaced_objects" })
+		if index < 0 || strings.Contains(findings[index].Action, "free space") != expected {
+			t.Errorf("used_bytes=%d: findings=%+v, expected mentions_space=%t", usedBytes, findings, expected)
 		}
 	}
 }

@@ -36,7 +36,7 @@ function renderOverview(overview) {
   else renderUnknownVerdict("the controllers do not answer.", overview.error);
   if (!status) return;
   renderTotals(status, traffic.at(-1));
-  renderRebalance(status, overview.rebalance);
+  renderRebalance(status, overview.rebalance, overview.stale ? [] : (overview.drains ?? []));
   renderNodes(status.nodes ?? []);
 }
 

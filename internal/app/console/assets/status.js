@@ -86,9 +86,10 @@ export function renderTotals(status, traffic) {
   );
 }
 
-/** @type {(status: ClusterStatus, rebalance: Rebalance) => void} */
-export function renderRebalance(status, { finished, remaining, partitions_per_second: rate }) {
+/** @type {(status: ClusterStatus, rebalance: Rebalance, drains: Drain[]) => void} */
+export function renderRebalance(status, { finished, remaining, partitions_per_second: rate }, drains) {
   let badge = remaining > 0 ? createBadge("moving", "running") : createBadge("ok", "idle");
+  if (remaining === 0 && drains.some((drain) => !drain.done)) badge = createBadge("moving", "draining");
   if (status.moves_held) badge = createBadge("attention", "held by an abort");
   const isMoving = rate > 0 && status.moving_partitions > 0;
   const progress =
@@ -106,5 +107,6 @@ export function renderRebalance(status, { finished, remaining, partitions_per_se
       Rate: isMoving ? `${formatRate(rate * 60)}/min` : "–",
       "Time left": isMoving && !status.moves_held ? formatDuration(remaining / rate) : "–",
     }),
+    ...drains.map((drain) => createElement("p", {}, createCode(drain.message))),
   );
 }
