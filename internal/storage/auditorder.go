@@ -92,7 +92,7 @@ func (r *physicalOrderReader) readKeyPage(cursor []byte) (page AuditPage, _ erro
 		return page, err
 	}
 	entryCount := 0
-	visitBlobEntries(iterator.indexIterator, makeKeyPhaseRanges(cursor), func(key, entry []byte) bool {
+	visitBlobEntries(iterator.indexIterator, makeKeyPhaseRanges(cursor), func(_ *KeyRange, key, entry []byte) bool {
 		entryCount++
 		if page.isFull() || entryCount > maxScannedEntryCount {
 			page.NextCursor = append([]byte{keyPhase}, key...)

@@ -217,7 +217,7 @@ func TestScanBlobsHonorsBoundsAndStops(t *testing.T) {
 				return len(visited) < limit
 			}))
 			if !slices.Equal(visited, expected) {
-				f.Errorf("ScanBlobs(%q) visited %q, expected %q", ranges, visited, expected)
+				f.Errorf("ScanBlobs(%v) visited %q, expected %q", ranges, visited, expected)
 			}
 		}
 		makeRange := func(lower, upper string) storage.KeyRange {

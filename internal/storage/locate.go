@@ -24,7 +24,7 @@ func LocateBlobs(store Store, priority Priority, keys [][]byte) Store {
 		return store
 	}
 	located := &locatedView{deviceView: view, entries: make(map[string][]byte, len(ranges))}
-	visitBlobEntries(iterator.indexIterator, ranges, func(key, entry []byte) bool {
+	visitBlobEntries(iterator.indexIterator, ranges, func(_ *KeyRange, key, entry []byte) bool {
 		located.entries[string(key)] = bytes.Clone(entry)
 		return true
 	})

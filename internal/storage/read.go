@@ -101,11 +101,16 @@ func (i *deviceIterator) Close() error {
 
 // ScanBlobs implements Store. All ranges share one iterator, and adjacent ones need no seek.
 func (d *Device) ScanBlobs(ranges []KeyRange, visit func(key, header []byte, size int) bool) error {
+	// Reading flushCount before the snapshot makes addValue reject an entry that a later flush may have replaced.
+	flushCount := d.index.cache.flushCount.Load()
 	iterator, err := d.openIterator([]byte(blobKeyPrefix), makeBlobLimit(ranges))
 	if err != nil {
 		return err
 	}
-	visitBlobEntries(iterator.indexIterator, ranges, func(key, entry []byte) bool {
+	visitBlobEntries(iterator.indexIterator, ranges, func(keys *KeyRange, key, entry []byte) bool {
+		if keys.FillsCache {
+			d.index.cache.addValue(iterator.Key(), hashKey(iterator.Key()), entry, flushCount)
+		}
 		address, _, header := splitBlobEntry(entry)
 		return visit(key, header, int(address.size))
 	})
@@ -119,11 +124,11 @@ func makeBlobLimit(ranges []KeyRange) []byte {
 	return appendBlobKey(nil, ranges[len(ranges)-1].Upper)
 }
 
-func visitBlobEntries(iterator *indexIterator, ranges []KeyRange, visit func(key, entry []byte) bool) {
+func visitBlobEntries(iterator *indexIterator, ranges []KeyRange, visit func(keys *KeyRange, key, entry []byte) bool) {
 	var lower []byte
 	isValid := true
 	for index := 0; index < len(ranges) && isValid; index++ {
-		keys := ranges[index]
+		keys := &ranges[index]
 		lower = appendBlobKey(lower[:0], keys.Lower)
 		if index == 0 || string(iterator.Key()) < string(lower) {
 			isValid = iterator.SeekGE(lower)
@@ -133,7 +138,7 @@ func visitBlobEntries(iterator *indexIterator, ranges []KeyRange, visit func(key
 			if keys.Upper != nil && string(key) >= string(keys.Upper) {
 				break
 			}
-			if !visit(key, iterator.Value()) {
+			if !visit(keys, key, iterator.Value()) {
 				return
 			}
 		}

@@ -65,7 +65,12 @@ type Store interface {
 }
 
 // KeyRange is the keys in [Lower, Upper). A nil Upper is unbounded.
-type KeyRange struct{ Lower, Upper []byte }
+type KeyRange struct {
+	Lower, Upper []byte
+	// FillsCache is a hint to ScanBlobs that a commit will soon change these blobs. With their index entries cached, that commit
+	// reads no table, for which all later commits would wait.
+	FillsCache bool
+}
 
 // Iterator reads keys in ascending order. Its slices are valid until it moves.
 type Iterator interface {

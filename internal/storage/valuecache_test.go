@@ -63,3 +63,56 @@ func TestEvictedBlobsLeaveTheCacheAndStayReadable(t *testing.T) {
 	}
 	expectContents(t, device, expected)
 }
+
+// openDeviceWithUncachedBlobs stores a blob for each of keys in the tables. One set of the value cache holds them all.
+func openDeviceWithUncachedBlobs(t *testing.T, keys [cacheWayCount]string) (*Device, contents) {
+	device, stored := openTemporaryDevice(t), contents{}
+	for _, key := range keys {
+		testutil.RequireNoError(t, putBlob(device, key, []byte(key)))
+		device.EvictBlob([]byte(key))
+		stored["data "+key] = key
+	}
+	testutil.RequireNoError(t, device.flusher.flushBuffer())
+	return device, stored
+}
+
+func TestScanCachesOnlyTheRangesWithFillsCache(t *testing.T) {
+	keys := [...]string{"a", "b", "c", "d"}
+	device, expected := openDeviceWithUncachedBlobs(t, keys)
+	listCachedKeys := func() (cachedKeys string) {
+		for _, key := range keys {
+			indexKey := appendBlobKey(nil, []byte(key))
+			if _, isFound := device.index.cache.findValue(indexKey, hashKey(indexKey)); isFound {
+				cachedKeys += key
+			}
+		}
+		return cachedKeys
+	}
+	ranges := []KeyRange{{Lower: []byte("a"), Upper: []byte("b")}, {Lower: []byte("b"), Upper: []byte("d"), FillsCache: true}, {Lower: []byte("d")}}
+	testutil.RequireNoError(t, device.ScanBlobs(ranges, func(_, _ []byte, _ int) bool { return true }))
+	if cachedKeys := listCachedKeys(); cachedKeys != "bc" {
+		t.Errorf("cached_keys=%q after the scan, expected \"bc\"", cachedKeys)
+	}
+	testutil.RequireNoError(t, prepareAndCommit(device,
+		Operation{Kind: OperationSetBlobHeader, Key: []byte("b"), Value: []byte("new")}, Operation{Kind: OperationDeleteBlob, Key: []byte("c")}))
+	testutil.RequireNoError(t, device.flusher.flushBuffer())
+	expected["header b"] = "new"
+	delete(expected, "data c")
+	expectContents(t, device, expected)
+}
+
+func TestScanDoesNotCacheAnEntryThatAFlushHasReplaced(t *testing.T) {
+	device, expected := openDeviceWithUncachedBlobs(t, [...]string{"a", "b", "c", "d"})
+	testutil.RequireNoError(t, device.ScanBlobs([]KeyRange{{FillsCache: true}}, func(key, _ []byte, _ int) bool {
+		if string(key) == "a" {
+			testutil.RequireNoError(t, prepareAndCommit(device, Operation{Kind: OperationSetBlobHeader, Key: []byte("b"), Value: []byte("new")}))
+			testutil.RequireNoError(t, device.flusher.flushBuffer())
+		}
+		return true
+	}))
+	if header, _, err := device.ReadBlob([]byte("b"), 0, nil); string(header) != "new" || err != nil {
+		t.Errorf("header=%q error=%v, expected \"new\"", header, err)
+	}
+	expected["header b"] = "new"
+	expectContents(t, device, expected)
+}

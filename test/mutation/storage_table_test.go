@@ -75,6 +75,7 @@ var storageGroups = []mutationGroup{
 		{"frame-data-checksum", "storage", "readIntactFrame", "xxh3.Hash(data) == header.dataChecksum", "len(data) >= 0"},
 		{"frame-operation-checksum", "storage", "readIntactFrame", "xxh3.Hash(operations) != header.operationChecksum", "len(operations) < 0"},
 		{"cache-refuses-value-from-before-flush", "storage", "addValue", "c.flushCount.Load() == flushCount && ", ""},
+		{"scan-caches-no-value-from-before-flush", "storage", "ScanBlobs", "entry, flushCount)", "entry, max(flushCount, d.index.cache.flushCount.Load()))"},
 		{"flush-updates-cache", "storage", "updateCache",
 			"f.index.cache.updateValue(key, value, isLookedUp && len(value) > 0)", "_, _ = isLookedUp, value"},
 		{"buffer-hides-unpublished-entries", "storage", "findEntry", "if address < v.end {", "if true {"},

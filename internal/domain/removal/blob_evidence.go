@@ -121,7 +121,7 @@ func (i *inspection) listCandidates(names []blob.Name) bool {
 		if i.copyCount.Load() >= maxCopyCount || i.Runtime.Now().After(i.workDeadline) {
 			return false
 		}
-		page, err := i.device.Disk.Blobs.ListPage(i.placement.Partition, query, cursor)
+		page, err := i.device.Disk.Blobs.ListPageForRemoval(i.placement.Partition, query, cursor)
 		if err != nil {
 			return false
 		}

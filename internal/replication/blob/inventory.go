@@ -111,6 +111,15 @@ func (s *Server) handleInventory(caller rpc.Peer, request *inventoryRequest) (*I
 
 // ListPage is Client.ListCopies for a local device. Query.Verify only limits the size of the page.
 func (d *Device) ListPage(partition ring.PartitionID, query Query, cursor []byte) (*InventoryPage, error) {
+	return d.listPage(partition, query, cursor, false)
+}
+
+// ListPageForRemoval is ListPage with storage.KeyRange.FillsCache for the copies of query.Blobs.
+func (d *Device) ListPageForRemoval(partition ring.PartitionID, query Query, cursor []byte) (*InventoryPage, error) {
+	return d.listPage(partition, query, cursor, true)
+}
+
+func (d *Device) listPage(partition ring.PartitionID, query Query, cursor []byte, fillsCache bool) (*InventoryPage, error) {
 	page, totalSize := &InventoryPage{Incarnation: d.Incarnation}, 0
 	addCopy := func(info CopyInfo) bool {
 		if len(page.Copies) == maxPageLength || query.Verify && totalSize >= maxVerifiedSize {
@@ -130,7 +139,7 @@ func (d *Device) ListPage(partition ring.PartitionID, query Query, cursor []byte
 	for _, name := range query.Blobs {
 		// No extent number starts with the byte 0xff.
 		upper := append(append(makeOwnerPrefix(partition, name.Owner), name.ID[:]...), 0xff)
-		ranges = append(ranges, storage.KeyRange{Lower: upper[:len(upper)-1], Upper: upper})
+		ranges = append(ranges, storage.KeyRange{Lower: upper[:len(upper)-1], Upper: upper, FillsCache: fillsCache})
 	}
 	cursorKey := append(makeOwnerPrefix(partition, ""), cursor...)
 	ranges = slices.DeleteFunc(ranges, func(keys storage.KeyRange) bool { return bytes.Compare(keys.Upper, cursorKey) <= 0 })
