@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 )
 
 const (
@@ -106,6 +107,9 @@ func (i *index) buildPebbleOptions(isNew bool) *pebble.Options {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Compression halves the index at equal CPU time. Cached blocks are not compressed.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	// With FadviseSequential, a few nearby seeks reopen the table, and its later reads block instead of being polled.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
 	options.Experimental.FileCacheShards = 2
 	options.Experimental.ReadSamplingMultiplier = -1
 	// At the default of 0.1, the deletions of the change index make each flush rewrite the base level.
