@@ -49,7 +49,7 @@ That change was not timed by itself. With it, one run on 4 busy cores at 600 ope
 | Its operations per core, against the healthy ones | 0.85; 0.69; 0.56 | 0.55; 0.72; 0.56 |
 | `rebuild-partition` on emulated hard disks, one run: MB/s; p99, ms | 39; 177 | 34; 291 |
 
-The healthy throughput of these `dead-node` runs varied by a factor of two, so they show no difference. The hard disks may have lost 13%, which needs runs on a quiet machine.
+The healthy throughput of these `dead-node` runs varied by a factor of two, so they show no difference. [Further runs](../testing/background-budget.md) showed no worse p99 on the hard disks.
 
 ## Failures and wrong guesses
 

@@ -11,6 +11,7 @@ import (
 	"ringstore/internal/cluster/budget"
 	"ringstore/internal/cluster/catalog"
 	"ringstore/internal/cluster/controlapi"
+	"ringstore/internal/domain/jobs"
 	"ringstore/internal/domain/object"
 	"ringstore/internal/testing/sim"
 	"ringstore/internal/testing/sim/simtest"
@@ -21,8 +22,8 @@ const (
 	overwriteInterval = 100 * time.Millisecond
 	// overwrittenKeyCount keeps the history of each key short.
 	overwrittenKeyCount = 32
-	// The garbage of garbageWindow is gone after collectionTimeout, which is 10 times the longest retention and checkpoint interval.
-	garbageWindow, collectionTimeout = 10 * time.Second, 40 * time.Second
+	// The garbage of garbageWindow must be freed within collectionTimeout after its end.
+	garbageWindow, collectionTimeout = 10 * time.Second, 15 * time.Second
 )
 
 // The clients never pause, and leave no processor idle. Redundancy still returns, and garbage is freed, within a bounded time.
@@ -96,15 +97,15 @@ func (c *cluster) checkProgressUnderLoad() {
 			}
 		}
 	})
-	earlierBlobs := slices.Clone(c.disks.blobList)
+	earlierBlobs, faultsEndedAt := slices.Clone(c.disks.blobList), c.world.Now()
 	if c.disks.checkRedundancy(false) != nil {
 		c.Counts["budget.repair_under_load"]++
 	}
 	c.runUntil(progressTimeout, c.checkNodesAreActive)
 	c.runUntil(repairTimeout, func() error { return cmp.Or(c.checkRingsAreSettled(), c.disks.checkBlobsAreRedundant(earlierBlobs)) })
 
-	// The faults may have lost the names of earlier garbage, which only a sweep finds.
-	c.world.RunFor(garbageWindow)
+	// A job whose request was lost waits for jobs.StepTimeout. The names of earlier garbage may be lost too, and only a sweep finds it.
+	c.world.RunFor(max(faultsEndedAt.Add(jobs.StepTimeout).Sub(c.world.Now()), garbageWindow))
 	firstIndex := len(c.disks.blobList)
 	c.world.RunFor(garbageWindow)
 	garbage := slices.DeleteFunc(slices.Clone(c.disks.blobList[firstIndex:]), func(b *storedBlob) bool {

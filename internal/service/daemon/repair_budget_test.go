@@ -187,3 +187,23 @@ func TestStepWithBudgetYieldsToPartitionWithoutMargin(t *testing.T) {
 		})
 	}
 }
+
+func TestMoveFinishesWhileNoWaitForBudgetIsAnswered(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, ring.Hot)
+	c.putObjects(repair.PageLength + 10)
+	c.waitForCheckpoint()
+	lostCount := 0
+	c.Network.Intercept = func(_, _ rpc.Peer, method *rpc.Descriptor, _ rpc.Message) (delay time.Duration, isLost bool) {
+		isLost = method.ID == budget.WaitMethod.ID
+		if isLost {
+			lostCount++
+		}
+		return 0, isLost
+	}
+	c.removeDevice(1)
+	c.waitUntil("move", c.isMoveReported)
+	if lostCount == 0 {
+		t.Error("the move has not asked for the budget")
+	}
+}
