@@ -25,9 +25,12 @@ func (f *fixture) restrictTenant() {
 }
 
 // waitForBarrier reports whether the latest change has returned.
-func (f *fixture) waitForBarrier() (hasReturned bool) {
+func (f *fixture) waitForBarrier() bool { return f.waitForBucketBarrier(0) }
+
+// waitForBucketBarrier is waitForBarrier for a change of bucket. The bucket 0 selects all keys.
+func (f *fixture) waitForBucketBarrier(bucket catalog.BucketID) (hasReturned bool) {
 	var finished sched.Event
-	f.cluster.StartBarrier(0, 10*time.Second, func(isSettled bool) {
+	f.cluster.StartBarrier(bucket, 10*time.Second, func(isSettled bool) {
 		hasReturned = isSettled
 		finished.Set()
 	})
