@@ -250,6 +250,13 @@ func (f *fixture) restartNodes(ids []ring.NodeID) {
 	f.runtime.Sleep(time.Second)
 }
 
+func (f *fixture) publishClusterVersion(clusterVersion rpc.ClusterVersion) {
+	m := catalogtest.Apply(f.cluster.Map(), catalog.Delta{})
+	m.ClusterVersion = clusterVersion
+	f.cluster.Publisher.Publish(m)
+	f.runtime.Sleep(time.Second)
+}
+
 // completePurgeLate returns the cluster time at the end of an outage, after which a later coordinator completes the purge of a new version.
 func (f *fixture) completePurgeLate(outageDuration time.Duration) time.Time {
 	update := f.prepareUpdate("purge-version")
@@ -267,10 +274,7 @@ func TestRemovalThatIsCompletedLateGetsWholeRetention(t *testing.T) {
 	t.Parallel()
 	for _, clusterVersion := range []rpc.ClusterVersion{rpc.ClusterVersion5, rpc.ClusterVersion6} {
 		runWithBothPolicies(t, func(t *testing.T, f *fixture) {
-			m := catalogtest.Apply(f.cluster.Map(), catalog.Delta{})
-			m.ClusterVersion = clusterVersion
-			f.cluster.Publisher.Publish(m)
-			f.runtime.Sleep(time.Second)
+			f.publishClusterVersion(clusterVersion)
 			endedAt := f.completePurgeLate(2 * trashRetention)
 			if trash := f.listTrash(); len(trash) != 1 || trash[0].RetainedSince.UnixMilli() < endedAt.UnixMilli() {
 				t.Fatalf("cluster_version=%d: trash=%+v, expected one version with RetainedSince of at least %v", clusterVersion, trash, endedAt)
@@ -319,19 +323,26 @@ func TestRetentionOfRemovalThatIsCompletedAfterStoppedClocksStartsAtTheNextScan(
 
 func TestRemovalThatIsCompletedLateMovesNoEarlierDeleteIntoAnUndelete(t *testing.T) {
 	t.Parallel()
-	runWithBothPolicies(t, func(t *testing.T, f *fixture) {
-		var ids []VersionID
-		f.runSteps("enable put purge delete:0", &ids)
-		f.runtime.Sleep(time.Minute)
-		scope := UndeleteScope{Since: f.node.maps.ClusterTime().UnixMilli()}
-		f.completePurgeLate(time.Minute)
-		checkEqual(t, "trash_count", len(f.readValue().Trash), 2)
-		f.updateBucket(withdrawRemovals)
-		testutil.MustSucceed(f.node.Restore(f.key, true, RestoreCondition{Scope: scope}))
-		if versions := f.listVersions(); len(versions) != 1 || versions[0].VersionID == ids[0] {
-			t.Errorf("version_count=%d, expected only the successor of version_id=%s, which was deleted before since=%d", len(versions), ids[0], scope.Since)
-		}
-	})
+	for _, clusterVersion := range []rpc.ClusterVersion{rpc.ClusterVersion5, rpc.ClusterVersion6} {
+		runWithBothPolicies(t, func(t *testing.T, f *fixture) {
+			f.publishClusterVersion(clusterVersion)
+			var ids []VersionID
+			f.runSteps("enable put purge delete:0", &ids)
+			f.runtime.Sleep(time.Minute)
+			scope := UndeleteScope{Since: f.node.maps.ClusterTime().UnixMilli()}
+			f.completePurgeLate(time.Minute)
+			checkEqual(t, "trash_count", len(f.readValue().Trash), 2)
+			f.publishClusterVersion(rpc.ClusterVersion6)
+			f.updateBucket(withdrawRemovals)
+			testutil.MustSucceed(f.node.Restore(f.key, true, RestoreCondition{Scope: scope}))
+			versions := f.listVersions()
+			if clusterVersion == rpc.ClusterVersion5 {
+				testutil.ExpectFailure(t, "a late completion before cluster version 6 moves an earlier delete into an undelete", len(versions) == 2)
+			} else if len(versions) != 1 || versions[0].VersionID == ids[0] {
+				t.Errorf("version_count=%d, expected only the successor of version_id=%s, which was deleted before since=%d", len(versions), ids[0], scope.Since)
+			}
+		})
+	}
 }
 
 func TestVotersRefuseRemovalThatArrivesLate(t *testing.T) {
