@@ -8,6 +8,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [A write with If-Match revealed an absent key](access/absence-in-conditional-writes.md)
 - [Root keys, key scopes and policies that cannot apply](access/access-key-scopes.md)
 - [BlockPublicAcls, ownership and quotas were checked only when a write began](access/acl-and-quota-at-commit.md)
+- [Ambiguous input is refused, not reinterpreted](access/ambiguous-input.md)
 - [A Version 2 presigned URL for one version read the current one](access/ambiguous-version-2-query.md)
 - [An append-only key's overwrite with a true If-Match got 412](access/append-only-overwrite-with-if-match.md)
 - [An append-only key replaced the parts of other uploads](access/append-only-parts.md)
@@ -339,6 +340,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [Batching of uncached reads on 14 separate hosts](measurements/batching-and-budget-on-14-hosts.md)
 - [Cluster version 4 with encryption costs about 6% at the archive's rate](measurements/cost-of-cluster-version-4.md)
 - [The fixes of cluster version 5 cost about a tenth at saturation, within a wide spread](measurements/cost-of-cluster-version-5.md)
+- [`dense-rate` against the fifth release](measurements/dense-rate-against-the-fifth-release.md)
 - [Safety results of earlier commits](measurements/earlier-safety-results.md)
 - [Storage figures of earlier commits](measurements/earlier-storage-figures.md)
 - [Measuring faults, overload and repair](measurements/final-fault-measurements.md)
@@ -553,6 +555,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The fixed cost is that of starting on cold caches](performance/fixed-cost.md)
 - [A budget for hedges](performance/hedge-budget.md)
 - [One hedging engine](performance/hedging-engine.md)
+- [The index reads of collection](performance/index-reads-of-collection.md)
 - [Index reads are polled](performance/index-reads-without-a-thread.md)
 - [Large objects](performance/large-object-transfers.md)
 - [No setting halves the cost of a small request](performance/limits-of-the-request-cost.md)
@@ -892,6 +895,7 @@ of its day; [docs/](../docs) describes the present. After adding one, run `scrip
 - [The faults that the fourth release admitted](testing/admitted-faults-of-the-fourth-release.md)
 - [Tests that assumed an order which nothing guarantees](testing/amplified-races.md)
 - [Archives of linked sites](testing/archives-of-linked-sites.md)
+- [Independent test of the background budget](testing/background-budget.md)
 - [An obsolete range must outlive moves, re-proposals and later settlements](testing/barrier-and-backlog-review.md)
 - [An independent test of batched removals, stored evidence and spread expiry](testing/batched-removals.md)
 - [`bench` exited with 0 when its bucket was missing](testing/bench-missing-bucket.md)
