@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"ringstore/internal/storage/directio"
@@ -18,11 +19,18 @@ import (
 
 // buildUncompactedDevice returns the whole workload in several segments, with half of it in index tables.
 // Without isClosed, it is the state after a power loss that follows the last acknowledgement.
-func buildUncompactedDevice(t *testing.T, isClosed bool) *faultFS {
+func buildUncompactedDevice(t *testing.T, isClosed bool) (image *faultFS) {
+	synctest.Test(t, func(t *testing.T) { image = writeUncompactedDevice(t, isClosed) })
+	return image
+}
+
+func writeUncompactedDevice(t *testing.T, isClosed bool) *faultFS {
 	filesystem := newFaultFS()
 	options := buildFaultOptions(filesystem)
 	options.tuning.maintenanceInterval, options.tuning.minUnflushedBytes, options.tuning.sealDelay = time.Hour, 1<<30, time.Hour
 	device := openDevice(t, options)
+	// Each maintenance worker runs one step before its first maintenanceInterval. A late one would flush or compact the workload.
+	synctest.Wait()
 	for i, batch := range workloadBatches {
 		testutil.RequireNoError(t, prepareAndCommit(device, batch.Operations...))
 		if i == len(workloadBatches)/2 {

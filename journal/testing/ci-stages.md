@@ -83,3 +83,12 @@ Still in real time: the other controller tests, the gateway's tests, which start
 - The tools are pinned, and the installation is skipped if their versions are present.
 - The scenario with 240 nodes needs the whole machine, so it is a release check. CI runs 24 nodes, as it already did on small machines.
 - `mypy` checks `benchmarks`, and no longer the scripts of `test/clients`, which `ruff` still checks.
+
+## The first run on an idle machine
+
+It took **20 minutes** on 32 cores, against a target of 12: 503 s for stage 1, 431 s for stage 2, and about 260 s for stage 3. Under the race detector, `storage` alone took 443 s.
+In stage 2, `test/cluster` took 425 s. Those two packages are the critical path.
+
+`TestLossIsReportedAfterPowerLossAtEveryCallOfItsRecovery` failed in that run. Its fixture sets `maintenanceInterval` to an hour, but each maintenance worker runs one step before its first interval.
+If a worker started late, that step flushed or compacted the workload. The test then removed the segment with the last applied frame, and `Open` refused the device, as it should.
+9 of 3,840 fixtures had such a layout on busy cores. The fixture now waits in `synctest` until the workers sleep: none of 4,316 had one. No assertion changed.
